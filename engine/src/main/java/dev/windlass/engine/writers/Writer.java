@@ -131,11 +131,15 @@ public final class Writer {
 
     /** Tells whether its page must be stored anew, because its silence has grown by that step or used up its time-out. */
     boolean noteSilence(long earshotTime, long stepMillis) {
-        long silentMillis = Math.min(earshotTime - heardAt, timeout());
+        long silentMillis = Math.min(silentMillis(earshotTime), timeout());
         boolean hasGrown = silentMillis >= Math.min(savedSilenceMillis + stepMillis, timeout())
                 && silentMillis > savedSilenceMillis;
         savedSilenceMillis = hasGrown ? silentMillis : savedSilenceMillis;
         return hasGrown;
+    }
+
+    long silentMillis(long earshotTime) {
+        return earshotTime - heardAt;
     }
 
     long leftMillis(long earshotTime) {

@@ -7,6 +7,7 @@ import dev.windlass.engine.WriterState;
 import dev.windlass.engine.WriterTerms;
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.fiber.Signal;
+import dev.windlass.engine.platform.Lineup;
 import dev.windlass.engine.protocol.Directive;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Orders;
@@ -17,6 +18,7 @@ import dev.windlass.engine.protocol.WriterCalls.Relay;
 import dev.windlass.engine.protocol.WriterCalls.Shown;
 import dev.windlass.engine.protocol.WriterCalls.WriterId;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -37,12 +39,12 @@ public final class WriterRelay {
     /** Holds all nodes together to 4,000 relays a second. */
     private static final int NODES_PER_MILLI_APART = 4;
 
-    /** Batches only show that a writer lives, which can wait so many rounds. */
+    /** Batches only show that a writer lives. Once a node has passed that on, it can wait so many rounds to do so again. */
     private static final int ROUNDS_BETWEEN_SIGNS = 2;
 
     private final NodeContext node;
     private final Fibers fibers;
-    private final Signal ordered;
+    private final Signal urged;
     private final MarkMemory memory;
     private final AtomicLong nextCall;
 
@@ -52,22 +54,33 @@ public final class WriterRelay {
     /** How many calls of each writer are arriving or waiting in this node. */
     private final Map<String, Integer> callsUnderWay = new LinkedHashMap<>();
 
+    /** The writers whose signs of life have just been relayed, and when the next may be. */
+    private final Map<String, Long> quietUntil = new HashMap<>();
+
     private Load next = new Load();
     private boolean isRelaying;
-    private long relayedAt = Long.MIN_VALUE / 2;
 
     private static final class Load {
         final List<Order> orders = new ArrayList<>();
         final Set<String> sending = new LinkedHashSet<>();
         final CompletableFuture<Outcomes> outcomes = new CompletableFuture<>();
+        long dueAt = Long.MAX_VALUE;
+
+        /** Whether something in it was not to wait at all. */
+        boolean isUrgent;
     }
 
     public WriterRelay(NodeContext node) {
         this.node = node;
         this.fibers = node.fibers();
-        this.ordered = new Signal(fibers);
+        this.urged = new Signal(fibers);
         this.memory = new MarkMemory(node);
         this.nextCall = new AtomicLong(node.platform().scheduler().random().nextLong());
+    }
+
+    /** Returns how long the coordinator may hear nothing of a writer whose batches keep coming. That leaves a round for the way. */
+    static long longestGapMillis(Lineup lineup) {
+        return (ROUNDS_BETWEEN_SIGNS + 1) * Directive.roundMillis(lineup);
     }
 
     /** This is for threads that are not fibers. */
@@ -91,9 +104,9 @@ public final class WriterRelay {
     }
 
     private void noteSending(String name) {
-        if (next.sending.size() < MAX_WRITERS) {
-            next.sending.add(name);
-            relaySoon();
+        if (next.sending.size() < MAX_WRITERS && next.sending.add(name)) {
+            // Any other writer may be about to lapse.
+            relayBy(quietUntil.getOrDefault(name, Long.MIN_VALUE));
         }
     }
 
@@ -108,8 +121,7 @@ public final class WriterRelay {
             Load load = next;
             int place = load.orders.size();
             load.orders.add(new Order(id, mark, terms, basis, call));
-            ordered.raise();
-            relaySoon();
+            relayBy(fibers.now());
             Outcome outcome = fibers.await(load.outcomes).all().get(place);
             if (outcome.refusal() != null) {
                 throw new EngineException(
@@ -119,7 +131,10 @@ public final class WriterRelay {
         });
     }
 
-    private void relaySoon() {
+    private void relayBy(long time) {
+        next.isUrgent |= time <= fibers.now();
+        next.dueAt = Math.min(next.dueAt, Math.max(time, fibers.now()));
+        urged.raise();
         if (!isRelaying) {
             isRelaying = true;
             fibers.spawn(this::keepRelaying);
@@ -128,15 +143,20 @@ public final class WriterRelay {
 
     private void keepRelaying() {
         while (!next.orders.isEmpty() || !next.sending.isEmpty()) {
-            long signsDueAt = relayedAt + ROUNDS_BETWEEN_SIGNS * Directive.roundMillis(node.lineup());
-            ordered.await(() -> !next.orders.isEmpty(), signsDueAt - fibers.now());
             Load load = next;
+            while (fibers.now() < load.dueAt) {
+                long dueAt = load.dueAt;
+                urged.await(() -> load.dueAt < dueAt, dueAt - fibers.now());
+            }
             next = new Load();
+            long now = fibers.now();
+            quietUntil.values().removeIf(until -> until <= now);
+            long until = now + ROUNDS_BETWEEN_SIGNS * Directive.roundMillis(node.lineup());
+            load.sending.forEach(name -> quietUntil.put(name, until));
             callsUnderWay.keySet().forEach(this::noteSending);
-            relayedAt = fibers.now();
             fibers.spawn(() -> relay(load));
-            // Signs of life are rare by themselves, and must not keep a mark waiting.
-            if (!load.orders.isEmpty()) {
+            // Signs of life that have waited are rare by themselves, and must not keep a mark waiting.
+            if (load.isUrgent) {
                 fibers.sleep(node.lineup().count() / NODES_PER_MILLI_APART);
             }
         }
@@ -159,6 +179,8 @@ public final class WriterRelay {
             load.outcomes.complete(outcomes);
         } catch (EngineException e) {
             load.outcomes.completeExceptionally(e);
+            // Their batches may have been answered, so nobody else repeats these.
+            load.sending.forEach(this::noteSending);
         }
     }
 }

@@ -80,6 +80,7 @@ public final class Writers {
         void wake();
     }
 
+    private final NodeContext node;
     private final Fibers fibers;
     private final EngineSettings settings;
     private final Scope scope;
@@ -95,6 +96,7 @@ public final class Writers {
 
     /** {@code deafMillis} is for how long there has been no coordinator. */
     public Writers(NodeContext node, Scope scope, long term, long deafMillis, Office office) {
+        this.node = node;
         this.fibers = node.fibers();
         this.settings = node.settings();
         this.scope = scope;
@@ -292,6 +294,9 @@ public final class Writers {
     }
 
     private boolean mayBeCalling(Writer writer) {
+        if (writer.silentMillis(lapseClock.time()) < WriterRelay.longestGapMillis(node.lineup())) {
+            return true;
+        }
         return writer.hasDefaultTimeout()
                 && office.clusterTime() - writer.calledAt() < LONGEST_DETOURS_MILLIS
                 && office.mayStillDetour(writer.calledAt() + NEXT_CALL_MILLIS);

@@ -14,6 +14,7 @@ import dev.windlass.engine.WriterState;
 import dev.windlass.engine.WriterTerms;
 import dev.windlass.engine.protocol.Retries;
 import dev.windlass.engine.protocol.WriterCalls;
+import dev.windlass.knownbugs.KnownBug;
 import dev.windlass.simulation.check.Writer;
 import dev.windlass.simulation.platform.Operation;
 import dev.windlass.simulation.scenario.NeverLateTest.Failure;
@@ -256,6 +257,71 @@ class WriterTest {
 
             s.world.sleep(1_000);
             assertThatWindowsFollowTheClock();
+        });
+    }
+
+    /** The node has only just relayed another writer's sign of life. */
+    @Test
+    void aBatchAtTheEndOfTheTimeOutCounts() {
+        s.run(() -> {
+            WriterTerms brief = WriterTerms.lasting(Duration.ofSeconds(2));
+            mark("other", 0, AN_HOUR);
+            mark("a", 0, brief);
+            s.world.sleep(1_850);
+            showBatchOf("other", 1);
+            s.world.sleep(50);
+            showBatchOf("a", 1);
+            s.world.sleep(1_500);
+
+            assertThat(mark("a", 0, brief).registered()).isFalse();
+        });
+    }
+
+    @Test
+    void batchesKeepAWriterAliveHoweverShortItsTimeOut() {
+        s.run(() -> {
+            mark("a", 0, WriterTerms.lasting(Duration.ofMillis(200)));
+            for (int batch = 0; batch < 40; batch++) {
+                showBatchOf("a", 1);
+                s.world.sleep(50);
+            }
+
+            assertThat(mark("a", 0, USUAL).registered()).isFalse();
+        });
+    }
+
+    @Test
+    void aBatchCountsThoughItsNodeIsCutOffForLongerThanARelayIsTried() {
+        s.nodes = 7;
+        s.run(() -> {
+            mark("a", 0, WriterTerms.lasting(Duration.ofSeconds(60)));
+            s.world.sleep(40_000);
+            Failure.CUT_OFF_FROM_PEERS.strike.accept(s, 6);
+            showBatchOf("a", 6);
+            s.world.sleep(10_000);
+            Failure.CUT_OFF_FROM_PEERS.undo(s, 6);
+            s.world.sleep(45_000);
+
+            assertThat(mark("a", 0, USUAL).registered()).isFalse();
+        });
+    }
+
+    /** A batch's answer does not wait for its sign of life, so the writer may have no reason to call again soon. */
+    @Test
+    @KnownBug(fails = "the writer has lapsed")
+    void aBatchCountsThoughItsNodeStaysCutFromTheCoordinator() {
+        s.nodes = 7;
+        s.run(() -> {
+            int coordinator = s.clients.status().coordinator();
+            mark("a", 0, WriterTerms.lasting(Duration.ofSeconds(60)));
+            s.world.sleep(40_000);
+            s.cluster.site().topology().cut(List.of(6), List.of(coordinator));
+            showBatchOf("a", 6);
+            s.world.sleep(55_000);
+
+            assertThat(mark("a", 0, USUAL).registered())
+                    .as("the writer has lapsed")
+                    .isFalse();
         });
     }
 
@@ -594,6 +660,12 @@ class WriterTest {
 
     private WriterState mark(String name, long mark, WriterTerms terms) {
         return s.clients.writer().mark(name, mark, terms);
+    }
+
+    private void showBatchOf(String writer, int node) {
+        s.cluster
+                .process(node)
+                .start(() -> s.cluster.engine(node).beginCallOf(writer).run());
     }
 
     private void onNode(int node, Consumer<Integer> call) {
