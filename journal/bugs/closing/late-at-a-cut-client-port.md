@@ -50,3 +50,4 @@ The stored absence has one more field. A coordinator of 0.5.0 takes it for the n
 ## What is left
 
 A plain client that meets two ports with one batch, both silent for over 10 s, can be late. So can one that meets [two long-silent nodes](late-at-long-silent-node.md).
+`ChainedWaitsTest.aClientMayMeetTwoClientPortsThatHaveLongBeenCut` is expected to fail.

@@ -1,8 +1,8 @@
 # A writer lapsed just after its batch
 
-**Found by** the tester of recorded runs (a model), with `writer-lapses-just-after-its-batch.py`.
+**Found by** the tester of recorded runs (a model), with `writer-lapses-just-after-its-batch.py` and `writer-lapses-when-its-node-dies.py`.
 
-**How it showed.** With no fault, a writer with a time-out of 2 s sent a batch 1.85 s after each mark. Another writer sent to the same node. The first lapsed, and its next link was `late`.
+**How it showed.** With no fault, a writer with a time-out of 2 s sent a batch 1.85 s after each mark. Another writer sent to the same node. The first lapsed, and its next link was `late`. So did one with 10 s, whose batch's node was killed as soon as it had answered.
 
 | Cause | Fix |
 |---|---|
@@ -15,11 +15,11 @@
 | The coordinator adds two rounds to every time-out. | Each dead writer would hold its window longer than it asked for, which `WriterTest` forbids. |
 | A batch is answered only once its sign has arrived. | Batches would wait for the coordinator, and fail with it. |
 
-**Tests.** `WriterTest.aBatchAtTheEndOfTheTimeOutCounts`, `batchesKeepAWriterAlive…` and `aBatchCountsThoughItsNodeIsCutOff…` each failed before.
+**Tests.** `WriterTest.aBatchAtTheEndOfTheTimeOutCounts`, `batchesKeepAWriterAlive…` and `aBatchCountsThoughItsNodeIsCutOff…` each failed before. On real nodes the first script had lapses in 14 rounds of 20 before and none after. The second had 2 of 2, and then 0 of 6.
 
 **Cost.** A node sends up to one relay in two rounds for each writer that sends to it, where that was one for all. They share the limit that marks have, of 4,000 a second in the cluster.
 
 ## What is left
 
-If a node cannot reach the coordinator from a batch until the writer's time is up, or dies within the moment before its relay, that batch does not count. The time-out then runs from the call before.
+If a node cannot reach the coordinator from a batch until the writer's time is up, or dies before its relay has arrived, that batch does not count. The time-out then runs from the call before, which is at most two rounds earlier if the sign was held back.
 A mark is answered by the coordinator, so a writer that sends one in each time-out is safe. `WriterTest.aBatchCountsThoughItsNodeStaysCut…` is expected to fail.

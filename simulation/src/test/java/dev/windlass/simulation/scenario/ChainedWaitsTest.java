@@ -161,6 +161,17 @@ class ChainedWaitsTest {
     }
 
     @Test
+    @KnownBug(fails = "the record is accepted")
+    void aClientMayMeetTwoClientPortsThatHaveLongBeenCut() {
+        run(() -> {
+            sleepUntil(end - 30_000);
+            cutClientPorts(List.of(0, 3));
+            sleepUntil(end + GRACE_MILLIS + 12_000);
+            assertOnTimeFrom(1);
+        });
+    }
+
+    @Test
     void aQueueIsWaitedForBehindABatchThatMetACutPort() {
         run(() -> {
             sleepUntil(end - 30_000);
