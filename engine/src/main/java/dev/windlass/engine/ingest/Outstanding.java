@@ -258,14 +258,15 @@ public final class Outstanding {
      * next. And if most of it is old, it has waited in its client, and so may others.
      */
     public void noteLogged(String key, List<Part> parts) {
-        long refusedFor = refusals.windowOf(key);
-        boolean expected = refusals.remove(key);
         if (!isOnWallClock()) {
+            refusals.remove(key);
             return;
         }
-        if (expected) {
-            long window = parts.isEmpty() ? NONE : parts.getFirst().firstWindow();
-            refusals.add(key, Math.min(Math.min(refusedFor, window), queueHeads.firstBehind(parts)), DELAY_MILLIS);
+        if (refusals.awaitsRetry(key)) {
+            long window = Math.min(
+                    refusals.windowOf(key),
+                    parts.isEmpty() ? NONE : parts.getFirst().firstWindow());
+            refusals.noteAnswered(key, Math.min(window, queueHeads.firstBehind(parts)), DELAY_MILLIS);
         }
         if (!parts.isEmpty()) {
             noteAge(

@@ -34,8 +34,14 @@ final class Refusals {
      * @param firstNotDue the first window that the queue behind it may need
      * @param bytes the room that it needs on this node
      * @param until the monotonic time at which it is given up
+     * @param isAnswered whether it has its verdict, and only its sender's next batch is waited for
      */
-    private record Refusal(long window, @Nullable Since unreadSince, long firstNotDue, long bytes, long until) {
+    private record Refusal(
+            long window, @Nullable Since unreadSince, long firstNotDue, long bytes, long until, boolean isAnswered) {
+        Refusal(long window, @Nullable Since unreadSince, long firstNotDue, long bytes, long until) {
+            this(window, unreadSince, firstNotDue, bytes, until, /* isAnswered= */ false);
+        }
+
         long firstOwed() {
             return Math.min(window, firstNotDue);
         }
@@ -109,11 +115,19 @@ final class Refusals {
         return known == null ? NONE : known.firstOwed();
     }
 
-    /** Forgets a batch, and tells whether it was expected. */
-    boolean remove(String key) {
-        Refusal removed = byKey.remove(key);
-        release(removed);
-        return removed != null;
+    /** Tells whether a batch was refused and has had no verdict since. A repeat after that, or its key's next turn, is no retry. */
+    boolean awaitsRetry(String key) {
+        Refusal known = byKey.get(key);
+        return known != null && !known.isAnswered();
+    }
+
+    /** Ends the wait for a retry, and keeps a window open for its sender's next batch. */
+    void noteAnswered(String key, long window, long waitMillis) {
+        put(key, new Refusal(window, null, NONE, 0, monotonicMillis.getAsLong() + waitMillis, /* isAnswered= */ true));
+    }
+
+    void remove(String key) {
+        release(byKey.remove(key));
     }
 
     void expire() {

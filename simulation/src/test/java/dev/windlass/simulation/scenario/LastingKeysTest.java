@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.windlass.api.Rows;
+import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.Submission;
 import dev.windlass.engine.Turn;
@@ -31,6 +32,28 @@ class LastingKeysTest {
         s.nodes = 1;
         s.partitions = 1;
         s.keyRetention = Duration.ofSeconds(30);
+    }
+
+    @Test
+    void laterTurnsAreNotTakenForRetriesOfOneThatWasRefused() {
+        s.clock = ClockMode.WALL;
+        s.windowMillis = 1_000;
+        s.grace = Duration.ofSeconds(1);
+        s.run(() -> {
+            for (int turn = 1; turn <= 150; turn++) {
+                if (turn == 50) {
+                    s.cluster.engine(0).notePushBack("feed");
+                    s.world.sleep(200);
+                }
+                long time = s.clients.watermark().now();
+                assertThat(submit("feed", recordAt(time), new Turn(turn, "")).accepts(time))
+                        .isTrue();
+                s.world.sleep(300);
+            }
+
+            long due = s.cluster.settings().windowOf(s.clients.watermark().now() - s.grace.toMillis());
+            assertThat(s.clients.status().firstOpenWindow()).isGreaterThanOrEqualTo(due - 1);
+        });
     }
 
     /** These are the calls of three runs of {@code ingest}. The second sends refused records under a key of their own. */
