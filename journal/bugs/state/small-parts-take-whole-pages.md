@@ -6,9 +6,20 @@
 
 **Cause.** It was no leak. With tags and rebuilds, a partition uses dozens of tables and archives. Each has up to six arrays and logs, and each of those took a whole page of 64 KiB.
 
-**Fix.** Small indexes, and the archives' lists of blocks, share pages (`PagePool.scraps`). Both seeds now end their 150 windows at 121 and 124 MiB.
+**The first fix** let small indexes, and the archives' lists of blocks, share pages as *scraps* of 4 KiB (`PagePool.scraps`). Both seeds then ended their 150 windows at 121 and 124 MiB.
+That was not enough. Larger loads still filled nodes of 400m with eight partitions and of 384m with five. Of 176 pages in four small partitions, 55 held rows, 39 the heads of undo logs, and 60 the ends of logs.
 
-**What is left.** After 414 windows and nine rebuilds, the first needed 136 MiB, so such a node is still nearly full. A tester's larger loads still fill nodes of 400m with eight partitions and of 384m with five: after 49 and 98 windows, where it was 13 and 36. Rows and logs keep their whole pages.
-To start small, they would have to move as they grow, while queries read them without a lock. The manual's 2 MiB for a partition left retractions out, and it now gives both figures.
+**Fix.** Those start as a scrap too, and are copied to a page when they outgrow it (`PageArray.startingSmall`, `PageLog`). Queries read them without a lock, so the scrap stays until its array is closed or its page is freed.
+A reader that is still in it gets the values of a moment earlier, which the undo log already allows for. Files and images are as before.
 
-**Test.** `SmallPartsTest`. `RebuildTest.almostEmptyPartitions…` shows what is left.
+| One node with eight partitions | Before | After |
+|---|---|---|
+| 1,000 accounts with tags and retractions, after 31 windows | 23.6 MiB | 2.2 MiB |
+| The same after 300 windows, all kept | 31.1 MiB | 9.3 MiB |
+| The large random load on 400m, seed 7209, whose other options were lost and are guessed | refused writes from window 40 | 253 windows, 598,000 links and 7 rebuilds |
+
+**What was rejected.** A first page of sixteen scraps would never move, but puts a branch into every access of a row.
+
+**Cost.** An array that has grown keeps 4 KiB more. An access has one check of its bounds, as before. Its speed was not measured.
+
+**Tests.** `SmallPartsTest`, and `RebuildTest.almostEmptyPartitions…`.

@@ -117,7 +117,6 @@ class RebuildTest {
     }
 
     @Test
-    @KnownBug(fails = "rebuilding in 2 MiB for each partition")
     void almostEmptyPartitionsStaySmallThroughRebuilds() {
         var options = LocalRunner.Options.defaults().withPartitions(4).withPageBytes(8 << 20);
         try (RetractingRun run = new RetractingRun(new Contraction().with(new Effort(16, 0, 1, 1_000)), options)) {

@@ -12,13 +12,14 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A growable array of longs, ints or bytes that stays in memory. Elements are zero until they are set. One thread at a
- * time changes it. Others may read elements meanwhile, since growing it moves none.
+ * time changes it. Others may read elements meanwhile, since growing it frees no memory that they may be reading.
  *
  * <p>Single elements are reached by their addresses where the JVM allows that. Going through a page's segment takes twice the instructions, so
- * only half as many cache misses overlap. The page's number is checked either way, and the offset cannot leave the page.
+ * only half as many cache misses overlap. The offset is checked either way.
  */
 public final class PageArray implements AutoCloseable {
     private static final MemorySegment[] NO_PAGES = {};
@@ -38,21 +39,47 @@ public final class PageArray implements AutoCloseable {
     private MemorySegment[] pages = NO_PAGES;
     private long[] addresses = NO_ADDRESSES;
     private int pageCount;
+    private long capacityBytes;
+
+    /** Where its first memory comes from. */
+    private final PagePool firstPool;
+
+    /**
+     * That memory. If it is less than a page it may be outgrown, and then stays until the array is closed. A reader that is still there
+     * gets what an element was at the move, as if it had read it a moment earlier.
+     */
+    private @Nullable MemorySegment first;
 
     public PageArray(PagePool pool) {
+        this(pool, pool);
+    }
+
+    private PageArray(PagePool pool, PagePool firstPool) {
         this.pool = pool;
+        this.firstPool = firstPool;
         this.pageShift = Integer.numberOfTrailingZeros(pool.pageBytes());
         this.offsetMask = pool.pageBytes() - 1;
     }
 
+    /** Returns one that takes only a {@linkplain PagePool#scraps scrap} while that is enough. Growing it may change its {@linkplain #place places}. */
+    public static PageArray startingSmall(PagePool pool) {
+        return new PageArray(pool, pool.scraps());
+    }
+
     public long capacityBytes() {
-        return (long) pageCount << pageShift;
+        return capacityBytes;
     }
 
     /** Makes the array at least this long. */
     public void reserve(long bytes) {
-        while (capacityBytes() < bytes) {
-            addPage();
+        while (capacityBytes < bytes) {
+            if (pageCount == 0) {
+                addPage(firstPool);
+            } else if (capacityBytes < pageBytes()) {
+                moveToAPage();
+            } else {
+                addPage(pool);
+            }
         }
     }
 
@@ -226,7 +253,8 @@ public final class PageArray implements AutoCloseable {
     /** Gives back the pages that so many bytes do not need, apart from the first. Nobody may be reading those. */
     public void shrink(long bytes) {
         while (pageCount > 1 && capacityBytes() - pageBytes() >= bytes) {
-            pool.give(pages[--pageCount]);
+            capacityBytes = (long) --pageCount << pageShift;
+            pool.give(pages[pageCount]);
         }
     }
 
@@ -234,16 +262,38 @@ public final class PageArray implements AutoCloseable {
     @Override
     public void close() {
         MemorySegment[] freed = Arrays.copyOf(pages, pageCount);
+        MemorySegment freedFirst = first;
+        boolean hasMoved = firstIsOutgrown();
         pageCount = 0;
+        capacityBytes = 0;
+        first = null;
         pages = NO_PAGES;
         addresses = NO_ADDRESSES;
-        for (int page = freed.length - 1; page >= 0; page--) {
+        for (int page = freed.length - 1; page >= (hasMoved ? 0 : 1); page--) {
             pool.give(freed[page]);
+        }
+        if (freedFirst != null) {
+            firstPool.give(freedFirst);
         }
     }
 
+    private boolean firstIsOutgrown() {
+        return first != null && first.byteSize() < pages[0].byteSize();
+    }
+
+    /** A reader finds the page only once it is filled. A job's stack may overflow in any call here, so none comes between its two entries. */
+    private void moveToAPage() {
+        MemorySegment page = pool.take().fill((byte) 0).copyFrom(pages[0]);
+        long address = page.address();
+        VarHandle.releaseFence();
+        pages[0] = page;
+        addresses[0] = address;
+        VarHandle.releaseFence();
+        capacityBytes = offsetMask + 1L;
+    }
+
     /** A reader finds the page only once it is filled. */
-    private void addPage() {
+    private void addPage(PagePool from) {
         if (pageCount == pages.length) {
             MemorySegment[] longer = Arrays.copyOf(pages, Math.max(1, 2 * pageCount));
             long[] moreAddresses = Arrays.copyOf(addresses, longer.length);
@@ -251,10 +301,14 @@ public final class PageArray implements AutoCloseable {
             pages = longer;
             addresses = moreAddresses;
         }
-        pages[pageCount] = pool.take().fill((byte) 0);
+        pages[pageCount] = from.take().fill((byte) 0);
         addresses[pageCount] = pages[pageCount].address();
+        long addedBytes = from.pageBytes();
         VarHandle.releaseFence();
-        pageCount++;
+        if (pageCount++ == 0) {
+            first = pages[0];
+        }
+        capacityBytes += addedBytes;
     }
 
     private MemorySegment memoryAt(long offset) {
@@ -263,7 +317,7 @@ public final class PageArray implements AutoCloseable {
 
     /** Returns where an offset is in {@link #memoryAt}. */
     private long positionOf(long offset) {
-        long start = BY_ADDRESS ? addresses[Objects.checkIndex((int) (offset >>> pageShift), pageCount)] : 0;
+        long start = BY_ADDRESS ? addresses[(int) (Objects.checkIndex(offset, capacityBytes) >>> pageShift)] : 0;
         return start + (offset & offsetMask);
     }
 

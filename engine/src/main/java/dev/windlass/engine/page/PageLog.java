@@ -8,6 +8,7 @@ import dev.windlass.engine.EngineException;
 import dev.windlass.engine.platform.Folder;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
+import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PageLog implements AutoCloseable {
     private final PagePool pool;
+    private final PagePool scraps;
     private final PageFiles files;
     private final BlockCache cache;
     private final Consumer<String> onDamage;
@@ -47,12 +49,17 @@ public final class PageLog implements AutoCloseable {
         @Nullable
         MemorySegment memory;
 
+        /** Its first memory, if that is a scrap. Once outgrown it stays as long as the page does, since a reader may still be in it. */
+        @Nullable
+        MemorySegment scrap;
+
         int checksum;
     }
 
     /** {@code onDamage} is told what is wrong before a read of a damaged page throws, since a job's code may be what catches that. */
     public PageLog(PagePool pool, Folder folder, String name, Consumer<String> onDamage) {
         this.pool = pool;
+        this.scraps = pool.scraps();
         this.pageBytes = pool.pageBytes();
         this.pageShift = Integer.numberOfTrailingZeros(pageBytes);
         this.files = new PageFiles(folder, name, pageBytes);
@@ -79,7 +86,7 @@ public final class PageLog implements AutoCloseable {
         for (int done = 0; done < length; ) {
             int start = offsetInPage(end + done);
             int part = Math.min(length - done, pageBytes - start);
-            MemorySegment.copy(source, done, pageToWrite(end + done), JAVA_BYTE, start, part);
+            MemorySegment.copy(source, done, pageToWrite(end + done, part), JAVA_BYTE, start, part);
             done += part;
         }
         end += length;
@@ -89,7 +96,7 @@ public final class PageLog implements AutoCloseable {
     public void append(long[] source) {
         long offset = end;
         for (long value : source) {
-            pageToWrite(offset).set(JAVA_LONG_UNALIGNED, offsetInPage(offset), value);
+            pageToWrite(offset, Long.BYTES).set(JAVA_LONG_UNALIGNED, offsetInPage(offset), value);
             offset += Long.BYTES;
         }
         end = offset;
@@ -156,8 +163,7 @@ public final class PageLog implements AutoCloseable {
         int checksum = files.write(firstInMemory, memory);
         Page page = page(firstInMemory++);
         page.checksum = checksum;
-        page.memory = null;
-        pool.give(memory);
+        free(page);
         return true;
     }
 
@@ -237,12 +243,38 @@ public final class PageLog implements AutoCloseable {
         }
     }
 
-    private MemorySegment pageToWrite(long offset) {
+    /** Returns a page with room for so many bytes at an offset. Most logs stay short, so the only page in memory begins as a scrap. */
+    private MemorySegment pageToWrite(long offset, int length) {
         if (offset >>> pageShift == endPage()) {
-            MemorySegment memory = pool.take();
-            addPage().memory = memory;
+            boolean startsSmall = endPage() == firstInMemory && length <= scraps.pageBytes();
+            MemorySegment memory = (startsSmall ? scraps : pool).take();
+            Page added = addPage();
+            added.memory = memory;
+            added.scrap = startsSmall ? memory : null;
         }
-        return pageAt(offset);
+        MemorySegment memory = pageAt(offset);
+        return offsetInPage(offset) + length <= memory.byteSize() ? memory : outgrow(offset);
+    }
+
+    private MemorySegment outgrow(long offset) {
+        MemorySegment whole = pool.take().copyFrom(pageAt(offset));
+        VarHandle.releaseFence();
+        page(offset >>> pageShift).memory = whole;
+        return whole;
+    }
+
+    private void free(Page page) {
+        MemorySegment memory = Objects.requireNonNull(page.memory);
+        MemorySegment scrap = page.scrap;
+        boolean isScrap = memory.equals(scrap);
+        page.memory = null;
+        page.scrap = null;
+        if (!isScrap) {
+            pool.give(memory);
+        }
+        if (scrap != null) {
+            scraps.give(scrap);
+        }
     }
 
     private Page addPage() {
@@ -257,7 +289,7 @@ public final class PageLog implements AutoCloseable {
     /** Removes pages at either end. */
     private void dropPages(long from, long to) {
         for (long number = Math.max(from, firstInMemory); number < to; number++) {
-            pool.give(pageAt(number << pageShift));
+            free(page(number));
         }
         int gapEnd = (int) (to - firstPage);
         System.arraycopy(pages, gapEnd, pages, (int) (from - firstPage), pageCount - gapEnd);

@@ -26,7 +26,7 @@ final class PackedValues implements AutoCloseable {
             throw new IllegalArgumentException("A table's packing must turn two zeros into zero");
         }
         this.packing = packing;
-        this.cells = new PageArray(pool);
+        this.cells = PageArray.startingSmall(pool);
     }
 
     /** Returns field 1 or 2. */

@@ -37,8 +37,8 @@ final class PagedRows implements AutoCloseable {
         this.width = width;
         this.packed = packing == null ? null : new PackedValues(pool, packing);
         this.longsPerRow = packing == null ? width : isNumbered ? 1 : 2;
-        this.fields = new PageArray(pool);
-        this.text = new PageArray(pool);
+        this.fields = PageArray.startingSmall(pool);
+        this.text = PageArray.startingSmall(pool);
         this.textEnds = new TextEnds(pool);
     }
 

@@ -17,7 +17,7 @@ final class TextEnds implements AutoCloseable {
     private int count;
 
     TextEnds(PagePool pool) {
-        this.lowHalves = new PageArray(pool);
+        this.lowHalves = PageArray.startingSmall(pool);
     }
 
     long get(int slot) {

@@ -47,7 +47,7 @@ final class UndoLog implements AutoCloseable {
         this.rows = rows;
         this.width = rows.width();
         this.entries = entries;
-        this.heads = new PageArray(pool);
+        this.heads = PageArray.startingSmall(pool);
         this.draft = new long[width];
     }
 
