@@ -7,9 +7,12 @@ import dev.windlass.api.Rows;
 import dev.windlass.components.contraction.removal.Expiry;
 import dev.windlass.components.link.LinkRows;
 import dev.windlass.engine.local.LocalRunner;
+import dev.windlass.engine.loop.PassHeadroom;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ExpiryTest {
     private static final long WINDOW_MILLIS = 1_000;
@@ -33,6 +36,26 @@ class ExpiryTest {
                 assertThat(Contraction.reader(runner.open(first + 29)).components())
                         .isEqualTo(2);
             }
+        }
+    }
+
+    /** A full disk holds the expiries up until window 122, so that of 120 s is put off. The next is that of 130 s. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void oneThatWasPutOffIsMadeOnceTheOthersAreDone(boolean hasInputMeanwhile) {
+        JobPlan plan = JobPlan.of(new Contraction(), Map.of(Expiry.AGES, "%2A=20000", Expiry.EVERY, "10000"));
+        try (var runner = new LocalRunner(plan, LocalRunner.Options.defaults().withWindowMillis(WINDOW_MILLIS))) {
+            for (long window = 0; window < 129; window++) {
+                long diskBytes = window >= 25 && window < 122 ? 0 : Long.MAX_VALUE;
+                runner.setSpare(
+                        new PassHeadroom(Long.MAX_VALUE, diskBytes, Long.MAX_VALUE, _ -> 1_000, /* isBehind= */ false));
+                Rows link = new Rows(LinkRows.WIDTH);
+                LinkRows.add(link, 1, window == 99 ? 2 : 1, window * WINDOW_MILLIS);
+                var _ = runner.run(window, window < 110 || hasInputMeanwhile ? List.of(link) : List.of());
+            }
+
+            assertThat(Contraction.reader(runner.open(121)).components()).isOne();
+            assertThat(Contraction.reader(runner.open(128)).components()).isEqualTo(2);
         }
     }
 

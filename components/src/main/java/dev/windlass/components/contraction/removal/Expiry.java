@@ -113,9 +113,8 @@ public record Expiry(SortedMap<String, Long> ages, long everyMillis) {
         doubtEarlierNotes(phase, end);
         if (!ages.isEmpty()) {
             noteStart(phase, start, end);
-            if (mayBeDue(phase, start, start) && nextTime(phase, start, end) > start) {
-                // The periods that were left out are done with, or this input would bring an expiry in the middle of
-                // one.
+            if (mayBeDue(phase, start, start) && !isPutOff(phase, start, end) && nextTime(phase, start, end) > start) {
+                // Periods that were left out are done with, or this input would bring an expiry in the middle of one.
                 Progress.EXPIRY.set(phase, LAST_UNTIL, start);
             }
         }
@@ -158,11 +157,7 @@ public record Expiry(SortedMap<String, Long> ages, long everyMillis) {
 
     /** Returns the multiple of the period that gets the next ones, unless input comes. It goes by windows' times, and not by how they were closed. */
     private long nextTime(LoopPhase phase, long start, long end) {
-        long period = Math.max(everyMillis, end - start);
-        long waited =
-                start - phase.sets(LinkStore.LINKS).firstFence(Lane.SLOW.number).orElse(start);
-        if (waited / MAX_WAITING >= period) {
-            // Slow scans must not pile up.
+        if (isPutOff(phase, start, end)) {
             return NEVER;
         }
         long last = lastUntil(phase, start);
@@ -173,7 +168,7 @@ public record Expiry(SortedMap<String, Long> ages, long everyMillis) {
         if (last - Collections.max(ages.values()) >= lastInput) {
             return NEVER;
         }
-        if ((last - lastInput) / period < QUIET_PERIODS) {
+        if ((last - lastInput) / period(start, end) < QUIET_PERIODS) {
             return multipleAfter(last);
         }
         long untilOld = ages.values().stream()
@@ -182,6 +177,17 @@ public record Expiry(SortedMap<String, Long> ages, long everyMillis) {
                 .min()
                 .orElseThrow();
         return untilOld > NEVER / 2 ? NEVER : multipleAfter(last + untilOld - untilOld % (end - start));
+    }
+
+    /** Slow scans must not pile up. */
+    private boolean isPutOff(LoopPhase phase, long start, long end) {
+        long waited =
+                start - phase.sets(LinkStore.LINKS).firstFence(Lane.SLOW.number).orElse(start);
+        return waited / MAX_WAITING >= period(start, end);
+    }
+
+    private long period(long start, long end) {
+        return Math.max(everyMillis, end - start);
     }
 
     private long multipleAfter(long time) {
