@@ -12,7 +12,6 @@ import dev.windlass.components.contraction.store.Register;
 import dev.windlass.components.link.AccountId;
 import dev.windlass.components.read.RingReader;
 import dev.windlass.engine.local.LocalRunner;
-import dev.windlass.knownbugs.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -27,7 +26,6 @@ class UpgradedRebuildTest {
 
     /** Release 0.5.0 does not know the count of filed hooks, so its switch leaves that of the forest that is gone. */
     @Test
-    @KnownBug(fails = "the new ring's path is the earliest")
     void soDoesItIfTheLastReleaseFinishedTheFirst() {
         assertEarliestAfterASwitchThatLeaves(1);
     }

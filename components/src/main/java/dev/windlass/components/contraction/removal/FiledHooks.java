@@ -94,7 +94,6 @@ public final class FiledHooks {
     /** Comes just before the switch. A ring whose hooks do not fit the heap only loses its {@code earliest}. */
     public static void fileLast(Superstep step, LoopContext pass) {
         file(step, pass, Integer.MAX_VALUE, 1);
-        Register.HOOKS_FILED.set(step, 0);
     }
 
     public static List<Joint> of(PartitionView state, SortedSet<Integer> slots) {
@@ -111,7 +110,7 @@ public final class FiledHooks {
         Sets sets = step.sets(RetractionLog.SETS);
         long now = pass.window() * pass.windowMillis();
         long fitting = step.headroom().heapBytes() / shares / Marking.COPIES_OF_CHANGES / BYTES_PER_ENTRY + 1;
-        int from = (int) Register.HOOKS_FILED.get(step);
+        int from = firstUnfiled(step, joins);
         int end = (int) Math.max(from, Math.min(Joins.firstOfWindow(live), from + hooks));
         int[] due = IntStream.range(from, end)
                 .filter(hook -> Joint.isAt(joins, hook) && joins.leastSizeOfTarget(hook) <= LARGEST_RING)
@@ -130,7 +129,18 @@ public final class FiledHooks {
         for (int hook : due) {
             Joint.of(joins, hook).orElseThrow().addTo(sets, slotOf.applyAsInt(hook), joins.rank(hook), now);
         }
-        Register.HOOKS_FILED.set(step, due.length == fitting ? due[due.length - 1] + 1 : end);
+        int next = due.length == fitting ? due[due.length - 1] + 1 : end;
+        Register.HOOKS_FILED.set(step, next);
+        Register.HOOKS_FILED_BEFORE.set(
+                step, next == 0 ? 0 : joins.era(next - 1).number() + 1);
+    }
+
+    /**
+     * The count may be that of an earlier forest, since a switch on a node of 0.5.0 could not clear it. The hooks that this one has from before
+     * that count's era were all joined anew, and so need no filing.
+     */
+    private static int firstUnfiled(Superstep step, Joins joins) {
+        return (int) Math.min(Register.HOOKS_FILED.get(step), joins.firstFrom(Register.HOOKS_FILED_BEFORE.get(step)));
     }
 
     /**

@@ -88,10 +88,12 @@ public enum Register {
     PART_END_SLOW,
     PART_SPAN_QUICK,
     PART_SPAN_SLOW,
-    /** How many of its hooks in the live forest this partition has gone through, to keep their links beyond the switch. */
+    /** How many of its hooks this partition has gone through, to keep their links beyond the switch. It outlives their forest. */
     HOOKS_FILED,
     /** The last fence at which it has removed outdated ones of those. */
-    HOOKS_DROPPED_AT;
+    HOOKS_DROPPED_AT,
+    /** The number of an {@link Era} that all hooks which it has gone through are before. */
+    HOOKS_FILED_BEFORE;
 
     /** A register's number, which is also its slot, and its value. */
     static final TableSpec TABLE = new TableSpec("forest-registers", 2).startingEmpty();
