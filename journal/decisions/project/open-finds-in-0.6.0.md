@@ -9,13 +9,10 @@ These are leads that nobody has run to a result. All are from reading, unless th
 - A repeated `POST /v1/restore` that is stuck in a paused node is now checked against a finished restore, but no test shows that.
 - In upgrades on busy cores, [one restart of nine](../../bugs/cluster/leads-on-settings-and-backups.md#a-slow-restart-in-an-upgrade) took 75 s.
 - A backup through an upgraded node once warned that options differed, although all nodes had the same `--expire`. That was before a later fix to the upgrade.
-- A rebuild that finishes on a node of 0.5.0 may leave `HOOKS_FILED` stale.
 
 ## Ingest and closing
 
-- Repeating the key of a finished retraction with `deny` may deny the account again, after somebody has allowed it.
 - A job's `future` record that is sent alone may count twice when its file is sent again with restamping.
-- A cut of two nodes' HTTP ports may make a writer lapse.
 - Nobody has tried the console with roles, or programs that follow the documents of 0.4.0.
 
 ## Retractions
