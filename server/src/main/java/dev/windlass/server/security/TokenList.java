@@ -19,7 +19,8 @@ import tools.jackson.databind.json.JsonMapper;
  * The tokens that are not revoked, as the metadata holds them. A node's file of first tokens has the same form.
  *
  * @param adopted the hashes of first tokens that no start of a node may bring in: those ever taken in, so that a revoked
- *     one does not come back, and those that were replaced. A node's file has only the latter.
+ *     one does not come back, and those that were replaced. A node's file has only the latter. A cluster's list starts with
+ *     those that it began with, one for each role.
  */
 record TokenList(int format, List<Token> tokens, List<String> adopted) {
     static final int MAX_TOKENS = 1_000;
@@ -132,13 +133,14 @@ record TokenList(int format, List<Token> tokens, List<String> adopted) {
 
     /**
      * Revokes what a first token among these may have made, which is every token but the first ones. Only the first admin can make
-     * any, so nothing goes while that is another.
+     * any, so nothing goes while the cluster has the one that it began with, and that is another.
      */
     TokenList withoutOffspringOf(List<String> hashes, @Nullable String spared) {
         Predicate<Token> isFirst = token -> adopted.contains(token.sha256());
+        List<String> original = adopted.stream().limit(Role.values().length).toList();
         boolean isSound = hashes.stream().noneMatch(adopted::contains)
                 || tokens.stream()
-                        .filter(isFirst)
+                        .filter(token -> original.contains(token.sha256()))
                         .anyMatch(token -> token.roles().contains(Role.ADMIN) && !hashes.contains(token.sha256()));
         return isSound
                 ? this

@@ -7,6 +7,8 @@ import dev.windlass.knownbugs.KnownBug;
 import dev.windlass.server.http.User;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RevocationsTest {
     private final Token first = new Token("first-admin", List.of(Role.ADMIN), 0, Secrets.hash(Secrets.create()));
@@ -34,6 +36,24 @@ class RevocationsTest {
         assertThat(register.read().tokens()).containsExactly(operator);
         assertThatThrownBy(() -> revocations.requireInForce(new User("ann", true), revoked))
                 .hasMessageContaining("hold on every node");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void whatAReplacedFirstAdminMayHaveMadeGoesIfItHasEverWorkedHere(boolean hasWorked) throws InterruptedException {
+        Token read = new Token("first-read", List.of(Role.READ), 0, Secrets.hash(Secrets.create()));
+        Token ingest = new Token("first-ingest", List.of(Role.INGEST), 0, Secrets.hash(Secrets.create()));
+        Token successor = new Token("first-admin", List.of(Role.ADMIN), 1, Secrets.hash(Secrets.create()));
+        Token made = new Token("reports", List.of(Role.READ), 2, Secrets.hash(Secrets.create()));
+        TokenList leaked = TokenList.of(List.of(read, ingest, first));
+        TokenList renewed = TokenList.of(List.of(read, ingest, successor)).replacing(leaked);
+        register.update(
+                list -> list.adopting(hasWorked ? leaked : renewed).with(made).adopting(renewed));
+
+        revocations.restore(new User("first-admin", true), revoked);
+
+        assertThat(register.read().tokens())
+                .isEqualTo(hasWorked ? List.of(read, ingest, successor) : List.of(read, ingest, successor, made));
     }
 
     @Test
