@@ -23,7 +23,7 @@ import picocli.CommandLine.Mixin;
  */
 final class NamedIds {
     /** What is left of a list that was split in the wrong places, or not at all. */
-    private static final Pattern BADLY_SPLIT = Pattern.compile("[\r\n]|^\\h|[\\h,;]$|^\".*\"$");
+    private static final Pattern BADLY_SPLIT = Pattern.compile("[\r\n,;]|^\\h|\\h$|^\".*\"$");
 
     @Mixin
     private LiteralIds literal = new LiteralIds();

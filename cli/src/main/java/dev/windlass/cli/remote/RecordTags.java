@@ -26,6 +26,9 @@ final class RecordTags implements RecordParser {
     /** Anything else may be a record in a form that is not read, and could mark a deletion. */
     private static final Pattern PLAIN_TEXT = Pattern.compile("(?!\\s*null\\s*$)[^{\\p{Cc}\ufffd]*+\\s*");
 
+    /** How a key begins that is a JSON array, or a row that Kafka Connect has printed. An IPv6 address in brackets is neither. */
+    private static final Pattern WRAPPED = Pattern.compile("\\[\\s*([\"{]|-?[0-9.]+\\s*[,\\]])|Struct\\{");
+
     /** Kafka Connect may wrap a tombstone, and this is then null. */
     private static final JsonFields PAYLOAD = new JsonFields(List.of("payload"));
 
@@ -125,7 +128,7 @@ final class RecordTags implements RecordParser {
     }
 
     /** A key in JSON or in binary would give the tag to an id that no link has. */
-    private static String textOf(byte[] key) {
+    private String textOf(byte[] key) {
         String refusal =
                 "The key is not an account's id as plain text. Give --account if the record has it in a JSON field";
         try {
@@ -133,6 +136,7 @@ final class RecordTags implements RecordParser {
             if (text.isEmpty()
                     || text.startsWith("{")
                     || text.startsWith("\"")
+                    || (WRAPPED.matcher(text).lookingAt() && !ids.literal().include(text))
                     || text.chars().anyMatch(Character::isISOControl)) {
                 throw new IllegalArgumentException(refusal);
             }

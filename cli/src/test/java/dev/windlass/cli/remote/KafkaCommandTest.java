@@ -395,6 +395,22 @@ class KafkaCommandTest {
         return Stream.concat(texts, Stream.of(overlongUtf8, utf16));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"['cust:5']", "[5]", "[5, 'eu']", "Struct{id=cust:6}"})
+    void aKeyThatAConnectorHasWrappedIsNoAccount(String key) {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> contentOf(key, "{}", "--tag=t"))
+                .withMessageContaining("--account");
+        assertThatIllegalArgumentException().isThrownBy(() -> contentOf(key, null, "--tag=t"));
+        assertThat(contentOf(key, "{}", "--tag=t", "--literal-ids")).isEqualTo(new TagChange(json(key), true));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"[2001:db8::1]", "[old] ann", "Structure"})
+    void aKeyThatOnlyBeginsLikeOneIsAnAccount(String key) {
+        assertThat(contentOf(key, "{}", "--tag=t")).isEqualTo(new TagChange(key, true));
+    }
+
     private static LinkParser parser(String... options) {
         return (LinkParser) anyParser(options);
     }

@@ -46,9 +46,13 @@ class NamedIdsIT {
         url = "http://127.0.0.1:" + cluster.port();
         try (WindlassClient client = new WindlassClient(List.of(URI.create(url)), ClientOptions.defaults())) {
             assertThat(client.send(Batch.of(
-                                    "odd", List.of(new Link("card:1", "odd\r", 0), new Link("card:1", "odd:7.0", 0))))
+                                    "odd",
+                                    List.of(
+                                            new Link("card:1", "odd\r", 0),
+                                            new Link("card:1", "odd:7.0", 0),
+                                            new Link("card:1", "odd, too", 0))))
                             .accepted())
-                    .isEqualTo(2);
+                    .isEqualTo(3);
             client.watchlist("w").add(List.of("card:1"));
         }
         cluster.publish(0);
@@ -61,7 +65,17 @@ class NamedIdsIT {
 
     @ParameterizedTest
     @ValueSource(
-            strings = {"card:1\r", "\ufeffcard:1", "card:1.0", "card:1\ncard:2", "card:1,", "\"card:1\"", "null\r"})
+            strings = {
+                "card:1\r",
+                "\ufeffcard:1",
+                "card:1.0",
+                "card:1\ncard:2",
+                "card:1,",
+                "card:1,card:2",
+                "card:1;card:2",
+                "\"card:1\"",
+                "null\r"
+            })
     void aDamagedIdStopsACommandBeforeItChangesAnything(String id) {
         String before = windlass("retractions").out() + windlass("deny-list").out();
 
@@ -76,7 +90,7 @@ class NamedIdsIT {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"odd\r", "odd:7.0"})
+    @ValueSource(strings = {"odd\r", "odd:7.0", "odd, too"})
     void anIdThatTheClusterHasCanBeNamed(String id) {
         assertThat(COMMANDS)
                 .allSatisfy(
