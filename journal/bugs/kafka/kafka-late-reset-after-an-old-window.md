@@ -15,8 +15,9 @@
 | Trouble | Mend |
 |---|---|
 | Retention has cut nearly every topic, so the source would first ask for `--from offsets`, and that also consents to a late reset. | The reset is checked before the deletion, in every branch. |
-| The search runs between two polls. If it outlasts `max.poll.interval.ms`, Kafka takes the partition away, and the source would search again for ever. | `LinkSearch` remembers a search that found nothing. |
 | With `--from offsets` the search was made, and its result ignored. | It is left out. |
+
+**A wrong guess.** The search runs between two polls, so Kafka takes the partition away if it outlasts `max.poll.interval.ms`. I expected the source to search again for ever, and had it remember its searches. The test of that passed without the memory, since a feed sends its first bookmark before the next poll. The memory is gone, and the test stays.
 
 **Cost.** Such a restore reads the log up to the offset once more, and needs `--from offsets` if Kafka has deleted any record. An old link that was rejected as `future` looks like one that the backup lacks, and stops the source too.
 

@@ -216,9 +216,16 @@ final class Beginning {
 
     /** Returns the first offset between two whose links are not before a time, or else the second. With consent to skip any, it does not look. */
     private long firstLinkFrom(long time, long from, long until) throws InterruptedException {
-        return means.settings().believesOffsets()
-                ? until
-                : means.search().firstFrom(time, partition, records, from, until);
+        for (long next = from; next < until && !means.settings().believesOffsets(); ) {
+            List<Entry> entries = Entry.of(records.head(next, until), means.parser());
+            for (Entry entry : entries) {
+                if (entry.time() >= time) {
+                    return entry.record().offset();
+                }
+            }
+            next = entries.isEmpty() ? until : entries.getLast().record().offset() + 1;
+        }
+        return until;
     }
 
     /** Returns nothing if the log is not the one that was read. */

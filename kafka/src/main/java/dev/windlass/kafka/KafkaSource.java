@@ -154,7 +154,6 @@ public final class KafkaSource {
                     new Readers(keys, settings.live()),
                     closer,
                     probe,
-                    new LinkSearch(parser),
                     topics,
                     commits,
                     parser,

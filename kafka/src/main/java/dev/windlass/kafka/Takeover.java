@@ -46,7 +46,6 @@ final class Takeover {
             Readers readers,
             Closer closer,
             LogProbe probe,
-            LinkSearch search,
             Topics topics,
             Commits commits,
             RecordParser parser,

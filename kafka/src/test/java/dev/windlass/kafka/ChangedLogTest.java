@@ -403,7 +403,6 @@ class ChangedLogTest extends SourceFixture {
                     new Readers(keys, settings.live()),
                     closer,
                     probe,
-                    new LinkSearch(parser),
                     topics,
                     old,
                     parser,
