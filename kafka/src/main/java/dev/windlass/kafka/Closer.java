@@ -195,13 +195,14 @@ final class Closer {
             }
             storedHold.recall();
             long firstOpen = firstOpenWindow(clock.millis(), waitedNanos, isStarting);
+            // A mark holds nothing on the manual clock. But other groups read it, and it must be in place when the
+            // cluster goes live.
+            writer.markAt(firstOpen, cluster);
             if (cluster.isOnManualClock()) {
                 convoy.advance(firstOpen, watermark.holdsNothing(), cluster, this::closeBefore);
             } else if (cluster.startOf(firstOpen) > openFrom()) {
                 statusDueNanos = System.nanoTime();
             }
-            // A mark does nothing on the manual clock, but must be in place when the cluster goes live.
-            writer.markAt(firstOpen, cluster);
             writer.succeed(topics, keys);
             if (countsForGroup) {
                 storedHold.store();

@@ -89,22 +89,32 @@ public final class Convoy {
                 new Keys(client, Keys.prefixOf(writer), writer, /* tag= */ null), client, /* mayMissGroups= */ false);
     }
 
-    /** Takes the first window that this group needs, and hands on the window before which it may close all now. */
+    /** Takes the first window that this group needs, and hands on the window before which it may close all now. Its mark must be there already. */
     void advance(long own, boolean isIdle, Status cluster, LongConsumer closeBefore) {
         if (!cluster.restored()) {
             closeBefore.accept(own);
         } else if (System.nanoTime() - dueNanos >= 0 && !Beginning.mayBeRestoring(cluster, backups)) {
-            closeBefore.accept(passedByIngests(limit(own, cluster), cluster));
-            // Only now, since a full cluster may take no key until a window has closed.
-            try {
+            if (cluster.ready()) {
+                // Before any window closes by it, or the others would take this group for given up.
                 store(own, isIdle);
-            } catch (WindlassException e) {
-                // A source joins its group only after a whole look, and a full cluster needs it to.
-                if (cluster.ready() || e.status() != WindlassException.NO_ANSWER) {
-                    throw e;
-                }
+            }
+            closeBefore.accept(passedByIngests(limit(own, cluster), cluster));
+            if (!cluster.ready()) {
+                storeIfTaken(own, isIdle);
             }
             dueNanos = System.nanoTime() + INTERVAL.toNanos();
+        }
+    }
+
+    /** A full cluster may take no key until a window has closed. The group's mark speaks for it meanwhile. */
+    private void storeIfTaken(long window, boolean isIdle) {
+        try {
+            store(window, isIdle);
+        } catch (WindlassException e) {
+            // A source joins its group only after a whole look, and a full cluster needs it to.
+            if (e.status() != WindlassException.NO_ANSWER) {
+                throw e;
+            }
         }
     }
 
@@ -114,7 +124,7 @@ public final class Convoy {
         if (own > firstOpen && awaitsUnlistedGroups(firstOpen)) {
             return firstOpen;
         }
-        Wait slowest = own > firstOpen ? slowestOther(own, firstOpen) : Wait.NONE;
+        Wait slowest = own > firstOpen ? slowestOther(own, firstOpen, cluster) : Wait.NONE;
         note(slowest.window() < own ? slowest : Wait.NONE, cluster);
         return Math.min(own, slowest.window());
     }
@@ -156,7 +166,7 @@ public final class Convoy {
         }
     }
 
-    private Wait slowestOther(long own, long firstOpen) {
+    private Wait slowestOther(long own, long firstOpen, Status cluster) {
         if (!knowsBackup) {
             Readers.listed(keys::backedUp, 0).forEach(group -> groups.put(group.prefix(), group));
             knowsBackup = true;
@@ -168,12 +178,23 @@ public final class Convoy {
         Wait slowest = Wait.NONE;
         for (Reader group : groups.values()) {
             long needed = group.prefix().equals(keys.prefix()) ? own : neededBy(group, own);
+            if (needed < firstOpen) {
+                needed = markedBy(group, cluster);
+            }
             // Whoever has closed a group's window has given up on it.
             if (needed >= firstOpen && needed < slowest.window()) {
                 slowest = new Wait(group.writer(), needed);
             }
         }
         return slowest;
+    }
+
+    /** Returns the window of a group's mark, or -1. */
+    private long markedBy(Reader group, Status cluster) {
+        return writers.list().stream()
+                .filter(writer -> writer.name().equals(group.writer()))
+                .mapToLong(writer -> cluster.windowOf(writer.mark()))
+                .reduce(-1, Math::max);
     }
 
     private long neededBy(Reader group, long wanted) {

@@ -588,6 +588,7 @@ class RestoredClusterTest extends SourceFixture {
         start(Duration.ZERO, NEVER);
 
         await(() -> cluster.firstOpenWindow() > 1);
+        assertThat(cluster.latestMarkedWindow()).isEqualTo(5);
         assertThat(cluster.firstOpenWindow()).isEqualTo(5);
     }
 
