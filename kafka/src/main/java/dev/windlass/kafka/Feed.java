@@ -60,6 +60,7 @@ final class Feed {
     private final FirmTime firmTime;
     private final OwedLetters owed;
     private final LostRejections lost;
+    private final RestoredRetractions retractions;
     private final long maxBytes;
 
     /** The records from the bookmark on, and so those of the parcel first. */
@@ -84,7 +85,13 @@ final class Feed {
 
     private boolean ended;
 
-    Feed(TopicPartition partition, Takeover.Start start, Duration grace, long maxBytes) {
+    Feed(
+            TopicPartition partition,
+            Takeover.Start start,
+            Duration grace,
+            RestoredRetractions retractions,
+            long maxBytes) {
+        this.retractions = retractions;
         this.maxBytes = maxBytes;
         this.partition = partition;
         log = start.log();
@@ -94,7 +101,7 @@ final class Feed {
         lost = start.lost();
         position = bookmark.position();
         firmTime = new FirmTime(bookmark.times(), grace.toMillis());
-        parcel = new Parcel(bookmark.next(List.of(), position), List.of());
+        parcel = new Parcel(bookmark.next(List.of(), position));
     }
 
     int partition() {
@@ -247,7 +254,9 @@ final class Feed {
         if (parcel != null || !hasCommitted() || owed.fills(bookmark.rejections())) {
             return;
         }
-        List<Entry> batch = List.copyOf(parsed.subList(0, recordsOfNextBatch(share, cluster, isDue)));
+        RestoredRetractions.Cut cut =
+                retractions.cut(bookmark, parsed.subList(0, recordsOfNextBatch(share, cluster, isDue)), cluster);
+        List<Entry> batch = List.copyOf(parsed.subList(0, cut.records()));
         Position end = batch.isEmpty()
                 ? bookmark.position()
                 : Position.after(batch.getLast().record());
@@ -255,7 +264,7 @@ final class Feed {
             end = position;
         }
         if (end.offset() > bookmark.offset()) {
-            parcel = new Parcel(bookmark.next(batch, end), batch);
+            parcel = new Parcel(bookmark.next(batch, end), batch, cut.window());
         }
     }
 
@@ -310,7 +319,7 @@ final class Feed {
         if (!mayRest()) {
             return false;
         }
-        parcel = new Parcel(bookmark.next(List.of(), bookmark.position()), List.of());
+        parcel = new Parcel(bookmark.next(List.of(), bookmark.position()));
         return true;
     }
 

@@ -25,6 +25,7 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RetriableException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -68,6 +69,9 @@ final class Feeds implements ConsumerRebalanceListener {
     private final Map<TopicPartition, Halt> halted = new LinkedHashMap<>();
 
     private long firstHaltNanos;
+
+    /** Null until a partition has been opened, which shows that no restore is under way. */
+    private @Nullable RestoredRetractions retractions;
 
     /** What has gone wrong with partitions since {@link #takeProblems}. */
     private final List<String> problems = new ArrayList<>();
@@ -237,8 +241,11 @@ final class Feeds implements ConsumerRebalanceListener {
             if (start.hasLostRecords()) {
                 losses.incrementAndGet();
             }
+            if (retractions == null) {
+                retractions = RestoredRetractions.of(means.client(), means.closer(), means.settings());
+            }
             consumer.seek(partition, start.bookmark().offset());
-            Feed feed = new Feed(partition, start, means.settings().grace(), bytesPerFeed);
+            Feed feed = new Feed(partition, start, means.settings().grace(), retractions, bytesPerFeed);
             if (means.closer().cluster().restored()) {
                 feed.firmTime().replayFrom(means.closer().openFrom());
             }

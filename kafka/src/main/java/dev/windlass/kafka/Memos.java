@@ -68,12 +68,20 @@ final class Memos {
 
     /** Takes in the windows that a bookmark's batch has gone to. It must come before the next turn. */
     Bookmark noteWindows(Bookmark stored, Delivery.Judgement judgement) {
-        Supplier<String> place = () -> {
-            Turn before = get(Long.toString((stored.turn() - 1) % KEYS));
-            return before.number() == stored.turn() - 1 ? Place.wordIn(before.memo()) : Place.UNKNOWN;
-        };
-        return stored.with(add(stored.milestones(), "milestone-", Milestones.KEYS, judgement.chosenWindow(), place))
+        Supplier<String> place = () -> placeBefore(stored);
+        return noteChosenWindow(stored, judgement.chosenWindow())
                 .reaching(add(stored.reach(), "reach-", Milestones.REACH_KEYS, judgement.reachedWindow(), place));
+    }
+
+    /** Takes in a window that has been chosen for a bookmark's batch. If that is yet to be sent, none of its links goes to an earlier one. */
+    Bookmark noteChosenWindow(Bookmark bookmark, long window) {
+        return bookmark.with(
+                add(bookmark.milestones(), "milestone-", Milestones.KEYS, window, () -> placeBefore(bookmark)));
+    }
+
+    private String placeBefore(Bookmark bookmark) {
+        Turn before = get(Long.toString((bookmark.turn() - 1) % KEYS));
+        return before.number() == bookmark.turn() - 1 ? Place.wordIn(before.memo()) : Place.UNKNOWN;
     }
 
     /** Does the same for records of which it is known only that the cluster has chosen no later window for them. */

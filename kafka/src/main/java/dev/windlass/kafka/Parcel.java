@@ -14,10 +14,18 @@ final class Parcel {
 
     private final Bookmark bookmark;
     private final List<Entry> entries;
+    private final long earliestWindow;
     private @Nullable Future<Outcome> attempt;
     private @Nullable RuntimeException failure;
 
-    Parcel(Bookmark bookmark, List<Entry> entries) {
+    /** Makes one with no records. */
+    Parcel(Bookmark bookmark) {
+        this(bookmark, List.of(), 0);
+    }
+
+    /** Links for windows before {@code earliestWindow} are restamped to that. */
+    Parcel(Bookmark bookmark, List<Entry> entries, long earliestWindow) {
+        this.earliestWindow = earliestWindow;
         this.bookmark = bookmark;
         this.entries = entries;
     }
@@ -30,7 +38,7 @@ final class Parcel {
     void send(Delivery delivery, DeadLetters deadLetters, ExecutorService senders) {
         if (attempt == null) {
             attempt = senders.submit(() -> {
-                Bookmark stored = delivery.memos().shelve(bookmark);
+                Bookmark stored = delivery.memos().shelve(delivery.memos().noteChosenWindow(bookmark, earliestWindow));
                 Judgement judgement = delivery.judge(stored, entries);
                 Bookmark noted = delivery.memos().noteWindows(stored, judgement);
                 // Only now, so that an outage of the cluster does not write the same letters at every attempt.

@@ -34,7 +34,7 @@ class FeedTest {
                 new OwedLetters(0, 0, 0),
                 new LostRejections(memos),
                 /* hasLostRecords= */ false);
-        feed = new Feed(new TopicPartition("links", 0), taken, Duration.ZERO, 1 << 20);
+        feed = new Feed(new TopicPartition("links", 0), taken, Duration.ZERO, RestoredRetractions.NONE, 1 << 20);
         var empty = new Delivery.Judgement(new long[0], 0, 0, List.of(), 0, 0);
         feed.settle(new Parcel.Outcome(taken.bookmark(), empty, new DeadLetters.Posting(false, null)), 0);
     }

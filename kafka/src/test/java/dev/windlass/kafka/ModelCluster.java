@@ -73,6 +73,9 @@ final class ModelCluster implements AutoCloseable {
     /** While this window is open, the cluster is not ready, and no group can store its pace. */
     volatile long lastWindowOfShortage = -1;
 
+    /** The {@code until} of each pending retraction. */
+    volatile List<Long> retractedUntil = List.of();
+
     volatile boolean isDown;
     volatile boolean hasRunRelease5;
     volatile long clockLeadMillis;
@@ -97,6 +100,7 @@ final class ModelCluster implements AutoCloseable {
     private final HttpServer server;
     private final Map<String, Decided> decided = new HashMap<>();
     private final List<String> accepted = new ArrayList<>();
+    private final List<String> stamps = new ArrayList<>();
     private long firstOpenWindow;
     private boolean onWallClock;
     private int unsureAnswers;
@@ -117,6 +121,11 @@ final class ModelCluster implements AutoCloseable {
     /** Returns the src of every accepted link, and each change of a tag with its sign, as often as it was counted. */
     synchronized List<String> accepted() {
         return List.copyOf(accepted);
+    }
+
+    /** Returns {@code SRC@TIME} for every accepted link, with the time at which it counts. */
+    synchronized List<String> stamps() {
+        return List.copyOf(stamps);
     }
 
     synchronized long firstOpenWindow() {
@@ -179,6 +188,7 @@ final class ModelCluster implements AutoCloseable {
         firstOpenWindow = window + 1;
         decided.clear();
         accepted.clear();
+        stamps.clear();
         heldWindows.clear();
     }
 
@@ -283,6 +293,13 @@ final class ModelCluster implements AutoCloseable {
                 reply(exchange, 200, Map.of("number", known.turn(), "memo", known.memo()));
             }
             case "/v1/writers" -> reply(exchange, 200, Map.of("writers", otherWriters));
+            case "/v1/removals" -> {
+                StringBuilder csv = new StringBuilder("retraction,state,by,from,to,digest,until\n");
+                retractedUntil.forEach(until -> csv.append("r,pending,seen,0,%d,,%d\n".formatted(until, until)));
+                csv.append(exchange.getRequestHeaders().getFirst("Windlass-End-Mark"))
+                        .append('\n');
+                reply(exchange, 200, csv.toString().getBytes(UTF_8));
+            }
             case "/v1/watermark" -> {
                 firstOpenWindow = Math.max(
                         firstOpenWindow, JSON.readTree(body).get("time").asLong() / WINDOW_MILLIS);
@@ -406,6 +423,7 @@ final class ModelCluster implements AutoCloseable {
                 rejected.add(Map.of("index", index, "reason", "denied"));
             } else {
                 accepted.add(links.get(index)[0]);
+                stamps.add(links.get(index)[0] + "@" + Math.max(time, firstOpenWindow * WINDOW_MILLIS));
                 if (restamps && time < firstOpenWindow * WINDOW_MILLIS) {
                     restamped.add(Map.of("index", index, "time", firstOpenWindow * WINDOW_MILLIS));
                 }
@@ -424,7 +442,7 @@ final class ModelCluster implements AutoCloseable {
     }
 
     private static void reply(HttpExchange exchange, int status, Object value) throws IOException {
-        byte[] bytes = JSON.writeValueAsBytes(value);
+        byte[] bytes = value instanceof byte[] raw ? raw : JSON.writeValueAsBytes(value);
         exchange.sendResponseHeaders(status, bytes.length);
         exchange.getResponseBody().write(bytes);
         exchange.close();
