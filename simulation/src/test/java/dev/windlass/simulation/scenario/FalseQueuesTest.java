@@ -1,0 +1,105 @@
+package dev.windlass.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.windlass.engine.ClockMode;
+import dev.windlass.engine.WindowSummary;
+import dev.windlass.engine.WriterTerms;
+import dev.windlass.knownbugs.KnownBug;
+import dev.windlass.simulation.check.Writer;
+import dev.windlass.simulation.workload.Sums;
+import java.time.Duration;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
+import org.junit.jupiter.api.Test;
+
+/** Whose old batches are taken for the head of a plain sender's queue while a node is dead. No client calls that node. */
+class FalseQueuesTest {
+    private static final int VICTIM = 4;
+    private static final String LAG = "the lag that one dead node causes";
+
+    private final Scenario s = new Scenario(1);
+    private int writers;
+
+    @Test
+    void writersThatSendThePresentAddNothingToTheCostOfADeadNode() {
+        assertUsualLagBeside(client -> sendAsNewWriter(client, _ -> now()));
+    }
+
+    /** Each has ended before the next begins, so no mark keeps the window open. */
+    @Test
+    @KnownBug(fails = LAG)
+    void norDoWritersThatSendIntoTheFirstOpenWindow() {
+        assertUsualLagBeside(client -> sendAsNewWriter(client, s.cluster.settings()::startOf));
+    }
+
+    @Test
+    @KnownBug(fails = LAG)
+    void norDoesASenderWhoseRecordsAreAllRestamped() {
+        assertUsualLagBeside(client -> {
+            client.restampLate();
+            client.submitAt(now() - 3_600_000);
+        });
+    }
+
+    /** Such batches are plain, so a name alone must not excuse a batch. */
+    @Test
+    void aQueueIsWaitedForBehindABatchThatNamesAWriterWhichHasEnded() {
+        run(() -> {
+            Writer client = s.clients.writer();
+            client.leaveOut(Set.of(1, 2, 3, VICTIM));
+            sendAsNewWriter(client, _ -> now());
+            s.cluster.crash(VICTIM);
+            s.world.sleep(15_000);
+            long end = s.cluster.settings().startOf(s.cluster.settings().windowOf(now()) + 2);
+            s.world.sleep(end + 2_000 - now());
+            assertThat(client.submitAt(end - 2).accepts(end - 2)).isTrue();
+            s.world.sleep(1_000);
+
+            assertThat(client.submitAt(end - 1).accepts(end - 1))
+                    .as("the queued record is accepted")
+                    .isTrue();
+        });
+    }
+
+    private void sendAsNewWriter(Writer client, LongUnaryOperator timeByPromisedWindow) {
+        String name = "writer-" + writers++;
+        long promised = client.mark(name, 0, WriterTerms.UNCHANGED).promisedFromWindow();
+        client.sayWriter(name);
+        client.submitAt(timeByPromisedWindow.applyAsLong(promised));
+        client.endWriter(name);
+    }
+
+    private void assertUsualLagBeside(Consumer<Writer> send) {
+        run(() -> {
+            Writer client = s.clients.writer();
+            client.leaveOut(Set.of(VICTIM));
+            long window = s.cluster.settings().windowOf(now());
+            s.cluster.crash(VICTIM);
+            long until = now() + 30_000;
+            while (now() < until) {
+                send.accept(client);
+                s.world.sleep(700);
+            }
+            s.clients.publish(window);
+
+            WindowSummary summary = s.cluster.engine(0).summary(window, Duration.ofSeconds(5));
+            assertThat(summary.publishedAt() - summary.dueAt()).as(LAG).isLessThan(17_000);
+        });
+    }
+
+    private void run(Runnable script) {
+        s.clock = ClockMode.WALL;
+        s.grace = Duration.ZERO;
+        s.workload = new Sums(40, 1, 2, false);
+        s.run(() -> {
+            s.world.sleep(5_000);
+            script.run();
+        });
+    }
+
+    private long now() {
+        return s.clients.watermark().now();
+    }
+}
