@@ -16,6 +16,7 @@ The test's three chains, on 64 partitions:
 | 1 thread, 60 runs | | 40 | 20 | | | |
 
 So about one run of the suite in 75 failed, also in 0.5.0. With one thread, each chain took the same supersteps and messages every time. The manual promises no figure, only that supersteps follow the logarithm of the links.
+They do: on 4 threads, 9 chains of 800,000 took 24 or 25, and 9 of 3.2 million took 29 to 32. `ChainsIT` allows 64 on real nodes, which is far outside this spread.
 
 [An earlier fix](hub-test-depended-on-threads.md) had met threads as a cause, and mended only the one class.
 
