@@ -12,11 +12,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Settings that may change between starts change nothing about the windows before. */
 @Timeout(600)
@@ -156,6 +159,25 @@ class ChangedSettingsIT {
                             .at("/parameters/expire")
                             .asString())
                     .isEqualTo("%2A=60000");
+        }
+    }
+
+    /** The nodes leave out a default unless it was named, so {@code never} needs more than its value remembered. */
+    @ParameterizedTest
+    @CsvSource({"*=90d, %2A=7776000000", "never, ''"})
+    void theOptionsOfARunThatWasStoppedBeforeItWasReadyHoldInTheNext(String given, String expected) throws IOException {
+        RunningCluster first = RunningCluster.create(directory, 1, "--clock=manual", "--partitions=1", "--expire=*=3m");
+        first.close();
+        assertThat(first.resumeUntilItSays("resuming", Map.of(), "--expire=" + given))
+                .contains("resuming");
+
+        try (RunningCluster cluster = first.resume()) {
+            cluster.publish(0);
+            assertThat(cluster.get(0, "/v1/backup")
+                            .json()
+                            .at("/parameters/expire")
+                            .asString(""))
+                    .isEqualTo(expected);
         }
     }
 

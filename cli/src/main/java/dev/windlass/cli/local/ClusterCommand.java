@@ -6,6 +6,7 @@ import dev.windlass.cluster.disk.NodeListFile;
 import dev.windlass.cluster.disk.OwnerOnly;
 import dev.windlass.server.Addresses;
 import dev.windlass.server.node.MemoryOption;
+import dev.windlass.server.node.PendingOptions;
 import dev.windlass.server.node.PidFile;
 import dev.windlass.server.node.Settings;
 import dev.windlass.server.node.SettingsCopy;
@@ -78,7 +79,11 @@ public final class ClusterCommand implements Callable<Integer> {
         ClusterDirectory directory = new ClusterDirectory(data);
         DurableFiles.createDirectories(directory.root());
         try (PidFile _ = PidFile.claim(directory.supervisorPidFile(), "The cluster in " + directory.root())) {
-            Optional<Settings> stored = latestSettings(directory);
+            Optional<Settings> lastRun = directory.readSettings();
+            List<SettingsCopy> copies = lastRun.isEmpty() ? List.of() : copiesOfNodes(directory, lastRun.get());
+            PendingOptions earlier = lastRun.isEmpty() ? PendingOptions.NONE : directory.readPendingOptions();
+            // A restore, or nodes that were restarted by hand, may have changed the settings since the last run began.
+            Optional<Settings> stored = lastRun.map(last -> SettingsCopy.latest(last, earlier, copies));
             Optional<NodeList> agreed = new NodeListFile(directory.root()).read();
             Settings settings = CommandFailure.onBadInput(() -> settings(stored, agreed));
             // Before the settings are stored, so that a mistake in the job's name does not become the cluster's.
@@ -97,13 +102,17 @@ public final class ClusterCommand implements Callable<Integer> {
                     secure || Files.exists(directory.credentials().root()),
                     new NodeJvm(memory.bytes(), standbys.arguments()));
             cluster.setZones(zones != null ? zones : directory.readZones());
-            cluster.setNamedOptions(options.named());
+            PendingOptions pending = earlier.plus(options.named(), stored.orElse(settings), settings, copies);
+            cluster.setNamedOptions(pending.options());
             cluster.stopAtExit(() -> {});
             cluster.start();
+            // Only now that the settings are stored, or it would defend the last run's values against newer ones.
+            directory.writePendingOptions(pending);
             System.err.printf(
                     "windlass: %s %d node(s), listed in %s. Ctrl-C stops them.%n",
                     stored.isPresent() ? "resuming" : "starting", cluster.urls().size(), directory.listing());
-            if (awaitReady(cluster, directory, stored)) {
+            if (awaitReady(cluster, directory, stored, earlier)) {
+                directory.writePendingOptions(PendingOptions.NONE);
                 System.out.println("Ready at " + cluster.urls().getFirst());
             }
             cluster.supervise();
@@ -111,31 +120,27 @@ public final class ClusterCommand implements Callable<Integer> {
         return 0;
     }
 
-    /** A restore, or nodes that were restarted by hand, may have changed the settings since the last run began. */
-    private static Optional<Settings> latestSettings(ClusterDirectory directory) throws IOException {
-        Optional<Settings> lastRun = directory.readSettings();
-        if (lastRun.isEmpty()) {
-            return lastRun;
-        }
-        NodeList first = LoopbackPorts.firstList(lastRun.get().nodes(), Addresses.DEFAULT_PORT);
+    private static List<SettingsCopy> copiesOfNodes(ClusterDirectory directory, Settings lastRun) throws IOException {
+        NodeList first = LoopbackPorts.firstList(lastRun.nodes(), Addresses.DEFAULT_PORT);
         NodeList latest = new NodeListFile(directory.root()).read().orElse(first);
         if (latest.version() > 0) {
             first = LoopbackPorts.firstList(
-                    lastRun.get().nodes(), directory.readFirstPort().orElse(Addresses.DEFAULT_PORT));
+                    lastRun.nodes(), directory.readFirstPort().orElse(Addresses.DEFAULT_PORT));
         }
-        List<SettingsCopy> copies = new LocalNodes(directory, first, latest)
+        return new LocalNodes(directory, first, latest)
                 .members().stream()
                         .map(node -> new SettingsCopy(directory.data(node.name())))
                         .toList();
-        return Optional.of(SettingsCopy.latest(lastRun.get(), copies));
     }
 
     /** Settings that the nodes have refused must not be the ones with which the next run resumes. */
-    private static boolean awaitReady(LocalCluster cluster, ClusterDirectory directory, Optional<Settings> before)
+    private static boolean awaitReady(
+            LocalCluster cluster, ClusterDirectory directory, Optional<Settings> before, PendingOptions earlier)
             throws IOException, InterruptedException {
         try {
             return cluster.awaitReady();
         } catch (CommandFailure e) {
+            directory.writePendingOptions(earlier);
             if (before.isPresent()) {
                 directory.writeSettings(before.get());
             }

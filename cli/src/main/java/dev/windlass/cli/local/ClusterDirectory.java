@@ -3,6 +3,7 @@ package dev.windlass.cli.local;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.windlass.cluster.disk.DurableFiles;
+import dev.windlass.server.node.PendingOptions;
 import dev.windlass.server.node.Settings;
 import dev.windlass.server.security.Credentials;
 import dev.windlass.text.CommandFailure;
@@ -69,6 +70,18 @@ record ClusterDirectory(Path root) {
         DurableFiles.replace(settingsFile(), settings.toJson());
     }
 
+    PendingOptions readPendingOptions() throws IOException {
+        Path file = pendingOptionsFile();
+        return Files.exists(file)
+                ? PendingOptions.fromJson(Files.readAllBytes(file), file.toString())
+                : PendingOptions.NONE;
+    }
+
+    void writePendingOptions(PendingOptions pending) throws IOException {
+        DurableFiles.createDirectories(root.resolve("run"));
+        DurableFiles.replace(pendingOptionsFile(), pending.toJson());
+    }
+
     /** Returns the first port of the latest run, if there was one. */
     Optional<Integer> readFirstPort() throws IOException {
         return readNumber("port");
@@ -95,6 +108,10 @@ record ClusterDirectory(Path root) {
 
     private Path settingsFile() {
         return root.resolve("settings.json");
+    }
+
+    private Path pendingOptionsFile() {
+        return root.resolve("run", "pending-options.json");
     }
 
     /** The file is named after the option that it remembers. */

@@ -12,7 +12,7 @@ import org.slf4j.LoggerFactory;
 /** The stored settings with a node's options over them, in its data directory. It serves until the voters can be asked. */
 public record SettingsCopy(Path data) {
     /** Returns the settings of a local cluster's last run, with whatever has changed on all its nodes since that began. */
-    public static Settings latest(Settings lastRun, List<SettingsCopy> nodes) {
+    public static Settings latest(Settings lastRun, PendingOptions pending, List<SettingsCopy> nodes) {
         List<Settings> copies =
                 nodes.stream().flatMap(node -> node.read().stream()).toList();
         if (2 * copies.size() <= nodes.size()) {
@@ -24,7 +24,7 @@ public record SettingsCopy(Path data) {
                     .map(copy -> Choice.of(change.option(), copy))
                     .distinct()
                     .toList();
-            if (!all.contains(Choice.of(change.option(), lastRun))) {
+            if (!all.contains(Choice.of(change.option(), lastRun)) && !pending.replacesAny(all)) {
                 Settings before = latest;
                 latest = all.stream()
                         .map(each -> each.applyTo(before))
