@@ -9,6 +9,7 @@ import dev.windlass.engine.Requester;
 import dev.windlass.engine.platform.Metadata;
 import dev.windlass.fixtures.MemoryMetadata;
 import dev.windlass.server.backup.Description;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -278,13 +279,7 @@ class NodeSettingsTest {
 
     @Test
     void anUpgradeKeepsTheParametersThatCameFromABackupUntilTheyAreChanged(@TempDir Path backup) throws Exception {
-        Map<String, String> parameters =
-                options("--expire=*=90d").forNewCluster(3).job().parameters();
-        Files.writeString(
-                backup.resolve("backup.json"),
-                Files.readString(OLD_BACKUP)
-                        .replaceFirst("\\{ }", JsonMapper.shared().writeValueAsString(parameters)));
-        String forBackup = "--for-backup=" + backup;
+        String forBackup = forBackupThatExpires(backup);
         storeAsOfRelease050("server.settings", "--expire=*=90d");
 
         for (int node : List.of(0, 1, 0, 2)) {
@@ -296,6 +291,66 @@ class NodeSettingsTest {
         running.clear();
         startAll(forBackup);
         assertInForce("--expire=never");
+    }
+
+    @Test
+    void thoseOnWhichTheUpgradedNodesDifferOutlastARestart(@TempDir Path backup) throws Exception {
+        String forBackup = forBackupThatExpires(backup);
+        storeAsOfRelease050("server.settings", "--expire=*=90d");
+        start(0, forBackup);
+        start(1, forBackup);
+        start(2, "");
+        refreshAll();
+        refreshAll();
+        assertThat(running.values()).noneMatch(NodeSettings::isUpgrading);
+
+        start(0, forBackup);
+        start(2, "--expire=*=90d");
+
+        assertInForce("--expire=*=90d");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSlipIsTakenBackThoughTheBackupHasTheSameValue(boolean isUpgraded, @TempDir Path backup) throws Exception {
+        String forBackup = forBackupThatExpires(backup);
+        if (isUpgraded) {
+            storeAsOfRelease050("server.settings", "--expire=*=90d");
+        }
+        startAll(isUpgraded ? forBackup : "--expire=*=90d");
+        refreshAll();
+        startAll(forBackup + " --expire=never");
+        refreshAll();
+        startAll(forBackup);
+
+        for (int node : members) {
+            start(node, forBackup + " --expire=*=90d");
+            start(node, forBackup);
+        }
+
+        assertInForce("--expire=never");
+        assertThat(running.get(0).differences()).isEmpty();
+    }
+
+    @Test
+    void aProposalNeedNotSayWhetherItIsOfTheUpgrade() {
+        Settings stored = options("").forNewCluster(3);
+        SettingsRecord record =
+                SettingsRecord.of(stored, null).after(0, options("--keep=9").forNewCluster(3), false, members);
+        String json = new String(record.toJson(), UTF_8).replace(",\"ofUpgrade\":false", "");
+
+        assertThat(json).doesNotContain("ofUpgrade");
+        assertThat(SettingsRecord.fromJson(json.getBytes(UTF_8))).isEqualTo(record);
+    }
+
+    private static String forBackupThatExpires(Path backup) throws IOException {
+        Map<String, String> parameters =
+                options("--expire=*=90d").forNewCluster(3).job().parameters();
+        Files.writeString(
+                backup.resolve("backup.json"),
+                Files.readString(OLD_BACKUP)
+                        .replaceFirst("\\{ }", JsonMapper.shared().writeValueAsString(parameters)));
+        return "--for-backup=" + backup;
     }
 
     private void storeAsOfRelease050(String key, String given) {

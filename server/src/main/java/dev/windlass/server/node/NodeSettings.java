@@ -97,7 +97,7 @@ final class NodeSettings implements ClusterSettings {
      * options, from its first start until all nodes have agreed. During the upgrade, so do the parameters of its last start, since none are stored yet.
      */
     private void inheritParameters() {
-        List<Choice> proposed = record().proposedBy(node);
+        List<Choice> proposed = record().proposedAtUpgradeBy(node);
         if (record().awaitsUpgradeOf(node)) {
             inherited = options.parametersOfBackup();
         } else if (record().isUpgrading()) {

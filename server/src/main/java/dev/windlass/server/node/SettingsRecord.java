@@ -12,7 +12,9 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -34,8 +36,12 @@ record SettingsRecord(
     private static final String SOURCE = "The cluster's record of its settings";
     private static final int MOST_NODES_NAMED = 10;
 
-    /** A node that is down may have been given other options since. So once all back a change, each confirms it while it runs. */
-    record Proposal(Choice choice, SortedSet<Integer> nodes, SortedSet<Integer> confirmedBy) {}
+    /**
+     * A node that is down may have been given other options since. So once all back a change, each confirms it while it runs.
+     *
+     * @param ofUpgrade whether it was first made during the upgrade from 0.5.0. A record without it reads as false.
+     */
+    record Proposal(Choice choice, SortedSet<Integer> nodes, SortedSet<Integer> confirmedBy, boolean ofUpgrade) {}
 
     /** The nodes that have entered their options since the cluster was founded, or since its upgrade from 0.5.0 began. One may have gone back after a trial, so each confirms the end of an upgrade too. */
     record Beginning(boolean upgrade, SortedSet<Integer> heard, SortedSet<Integer> confirmedBy) {
@@ -53,7 +59,8 @@ record SettingsRecord(
         List<Choice> own = Choice.between(settings, wanted);
         Map<Choice, Proposal> all = new LinkedHashMap<>();
         proposals.forEach(each -> all.put(each.choice, each));
-        own.forEach(choice -> all.putIfAbsent(choice, new Proposal(choice, new TreeSet<>(), new TreeSet<>())));
+        own.forEach(choice ->
+                all.putIfAbsent(choice, new Proposal(choice, new TreeSet<>(), new TreeSet<>(), isUpgrading())));
         SortedSet<Integer> nowWaiting = marking(waiting, node, waits, members);
         // The link store changes the job's state, which no running engine can follow. Nothing expires without it.
         boolean staysWithoutStore = settings.lacksLinkStore() && !nowWaiting.containsAll(members);
@@ -69,7 +76,7 @@ record SettingsRecord(
             if (isAgreed && (isStore || confirmedBy.containsAll(members))) {
                 next = each.choice.applyTo(next);
             } else if (!backers.isEmpty()) {
-                open.add(new Proposal(each.choice, backers, confirmedBy));
+                open.add(new Proposal(each.choice, backers, confirmedBy, each.ofUpgrade));
             }
         }
         return new SettingsRecord(
@@ -104,9 +111,10 @@ record SettingsRecord(
         return beginning != null && beginning.upgrade && !beginning.heard.contains(node);
     }
 
-    List<Choice> proposedBy(int node) {
+    /** Returns what a node has proposed during the upgrade, as far as that is still open. */
+    List<Choice> proposedAtUpgradeBy(int node) {
         return proposals.stream()
-                .filter(each -> each.nodes.contains(node))
+                .filter(each -> each.ofUpgrade && each.nodes.contains(node))
                 .map(Proposal::choice)
                 .toList();
     }
@@ -165,7 +173,8 @@ record SettingsRecord(
     static SettingsRecord fromJson(byte[] json) {
         Settings settings = Settings.fromJson(json, SOURCE);
         try {
-            JsonMapper mapper = JsonMapper.shared();
+            ObjectReader mapper =
+                    JsonMapper.shared().reader().without(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES);
             JsonNode tree = mapper.readTree(json);
             return new SettingsRecord(
                     settings,
