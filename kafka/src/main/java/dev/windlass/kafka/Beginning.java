@@ -22,6 +22,9 @@ final class Beginning {
     private static final String BEGAN = "began";
     private static final String FIRST_PARTITIONS = "first-partitions";
 
+    /** With a topic's id, it is the name under which a backup has the writer of a group with places in that topic. */
+    private static final String TOPIC = "kafka-topic-";
+
     /** Where reading starts. */
     record Start(long offset, Floors floors) {}
 
@@ -73,6 +76,7 @@ final class Beginning {
         boolean isAdded = cluster.restored() && partition.partition() >= firstPartitionCount();
         if (saved.memo().isEmpty() || (saved.number() == 0 && isAdded)) {
             requireNoneSkipped(offset, isByTool);
+            requireConsentToNewGroup();
             return new Start(offset, floorsFrom(0));
         }
         long lackedFrom = cluster.startOf(saved.number());
@@ -105,9 +109,9 @@ final class Beginning {
             if (place.isPresent()) {
                 requireConsentToDeletion(hasAllBefore, logStart);
             }
-            // Offsets expire, so a group of tags that has none need not be new.
-            boolean mayRepeatTags = !readsLinks && offset < records.logEnd();
-            if (isByTool || saved.number() > 0 || mayRepeatTags) {
+            // Offsets expire and names change, so a group that has none need not be new.
+            boolean needsPlace = (!readsLinks || means.settings().restamps()) && offset < records.logEnd();
+            if (isByTool || saved.number() > 0 || needsPlace) {
                 requireConsentToUnknownPlace();
             } else if (offset > logStart && means.settings().start() instanceof OffsetSpec.LatestSpec) {
                 requireConsent(
@@ -256,6 +260,28 @@ final class Beginning {
             requireConsent(
                     cause
                             + "So links that were restamped after the backup will get letters as late, like those that it has. To go on all the same");
+        }
+    }
+
+    /** Places go by a group's name. Only an operator knows whether this one takes over from the backup's, or reads the topic another way. */
+    private void requireConsentToNewGroup() {
+        String harm;
+        if (means.parser().tag() != null) {
+            harm =
+                    "changes that the backup has would apply again, unless the offsets name exactly the first that it lacks";
+        } else if (means.settings().restamps()) {
+            harm = "links that were restamped after the backup would get letters as late";
+        } else if (means.settings().start() instanceof OffsetSpec.LatestSpec) {
+            harm = "--from latest would skip records that the backup lacks";
+        } else {
+            return;
+        }
+        Turn other = cluster.restored() ? keys.backedUp(TOPIC + means.commits().topicId()) : new Turn(0, "");
+        if (other.number() > 0 && !isPast(keys, cluster)) {
+            requireConsent(
+                    ("The cluster's backup does not know group '%s', but has the places of another in %s, whose writer is %s. If this one takes over from that, %s. "
+                                    + "So reset that group, and give its name as --group. If this one is new, or to go on all the same")
+                            .formatted(means.commits().group(), partition.topic(), other.memo(), harm));
         }
     }
 

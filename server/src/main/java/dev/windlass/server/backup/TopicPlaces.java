@@ -40,6 +40,10 @@ import java.util.stream.Stream;
  */
 public record TopicPlaces(Function<String, KeyState> keys, long window, long windowMillis) {
     private static final String LATER_REACH = "-later-reach";
+
+    /** With a topic's id, it names the writer of the newest group that has places in that topic. Those of tags are apart. */
+    private static final String TOPIC = "kafka-topic-";
+
     private static final Pattern WRITER_OF_A_GROUP = Pattern.compile("kafka-[\\w-]+\\.[\\w-]{22}");
     private static final int BATCH_KEYS = 32;
     static final int MILESTONE_KEYS = 1 << 17;
@@ -66,12 +70,16 @@ public record TopicPlaces(Function<String, KeyState> keys, long window, long win
         String writer() {
             return SavedTurns.writerIn(entry);
         }
+
+        String topicId() {
+            return entry.substring(entry.lastIndexOf('.') + 1);
+        }
     }
 
     private record Partition(String name, boolean readsTags) {}
 
     /**
-     * Returns what a backup of the window keeps: each partition's place, and the list of the groups that windows wait for.
+     * Returns what a backup of the window keeps: each partition's place, a group of each topic, and the list of the groups that windows wait for.
      *
      * @param inherited what this cluster's own backup kept
      * @param writers the names of those that are registered
@@ -91,6 +99,13 @@ public record TopicPlaces(Function<String, KeyState> keys, long window, long win
                 .gather(Gatherers.mapConcurrent(PARTITIONS_AT_ONCE, this::savedOf))
                 .flatMap(List::stream)
                 .forEach(saved -> all.put(saved.name(), saved));
+        for (Reader reader : readers.reversed()) {
+            String kind = reader.readsTags() ? SavedTurns.OF_TAGS : "";
+            if (all.containsKey(reader.prefix() + 0 + kind)) {
+                String name = TOPIC + reader.topicId() + kind;
+                all.putIfAbsent(name, new Saved(name, window + 1, reader.writer()));
+            }
+        }
         for (Reader reader : readers) {
             String name = reader.prefix() + "fields";
             Turn fields = stateOf(name, reader.readsTags()).turn();
