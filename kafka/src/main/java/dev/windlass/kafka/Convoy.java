@@ -140,15 +140,20 @@ public final class Convoy {
                 .reduce(wanted, Math::min);
     }
 
-    /** If the backup does not list its groups, only an operator can tell that all have started. A closed window shows that one has. */
+    /**
+     * If the backup lists no group, or not all, only an operator can tell that all groups and files have started. A closed window shows
+     * that one has, or that an {@code ingest} has begun. Otherwise the listed groups hold the windows until the operator starts them.
+     */
     private boolean awaitsUnlistedGroups(long firstOpen) {
-        mayMissGroups =
-                mayMissGroups && keys.backedUp(keys.prefix()).memo().equals(Place.UNKNOWN) && hasClosedNone(firstOpen);
+        mayMissGroups = mayMissGroups
+                && (keys.backedUp(keys.prefix()).memo().equals(Place.UNKNOWN)
+                        || Readers.listed(keys::backedUp, 0).isEmpty())
+                && hasClosedNone(firstOpen);
         if (mayMissGroups && !hasAskedForGroups) {
             hasAskedForGroups = true;
             LOG.warn(
-                    "The cluster's backup does not tell which groups had fed it, so this source closes no window that another may need."
-                            + " Start all sources, and then run 'windlass go-live'. To stay on the manual clock, start one again with --from offsets instead");
+                    "The cluster's backup lists no group, or not all, so this source closes no window that another group or a file may need."
+                            + " Start all sources, send any files, and then run 'windlass go-live'. To stay on the manual clock, start one again with --from offsets instead");
         }
         return mayMissGroups;
     }

@@ -339,6 +339,7 @@ class RestoredClusterTest extends SourceFixture {
     @Test
     void anotherGroupOfTheTopicHoldsItsWindowsOnceItsIdleSourceHasStopped() throws Exception {
         cluster.restore(0, SavedTurns.NONE);
+        believesOffsets = true;
         produce(0, 0, 2, 1_500);
         Running idle = start(Duration.ZERO, NEVER);
         await(() -> committedOffsets() == 2
@@ -440,6 +441,7 @@ class RestoredClusterTest extends SourceFixture {
         produce(0, 4 * part, 4 * part + 1, 2_500);
         produce(0, 4 * part + 1, 5 * part, 5_000);
         cluster.restore(0, SavedTurns.NONE);
+        believesOffsets = true;
         cluster.refusesTime = time -> time == 2_500;
 
         start(Duration.ZERO, NEVER);
@@ -583,6 +585,7 @@ class RestoredClusterTest extends SourceFixture {
     void aClusterThatIsTooFullToStoreAGroupsPaceStillHasItsWindowsClosed() throws Exception {
         produce(0, 0, 2, 5_500);
         cluster.restore(0, SavedTurns.NONE);
+        believesOffsets = true;
         cluster.lastWindowOfShortage = 1;
 
         start(Duration.ZERO, NEVER);
