@@ -6,7 +6,7 @@
 
 **Cause.** The least edition of the deny-list was only in the memory of the nodes that the search had asked.
 
-**Fix.** The search first stores a new edition with the voters, and only then reads the latest plan and tells its members. An owner under a later plan reads the edition before it takes input (`Screening`). One of the two always reaches it.
+**Fix.** The search first stores a new edition with the voters, and only then reads the latest plan and tells its owners. An owner under a later plan reads the edition before it takes input (`Screening`). One of the two always reaches it.
 
 **Not chosen.** A record in each input journal would cost a write in every partition, and a restore reads old verdicts only later. A field of the control record would be dropped by a coordinator of 0.5.0.
 

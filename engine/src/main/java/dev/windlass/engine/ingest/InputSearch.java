@@ -20,7 +20,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
-/** Asks all members about the input that they have accepted. An answer takes in every record whose verdict had come before the call. */
+/** Asks all owners about the input that they have accepted. An answer takes in every record whose verdict had come before the call. */
 public final class InputSearch {
     /** A large request goes to few nodes at a time, since each frame is a copy. */
     private static final int HEAP_PER_SENT_BYTE = 32;
@@ -102,10 +102,12 @@ public final class InputSearch {
             this.lastCovered = progress.firstOpen();
         }
 
+        /** Any other member may have left for good, since that makes no new plan. */
         Map<Integer, InputWindows> askAll() {
             Map<Integer, InputWindows> answers = new TreeMap<>();
             node.fibers()
-                    .forEach(plan.members(), member -> answers.put(member.node(), ask(member.node(), new Rows(1))));
+                    .forEach(
+                            plan.ownerMembers(), member -> answers.put(member.node(), ask(member.node(), new Rows(1))));
             return answers;
         }
 
@@ -145,9 +147,6 @@ public final class InputSearch {
             } catch (EngineException e) {
                 if (!Rpc.isForUnknownRequest(e)) {
                     throw e;
-                }
-                if (partitions.length == 0) {
-                    return InputWindows.NONE;
                 }
                 throw EngineException.unavailable(
                         "Node " + member + " runs a release whose input cannot be searched. Finish the upgrade first");

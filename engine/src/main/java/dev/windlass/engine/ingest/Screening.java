@@ -10,7 +10,7 @@ import dev.windlass.engine.wire.StoredFormat;
 /**
  * The least {@linkplain Submission#screening edition} of the rules by which a node's new input must have been screened.
  *
- * <p>An {@link InputSearch} stores it with the voters, and then tells the members of the latest plan. An owner under any later plan reads it
+ * <p>An {@link InputSearch} stores it with the voters, and then tells the owners of the latest plan. An owner under any later plan reads it
  * there before it takes input.
  */
 public final class Screening {

@@ -16,10 +16,12 @@ import dev.windlass.components.link.LinkRows;
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.Submission;
 import dev.windlass.engine.Verdict;
+import dev.windlass.engine.platform.Lineup;
 import dev.windlass.simulation.workload.RetractedLinks;
 import dev.windlass.simulation.world.Machine;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +59,45 @@ class DatingTest {
             restartAll();
             assertThat(retract(names -> names.addAccount(HUB), null)).isEqualTo(6);
             assertThat(tag("meanwhile")).isZero();
+        });
+    }
+
+    /** No new plan follows, so the other nodes still have it among the members. */
+    @Test
+    void aRetractionIsDatedOnceANodeWithoutPartitionsHasDied() {
+        prepare(1, ClockMode.MANUAL);
+        s.partitions = 3;
+        s.run(() -> {
+            send(1, 2, 4, "card");
+            int idle = s.clients.status().nodes().stream()
+                    .filter(node -> node.partitions() == 0)
+                    .toList()
+                    .getLast()
+                    .id();
+            s.cluster.crash(idle);
+            s.world.sleep(10_000);
+
+            assertThat(retract(names -> names.addAccount(AccountId.of(1)), null))
+                    .isEqualTo(4);
+        });
+    }
+
+    @Test
+    void aRetractionIsDatedOnceANodeHasRetired() {
+        prepare(1, ClockMode.MANUAL);
+        s.nodes = 6;
+        s.run(() -> {
+            send(1, 2, 4, "card");
+            s.cluster.site().setLineup(new Lineup(6, Set.of(5), Set.of(), true), 0);
+            s.await(
+                    "hand the partitions over",
+                    () -> s.clients.status().nodes().get(5).partitions() == 0);
+            s.cluster.site().setLineup(new Lineup(6, Set.of(), Set.of(5), false), 0);
+            s.cluster.crash(5);
+            s.world.sleep(10_000);
+
+            assertThat(retract(names -> names.addAccount(AccountId.of(1)), null))
+                    .isEqualTo(4);
         });
     }
 
