@@ -204,7 +204,8 @@ public final class Delays {
     /**
      * Returns when the last request that is owed a window has reached a node that reports it. That is never earlier for a later
      * window. A request may meet every absent node in turn, but those that have long been silent count as one. So do
-     * the ports that have long been closed, since a firewall may keep the nodes from all of them and let clients through.
+     * the ports that have long been silent, and those that have long refused count up to one more detour, since a firewall may
+     * keep the nodes from all of them and let clients through.
      */
     long lastArrival(long window, long end, long due) {
         return lastArrival(window, end, due, /* pausesEndChains= */ false);
@@ -238,7 +239,8 @@ public final class Delays {
         long last = sentBy;
         long movedOnBy = sentBy;
         int silent = 0;
-        long portsMillis = 0;
+        int silentPorts = 0;
+        long refusalsMillis = 0;
         for (Absence absence : inTurn) {
             if (!absence.sendsClientsOn()) {
                 last = Math.max(last, absence.lastReturn(sentBy, end));
@@ -251,9 +253,11 @@ public final class Delays {
             boolean countsForEver;
             if (absence.isOver()) {
                 countsForEver = true;
+            } else if (absence.isOfPort() && absence.refusesConnections()) {
+                countsForEver = refusalsMillis < DETOUR_MILLIS;
+                refusalsMillis += absence.detourMillis();
             } else if (absence.isOfPort()) {
-                countsForEver = portsMillis < DETOUR_MILLIS;
-                portsMillis += absence.detourMillis();
+                countsForEver = silentPorts++ < LONG_SILENT_NODES;
             } else {
                 countsForEver = absence.refusesConnections() || silent++ < LONG_SILENT_NODES;
             }

@@ -101,6 +101,15 @@ class DelaysTest {
         assertThat(delays.away()).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {1_000, 3_000})
+    void aLongSilentPortAndOneThatRefusesAddUpInEitherOrder(long silentSince) {
+        delays.noteAbsence(Absence.ofPort(0, silentSince, NEVER));
+        delays.noteAbsence(Absence.ofPort(1, 2_000, 2_000));
+
+        assertThat(lastArrival()).isEqualTo(65_000 + 6_250 + 2_250);
+    }
+
     @Test
     void whatIsSavedStaysSmallAndForgetsNoWaitHoweverManyWindowsAreOpen() {
         delays.queues().noteStopped(80_000, 0, 85_000);
