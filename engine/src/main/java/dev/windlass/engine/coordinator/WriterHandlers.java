@@ -23,6 +23,7 @@ import dev.windlass.engine.protocol.WriterCalls.WriterId;
 import dev.windlass.engine.writers.Writer;
 import dev.windlass.engine.writers.Writers;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -124,9 +125,11 @@ final class WriterHandlers implements Writers.Office {
             answers.add(refusals.get(place).orElseGet(() -> carryOut(order)));
         }
         List<WriterMark> marks = new ArrayList<>();
+        Map<String, Long> ages = new HashMap<>();
+        relay.oldSigns().forEach(sign -> ages.put(sign.name(), sign.ageMillis()));
         for (String name : relay.sending()) {
             writers.find(new WriterId(name, /* hold= */ false)).ifPresent(writer -> {
-                writers.renew(writer);
+                writers.renew(writer, ages.getOrDefault(name, 0L));
                 marks.add(new WriterMark(name, writer.mark()));
             });
         }

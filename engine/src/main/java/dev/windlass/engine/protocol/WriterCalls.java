@@ -31,8 +31,13 @@ public final class WriterCalls {
      * All that a node has heard from writers since its last relay.
      *
      * @param sending the writers that batches have named
+     * @param oldSigns those of them that only a failed relay has named
      */
-    public record Relay(int node, List<Order> orders, List<String> sending) implements Request<Outcomes> {}
+    public record Relay(int node, List<Order> orders, List<String> sending, List<OldSign> oldSigns)
+            implements Request<Outcomes> {}
+
+    /** A sign of life that was first sent at least so long ago. */
+    public record OldSign(String name, long ageMillis) {}
 
     /** An outcome for each order, and the marks of those that are sending and registered. */
     public record Outcomes(List<Outcome> all, List<WriterMark> marks) {}

@@ -11,6 +11,7 @@ import dev.windlass.engine.platform.Lineup;
 import dev.windlass.engine.protocol.Directive;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Orders;
+import dev.windlass.engine.protocol.WriterCalls.OldSign;
 import dev.windlass.engine.protocol.WriterCalls.Order;
 import dev.windlass.engine.protocol.WriterCalls.Outcome;
 import dev.windlass.engine.protocol.WriterCalls.Outcomes;
@@ -63,6 +64,10 @@ public final class WriterRelay {
     private static final class Load {
         final List<Order> orders = new ArrayList<>();
         final Set<String> sending = new LinkedHashSet<>();
+
+        /** When those signs of life were first sent that are only being repeated. */
+        final Map<String, Long> firstSentAt = new LinkedHashMap<>();
+
         final CompletableFuture<Outcomes> outcomes = new CompletableFuture<>();
         long dueAt = Long.MAX_VALUE;
 
@@ -104,6 +109,20 @@ public final class WriterRelay {
     }
 
     private void noteSending(String name) {
+        next.firstSentAt.remove(name);
+        addSign(name);
+    }
+
+    private void repeatSign(String name, long firstSentAt) {
+        if (next.sending.contains(name)) {
+            next.firstSentAt.computeIfPresent(name, (_, other) -> Math.max(other, firstSentAt));
+        } else if (next.sending.size() < MAX_WRITERS) {
+            next.firstSentAt.put(name, firstSentAt);
+            addSign(name);
+        }
+    }
+
+    private void addSign(String name) {
         if (next.sending.size() < MAX_WRITERS && next.sending.add(name)) {
             // Any other writer may be about to lapse.
             relayBy(quietUntil.getOrDefault(name, Long.MIN_VALUE));
@@ -164,9 +183,13 @@ public final class WriterRelay {
     }
 
     private void relay(Load load) {
+        long now = fibers.now();
+        List<OldSign> oldSigns = load.firstSentAt.entrySet().stream()
+                .map(sign -> new OldSign(sign.getKey(), now - sign.getValue()))
+                .toList();
         try {
-            Outcomes outcomes =
-                    node.router().callCoordinator(new Relay(node.id(), load.orders, List.copyOf(load.sending)));
+            Outcomes outcomes = node.router()
+                    .callCoordinator(new Relay(node.id(), load.orders, List.copyOf(load.sending), oldSigns));
             load.sending.forEach(marks::remove);
             outcomes.marks().forEach(writer -> marks.putLast(writer.name(), writer.mark()));
             while (marks.size() > MAX_WRITERS) {
@@ -180,7 +203,7 @@ public final class WriterRelay {
         } catch (EngineException e) {
             load.outcomes.completeExceptionally(e);
             // Their batches may have been answered, so nobody else repeats these.
-            load.sending.forEach(this::noteSending);
+            load.sending.forEach(name -> repeatSign(name, load.firstSentAt.getOrDefault(name, now)));
         }
     }
 }

@@ -164,6 +164,19 @@ public final class Writers {
         }
     }
 
+    /** Notes a sign of life of that age, unless a later one is known. */
+    public void renew(Writer writer, long ageMillis) {
+        if (ageMillis == 0) {
+            renew(writer);
+            return;
+        }
+        long heardAt = lapseClock.stampAgo(ageMillis);
+        long calledAt = Math.max(writer.calledAt(), office.clusterTime() - ageMillis);
+        if (writer.silentMillis(heardAt) >= 0 && writer.noteCall(heardAt, calledAt)) {
+            pages.store(writer);
+        }
+    }
+
     /** Ends a writer, or a hold and those that are named as its parts: with a point and more after its name. Returns them. */
     public List<Writer> end(WriterId id) {
         String last = id.hold() ? id.name() + "." + Character.MAX_VALUE : id.name();

@@ -306,6 +306,31 @@ class WriterTest {
         });
     }
 
+    /** The writer's last call is that batch, or a later one at another node. */
+    @ParameterizedTest
+    @CsvSource({"false", "true"})
+    void aSignOfLifeThatACutHasHeldUpDoesNotRenewADeadWriter(boolean marksLater) {
+        s.nodes = 7;
+        s.run(() -> {
+            WriterTerms terms = WriterTerms.lasting(Duration.ofSeconds(60));
+            mark("a", 0, terms);
+            Failure.CUT_OFF_FROM_PEERS.strike.accept(s, 6);
+            s.world.sleep(15_000);
+            showBatchOf("a", 6);
+            if (marksLater) {
+                s.world.sleep(15_000);
+                onNode(0, node -> s.cluster.engine(node).beginCallOf("a").run());
+            }
+            s.world.sleep(30_000);
+            Failure.CUT_OFF_FROM_PEERS.undo(s, 6);
+            s.world.sleep(25_000);
+            assertThat(s.clients.writer().writers()).hasSize(1);
+
+            s.world.sleep(20_000);
+            assertThat(s.clients.writer().writers()).isEmpty();
+        });
+    }
+
     /** A batch's answer does not wait for its sign of life, so the writer may have no reason to call again soon. */
     @Test
     @KnownBug(fails = "the writer has lapsed")
