@@ -211,6 +211,29 @@ class ChainedWaitsTest {
         });
     }
 
+    /** That is how lost packets look to the nodes. No cut is long enough for a client to time out. */
+    @Test
+    @KnownBug(fails = "the time from the window's end to its result")
+    void portsThatAreCutBrieflyAgainAndAgainDoNotTakeAWindowToTheBound() {
+        run(() -> {
+            sleepUntil(end - 10_000);
+            for (int turn = 0; turn < 20; turn++) {
+                s.world.after(
+                        turn * 5_000_000L,
+                        () -> cutClientPorts(s.cluster.nodes().subList(1, s.nodes)));
+                s.world.after(
+                        turn * 5_000_000L + 2_500_000,
+                        () -> s.cluster.site().topology().mendPorts());
+            }
+            sleepUntil(end + 30_000);
+            s.clients.publish(window);
+
+            assertThat(now() - end)
+                    .as("the time from the window's end to its result")
+                    .isLessThan(45_000);
+        });
+    }
+
     /** No request goes from a time-out at a node straight back to it, so there is no chain. */
     @Test
     void oneNodeThatFailsAgainAndAgainDoesNotTakeAWindowToTheBound() {
