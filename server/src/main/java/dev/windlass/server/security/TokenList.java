@@ -1,5 +1,10 @@
 package dev.windlass.server.security;
 
+import static java.util.function.Predicate.not;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.windlass.server.http.Problem;
 import dev.windlass.server.http.User;
 import java.io.IOException;
@@ -21,8 +26,16 @@ import tools.jackson.databind.json.JsonMapper;
  * @param adopted the hashes of first tokens that no start of a node may bring in: those ever taken in, so that a revoked
  *     one does not come back, and those that were replaced. A node's file has only the latter. A cluster's list starts with
  *     those that it began with, one for each role.
+ * @param foreign those of {@code adopted} that only a restore has brought, and that so have never worked in this cluster. Release
+ *     0.5.0 drops the field, which at worst makes a restore revoke more.
  */
-record TokenList(int format, List<Token> tokens, List<String> adopted) {
+record TokenList(
+        int format,
+        List<Token> tokens,
+        List<String> adopted,
+
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<String> foreign) {
     static final int MAX_TOKENS = 1_000;
 
     /** Format 1 had no expiry, and a release that ignored it would accept a token for ever. */
@@ -33,7 +46,7 @@ record TokenList(int format, List<Token> tokens, List<String> adopted) {
             .build();
 
     static TokenList of(List<Token> tokens) {
-        return new TokenList(FORMAT, tokens, List.of());
+        return new TokenList(FORMAT, tokens, List.of(), List.of());
     }
 
     static TokenList read(Path file) throws IOException {
@@ -77,7 +90,7 @@ record TokenList(int format, List<Token> tokens, List<String> adopted) {
         if (kept.size() >= MAX_TOKENS) {
             throw new Problem(409, "A cluster holds at most " + MAX_TOKENS + " tokens");
         }
-        return new TokenList(FORMAT, plus(kept, token), adopted);
+        return new TokenList(FORMAT, plus(kept, token), adopted, foreign);
     }
 
     /** The maker's node may not have heard of its revocation yet, and the new token would outlast that. */
@@ -96,7 +109,7 @@ record TokenList(int format, List<Token> tokens, List<String> adopted) {
         if (rest.stream().noneMatch(other -> other.roles().contains(Role.ADMIN) && !other.hasExpired(nowMillis))) {
             throw new Problem(409, token.name() + " is the last token with the role admin. Create another first");
         }
-        return new TokenList(FORMAT, rest, adopted);
+        return new TokenList(FORMAT, rest, adopted, foreign);
     }
 
     /** Takes in the first tokens that are new. Each replaces its namesake, which is how a lost one is replaced. */
@@ -105,7 +118,7 @@ record TokenList(int format, List<Token> tokens, List<String> adopted) {
         for (Token token : first.tokens) {
             if (!adopted.contains(token.sha256())) {
                 list = new TokenList(
-                        FORMAT, plus(list.others(token.name()), token), plus(list.adopted, token.sha256()));
+                        FORMAT, plus(list.others(token.name()), token), plus(list.adopted, token.sha256()), foreign);
             }
         }
         return list.barring(first.adopted.stream());
@@ -128,7 +141,9 @@ record TokenList(int format, List<Token> tokens, List<String> adopted) {
         List<Token> rest = tokens.stream()
                 .filter(token -> !hashes.contains(token.sha256()))
                 .toList();
-        return new TokenList(FORMAT, rest, adopted).barring(hashes.stream());
+        List<String> neverHere = Stream.concat(foreign.stream(), hashes.stream().filter(not(adopted::contains)))
+                .toList();
+        return new TokenList(FORMAT, rest, adopted, neverHere).barring(hashes.stream());
     }
 
     /**
@@ -138,7 +153,7 @@ record TokenList(int format, List<Token> tokens, List<String> adopted) {
     TokenList withoutOffspringOf(List<String> hashes, @Nullable String spared) {
         Predicate<Token> isFirst = token -> adopted.contains(token.sha256());
         List<String> original = adopted.stream().limit(Role.values().length).toList();
-        boolean isSound = hashes.stream().noneMatch(adopted::contains)
+        boolean isSound = hashes.stream().filter(not(foreign::contains)).noneMatch(adopted::contains)
                 || tokens.stream()
                         .filter(token -> original.contains(token.sha256()))
                         .anyMatch(token -> token.roles().contains(Role.ADMIN) && !hashes.contains(token.sha256()));
@@ -149,12 +164,13 @@ record TokenList(int format, List<Token> tokens, List<String> adopted) {
                         tokens.stream()
                                 .filter(isFirst.or(token -> token.name().equals(spared)))
                                 .toList(),
-                        adopted);
+                        adopted,
+                        foreign);
     }
 
     private TokenList barring(Stream<String> hashes) {
         List<String> barred = Stream.concat(adopted.stream(), hashes).distinct().toList();
-        return barred.equals(adopted) ? this : new TokenList(FORMAT, tokens, barred);
+        return barred.equals(adopted) ? this : new TokenList(FORMAT, tokens, barred, foreign);
     }
 
     private boolean holds(String hash) {

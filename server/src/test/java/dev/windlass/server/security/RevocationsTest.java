@@ -1,10 +1,12 @@
 package dev.windlass.server.security;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.windlass.knownbugs.KnownBug;
 import dev.windlass.server.http.User;
+import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -54,6 +56,53 @@ class RevocationsTest {
 
         assertThat(register.read().tokens())
                 .isEqualTo(hasWorked ? List.of(read, ingest, successor) : List.of(read, ingest, successor, made));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aTokenThatHasNeverWorkedHereTakesNoneAlongWhenTheRestoreIsRepeated(boolean isOnAnotherNode)
+            throws InterruptedException {
+        Token own = new Token("first-admin", List.of(Role.ADMIN), 1, Secrets.hash(Secrets.create()));
+        Token operator = new Token("ann", List.of(Role.ADMIN), 2, Secrets.hash(Secrets.create()));
+        Token sender = new Token("app", List.of(Role.INGEST), 3, Secrets.hash(Secrets.create()));
+        User ann = new User("ann", true);
+        register.update(
+                list -> list.adopting(TokenList.of(List.of(own))).with(operator).without(own, 2));
+        revocations.restore(ann, revoked);
+        register.update(list -> list.with(sender).adopting(TokenList.of(List.of(first))));
+
+        if (isOnAnotherNode) {
+            assertThatThrownBy(() -> new Revocations(register.metadata()).requireInForce(ann, revoked))
+                    .hasMessageContaining("hold on every node");
+        } else {
+            revocations.restore(ann, revoked);
+        }
+
+        assertThat(register.read().tokens()).containsExactly(operator, sender);
+        assertThat(revocations.save()).containsExactly(own.sha256(), first.sha256());
+    }
+
+    @Test
+    void aTokenThatOneRestoreHasSparedGoesWithTheNextIfItsMakerHasWorkedHere() throws InterruptedException {
+        Token operator = new Token("ann", List.of(Role.ADMIN), 1, Secrets.hash(Secrets.create()));
+        Token thief = new Token("eve", List.of(Role.ADMIN), 1, Secrets.hash(Secrets.create()));
+        register.update(list -> list.adopting(TokenList.of(List.of(first))).with(thief));
+        revocations.restore(new User("eve", true), revoked);
+        register.update(list -> list.with(operator));
+
+        revocations.restore(new User("ann", true), revoked);
+
+        assertThat(register.read().tokens()).containsExactly(operator);
+    }
+
+    @Test
+    void aListThatNoRestoreHasAddedToIsStoredAsBefore() throws IOException {
+        String stored = "{\"format\":2,\"tokens\":[],\"adopted\":[\"a\"]}";
+
+        TokenList list = TokenList.fromJson(stored.getBytes(UTF_8), "The list");
+
+        assertThat(list.foreign()).isEmpty();
+        assertThat(list.toJson()).asString(UTF_8).isEqualTo(stored);
     }
 
     @Test
