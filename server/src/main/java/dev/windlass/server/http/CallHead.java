@@ -41,9 +41,12 @@ public abstract sealed class CallHead permits Call, QuickCall {
         return parse("The path", PercentEncoding.decode(encodedArgument), parser);
     }
 
-    /** Like {@link #argument}, for a name that other calls send in a {@link #header}. Both have one character for each byte. */
+    /**
+     * Like {@link #argument}, for a name that other calls send in a {@link #header}. Both have one character for each byte, and lose
+     * the white space at their ends.
+     */
     public <T> T argumentAsHeader(Function<String, T> parser) {
-        return parse("The path", PercentEncoding.decodeBytes(encodedArgument), parser);
+        return parse("The path", PercentEncoding.decodeBytes(encodedArgument).trim(), parser);
     }
 
     public <T> Optional<T> parameter(String name, Function<String, T> parser) {

@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** A key is the bytes of its header, in whatever encoding its sender has. */
 class KeyBytesTest extends ServedInMemory {
     @ParameterizedTest
-    @CsvSource({"zürich, UTF-8", "zürich, ISO-8859-1", "東京+1/2%, UTF-8"})
+    @CsvSource({"zürich, UTF-8", "zürich, ISO-8859-1", "東京+1/2%, UTF-8", "' \tzürich à\t ', UTF-8"})
     void aKeyIsFoundUnderItsOwnBytesAndNoOthers(String key, Charset encoding) throws IOException {
         String bytes = new String(key.getBytes(encoding), ISO_8859_1);
         try (Socket socket = new Socket(
@@ -27,7 +27,7 @@ class KeyBytesTest extends ServedInMemory {
             socket.getOutputStream().write(request.getBytes(ISO_8859_1));
             assertThat(new String(socket.getInputStream().readAllBytes(), ISO_8859_1))
                     .startsWith("HTTP/1.1 200")
-                    .contains("Idempotency-Key: " + bytes);
+                    .contains("Idempotency-Key: " + bytes.trim());
         }
 
         assertThat(turnOf(URLEncoder.encode(key, encoding))).isEqualTo(3);
@@ -35,6 +35,9 @@ class KeyBytesTest extends ServedInMemory {
     }
 
     private long turnOf(String encoded) {
-        return node.get("/v1/keys/" + encoded).json().get("number").asLong();
+        return node.get("/v1/keys/" + encoded.replace("+", "%20"))
+                .json()
+                .get("number")
+                .asLong();
     }
 }

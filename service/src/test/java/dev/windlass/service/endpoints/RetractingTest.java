@@ -448,6 +448,7 @@ class RetractingTest extends ServedInMemory {
         JsonNode first = accept("a", "{'accounts': ['hub']}");
 
         assertThat(node.get("/v1/keys/a/retraction").json()).isEqualTo(first);
+        assertThat(node.get("/v1/keys/%20a%20/retraction").json()).isEqualTo(first);
         node.watermark(5 * MINUTE).text();
         JsonNode applied =
                 node.get("/v1/retractions/" + first.get("id").asString()).json();
