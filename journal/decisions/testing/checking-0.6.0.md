@@ -56,3 +56,21 @@ Two new testers ran these. The tester of clients and Kafka ran nothing.
 | The demo on a fresh clone, and the archive outside the checkout | Worked |
 | Twenty new seeds of the fuzzers | **Two failed.** 7209 stalled short of memory, and 7105 reported a missing expiry. |
 | The suite on two cores | **Not finished** in two hours. None of its first 477 classes failed. |
+
+## The last set of fixes
+
+Three new testers ran these at `bbd19fa3`, whose product is that of `f88371e1`. They found 13 bugs. The machine's load was 46 to 197, but the first five rows had six cores that other work kept off. No run lost a confirmed link or gave a wrong label.
+
+| Run | Result |
+|---|---|
+| The independent check with a light load, seed 90212, 6 of 22 faults | Passed, with up to 65.7 s |
+| Retractions, seeds 90211, 90213, 90214 and 90218 | **All failed** the harness's 60 s for `fully_replicated`, which took up to 72 s. Two shared their cores with a second cluster. The first also showed [a writer's early lapse](../../bugs/closing/writer-lapses-just-after-its-batch.md), and failed the two rules that are out of date. |
+| Plain senders and resizing, seed 90215 | **Failed** the 90 s in 23 windows, with up to 97 s, which led to [a bug](../../bugs/closing/turns-renew-a-refusal.md). The harness crashed before its last checks. |
+| 80 faults, seed 90216 | **Failed** only the rule that compares two clocks, once in 1,467, by 29 ms. |
+| Plain senders, seed 90217 | **Failed** the 90 s in 36 windows, with up to 99 s. [That bug](../../bugs/closing/old-batches-taken-for-a-queue.md) is open, and a rerun at `82ac2701` took up to 100.4 s. |
+| A model of backups, restores, upgrades and retractions, 22 seeds | One **failed**, on a known bug of a restored 0.5.0. |
+| The upgrade in turn under load, with retractions pending | Exact |
+| The large fuzzer, seeds 8101 to 8110, comparing 2 to 46 windows each | One **failed** on a missing expiry, as 7105 had. The judge demanded expiries for idle periods, which the manual leaves out. A second reader agreed, and both records pass the corrected judge. |
+| The same with the fixes to memory and expiry, seeds 802, 7105, 7209 and 8111 to 8115 | Passed. The options of 7105 and 7209 had been lost, and were guessed. |
+| The tests that had been unsteady, on busy cores | None failed. `SlowBookieTest`, `MetricsIT`, `SharedMachinesTest` and `ExportPaceTest` ran 20 times, the benchmarks' `FaultsIT` 13 times and `EveryLimitIT` 12. |
+| Seed 90215 again, at `82ac2701` | **Failed** on [refused retractions](../../bugs/ingest/retractions-wait-for-a-node-that-left.md) after a retirement, which is now fixed. |

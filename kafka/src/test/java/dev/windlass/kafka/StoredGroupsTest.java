@@ -35,8 +35,22 @@ class StoredGroupsTest extends SourceFixture {
     record Sample(long offset, String metadata, List<Held> batches) {}
 
     @Test
+    void aGroupOfRelease6GoesOnAndKnowsItsRejectionsAfterAReset() throws Exception {
+        assertThatItGoesOnAndKnowsItsRejections("0.6.0");
+    }
+
+    @Test
+    void oneOfRelease6GoesOnWithoutItsCommit() throws Exception {
+        assertThatItGoesOnAfterAReset("0.6.0");
+    }
+
+    @Test
     void aGroupOfRelease5GoesOnAndKnowsItsRejectionsAfterAReset() throws Exception {
-        assertThatItGoesOn("0.5.0");
+        assertThatItGoesOnAndKnowsItsRejections("0.5.0");
+    }
+
+    private void assertThatItGoesOnAndKnowsItsRejections(String release) throws Exception {
+        assertThatItGoesOn(release);
 
         commit(0, "");
         readUpTo(ALL);
