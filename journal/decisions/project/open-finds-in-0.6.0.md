@@ -1,7 +1,7 @@
 # Leads that are still open
 
 Three testers found 28 bugs in 0.5.0, and six testers of the fixes found 28 more, many of them caused by a fix. Three new testers then found 22, and five testers of the next fixes found 13.
-The next three found 8, and four testers of those fixes found 11. The last three found 13, and testers of those fixes found more. What is left of all those is in the [known issues](../../../docs/known-issues.md).
+The next three found 8, and four testers of those fixes found 11. The last three found 13, and three testers of those fixes found 8. What is left of all those is in the [known issues](../../../docs/known-issues.md).
 These are leads that nobody has run to a result. All are from reading, unless they give a figure.
 
 ## Upgrades and restores

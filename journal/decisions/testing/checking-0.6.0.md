@@ -74,3 +74,13 @@ Three new testers ran these at `bbd19fa3`, whose product is that of `f88371e1`. 
 | The same with the fixes to memory and expiry, seeds 802, 7105, 7209 and 8111 to 8115 | Passed. The options of 7105 and 7209 had been lost, and were guessed. |
 | The tests that had been unsteady, on busy cores | None failed. `SlowBookieTest`, `MetricsIT`, `SharedMachinesTest` and `ExportPaceTest` ran 20 times, the benchmarks' `FaultsIT` 13 times and `EveryLimitIT` 12. |
 | Seed 90215 again, at `82ac2701` | **Failed** on [refused retractions](../../bugs/ingest/retractions-wait-for-a-node-that-left.md) after a retirement, which is now fixed. |
+
+These ran at `0be0a475`, each on six cores of its own. Four small fixes came later: two to closing, one to tokens and one to keys in paths.
+
+| Run | Result |
+|---|---|
+| The independent check with all faults, seed 41, 7.6 million links and 94,080 reads. 21 of 63 faults fitted. | Passed, with up to 79.4 s |
+| 80 faults, seed 90216 | Passed |
+| Plain senders and resizing, seed 90215 | **Failed.** Two of six waits for windows took over 60 s, as [the open bug](../../bugs/closing/old-batches-taken-for-a-queue.md) would cause. In the restored cluster, all 12 replayed batches had `denied` links, and the labels of 14 of 15 windows differed. The manual says that a backup's deny-list holds for links that are sent again, which the judge does not allow for. Nobody checked that this explains every difference. |
+
+The suite on two cores, at `652d1644`, was stopped after over two hours and 441 classes, none of which had failed.
