@@ -9,3 +9,5 @@
 | `ingest` was paused or killed for over 20 s, and three quarters of its rows were `late`, also in a second run. | Its writer lapsed, and [the sources wait](kafka-source-passes-a-running-ingest.md) only for that. I had taken the lapse for a merit. | Nothing. It needs a stored place like a group's, which only its end or an operator removes. |
 
 They were found too late for a change of the code to be tested, so no fix was tried.
+
+**Test.** `WatermarkTest.norDoesItAfterGoLive` shows the first, and is expected to fail. The other two have none.

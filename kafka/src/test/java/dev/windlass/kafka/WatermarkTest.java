@@ -3,6 +3,7 @@ package dev.windlass.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.client.Status;
+import dev.windlass.knownbugs.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -278,6 +279,18 @@ class WatermarkTest {
 
     @Test
     void readingWhatABackupHasDoesNotUseUpTheLongestHold() {
+        assertThatAReplayHoldsItsWindow("manual");
+
+        assertThat(after(60, busy(6, 105, 1_000), lagging(1, 155))).isEqualTo(15);
+    }
+
+    @Test
+    @KnownBug(fails = "the first open window during the replay")
+    void norDoesItAfterGoLive() {
+        assertThatAReplayHoldsItsWindow("wall");
+    }
+
+    private void assertThatAReplayHoldsItsWindow(String clock) {
         cluster = new Status(
                 true,
                 true,
@@ -285,7 +298,7 @@ class WatermarkTest {
                 10L,
                 null,
                 "",
-                "manual",
+                clock,
                 10_000,
                 8,
                 List.of(),
@@ -300,10 +313,10 @@ class WatermarkTest {
                 List.of());
 
         for (int second = 1; second <= 5; second++) {
-            assertThat(after(60, busy(second, second, 1_000), lagging(1, 155))).isEqualTo(10);
+            assertThat(after(60, busy(second, second, 1_000), lagging(1, 155)))
+                    .as("the first open window during the replay")
+                    .isEqualTo(10);
         }
-
-        assertThat(after(60, busy(6, 105, 1_000), lagging(1, 155))).isEqualTo(15);
     }
 
     @Test
