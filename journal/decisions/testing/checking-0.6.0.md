@@ -84,3 +84,5 @@ These ran at `0be0a475`, each on six cores of its own. Four small fixes came lat
 | Plain senders and resizing, seed 90215 | **Failed.** Two of six waits for windows took over 60 s, as [the open bug](../../bugs/closing/old-batches-taken-for-a-queue.md) would cause. In the restored cluster, all 12 replayed batches had `denied` links, and the labels of 14 of 15 windows differed. The manual says that a backup's deny-list holds for links that are sent again, which the judge does not allow for. Nobody checked that this explains every difference. |
 
 The suite on two cores, at `652d1644`, was stopped after over two hours and 441 classes, none of which had failed.
+
+In turn with 0.5.0, the main job at `dec848cd` had median lags of 0.65, 0.60 and 0.66 s, against 0.85, 0.72 and 0.59 s. The worst windows took 1.01 and 1.31 s.
