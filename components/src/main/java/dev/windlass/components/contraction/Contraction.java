@@ -13,6 +13,7 @@ import dev.windlass.components.contraction.query.LinkPages;
 import dev.windlass.components.contraction.removal.Expiry;
 import dev.windlass.components.contraction.removal.Retractions;
 import dev.windlass.components.contraction.split.Effort;
+import dev.windlass.components.contraction.store.Binding;
 import dev.windlass.components.contraction.store.Corrections;
 import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.Generation;
@@ -85,7 +86,7 @@ public final class Contraction implements Job {
         flow.declare(new RowLimit(Forest.ACCOUNTS.name(), Forest.MAX_REFERENCE, Forest.MAX_NUMBER));
         Stream.of(MergeLog.GROUPS, SizeIndex.ENTRIES)
                 .forEach(part -> flow.declare(new RowLimit(part.name(), Forest.MAX_REFERENCE)));
-        flow.declare(OldHooks.ARCHIVE, Corrections.LINKS);
+        flow.declare(OldHooks.ARCHIVE, Corrections.LINKS, Binding.RULES);
         flow.declare(Intake.LINKS, HalfLinks.CHANNEL, WaitingLinks.QUESTIONS, WaitingLinks.ANSWERS, Hooks.PROPOSALS);
         flow.declare(PointerJumping.QUESTIONS, PointerJumping.ANSWERS, Attachment.GROUPS);
         flow.declare(Remainder.TRACES, Solver.EDGES, Solver.HOOKS, Solver.REPORTS, Solver.SOLUTIONS);

@@ -1,0 +1,140 @@
+package dev.windlass.components.contraction.store;
+
+import dev.windlass.api.KeyedRows;
+import dev.windlass.api.LoopPhase;
+import dev.windlass.api.PartitionView;
+import dev.windlass.api.RowView;
+import dev.windlass.api.Table;
+import dev.windlass.api.TableSpec;
+import dev.windlass.api.TableView;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether a link <em>binds</em>, and so puts its two accounts into one ring. It does if its {@linkplain #mayBind kind may}, and
+ * the owners of both ends {@linkplain #admits admit} it. A link that does not bind still makes its accounts exist.
+ *
+ * <p>The verdict on a link of the running window is not final if the cluster {@link #hasCaps}, since a later link of that window may make an
+ * end full. That on an earlier link changes only when a removal leaves a later sighting, and then never to binding.
+ *
+ * <p>It reads the rules from carried state, and is valid for one call of a loop or a query.
+ */
+public final class Binding {
+    /** In place of the time from which an account is full. */
+    public static final long NEVER = Long.MAX_VALUE;
+
+    /** Every partition has the same rows, or none if all links bind. Their keys are below. */
+    public static final TableSpec RULES = new TableSpec("binding-rules", 2).startingEmpty();
+
+    /** An account's slot and {@link #SINCE}. Only a job with caps has it. */
+    public static final TableSpec FULL = new TableSpec("full-accounts", 2);
+
+    /** The start of the window from which an account is full, or {@link #NEVER} if it has since started afresh. */
+    public static final int SINCE = 1;
+
+    /** The key of each row whose bytes are a kind that may bind. Without any such row, all may. */
+    private static final long KIND = 0;
+
+    /** The key of the row that says that there are caps. Its value is the length of a window. */
+    private static final long CAPS = 1;
+
+    private static final Binding UNRESTRICTED = new Binding(new byte[0][], null, 0);
+
+    private final byte[][] kinds;
+    private final @Nullable TableView full;
+    private final long windowMillis;
+
+    private Binding(byte[][] kinds, @Nullable TableView full, long windowMillis) {
+        this.kinds = kinds;
+        this.full = full;
+        this.windowMillis = windowMillis;
+    }
+
+    public static Binding of(LoopPhase phase) {
+        return in(phase::table);
+    }
+
+    public static Binding of(PartitionView state) {
+        return in(state::table);
+    }
+
+    /** Stores the rules before a cluster's first link. No {@code kinds} means all. */
+    public static void store(LoopPhase phase, List<byte[]> kinds, boolean hasCaps, long windowMillis) {
+        Table rules = phase.table(RULES);
+        kinds.forEach(kind -> rules.insert(KIND, kind, 0, kind.length));
+        if (hasCaps) {
+            rules.set(rules.insert(CAPS), 1, windowMillis);
+        }
+    }
+
+    /** Tells whether any link may fail to bind. */
+    public boolean isRestricted() {
+        return kinds.length > 0 || hasCaps();
+    }
+
+    public boolean hasCaps() {
+        return full != null;
+    }
+
+    /** Tells whether the kind that a row has as its bytes may bind. */
+    public boolean mayBind(RowView rows, int row) {
+        return kinds.length == 0 || mayBind(rows.bytes(), rows.bytesOffset(row), rows.bytesLength(row));
+    }
+
+    public boolean mayBind(byte[] bytes, int offset, int length) {
+        for (byte[] kind : kinds) {
+            if (kind.length == length && Arrays.equals(kind, 0, length, bytes, offset, offset + length)) {
+                return true;
+            }
+        }
+        return kinds.length == 0;
+    }
+
+    /** Tells whether an account of this partition was not yet full at the first sighting that a link has left. */
+    public boolean admits(int slot, long firstTime) {
+        return admitsBy(fullSince(slot), firstTime);
+    }
+
+    /** Tells the same anywhere, given the {@link #fullSince} of the account. */
+    public static boolean admitsBy(long fullSince, long firstTime) {
+        return firstTime < fullSince;
+    }
+
+    /** Returns the start of the window from which an account of this partition is full, or {@link #NEVER}. */
+    public long fullSince(int slot) {
+        if (full == null || full.size() == 0) {
+            return NEVER;
+        }
+        int row = full.find(slot);
+        return row == KeyedRows.ABSENT ? NEVER : full.get(row, SINCE);
+    }
+
+    public boolean isFull(int slot) {
+        return fullSince(slot) != NEVER;
+    }
+
+    /** Returns the window of a time, in a cluster that has caps. */
+    public long windowOf(long time) {
+        return time / windowMillis;
+    }
+
+    private static Binding in(Function<TableSpec, ? extends TableView> tables) {
+        TableView rules = tables.apply(RULES);
+        if (rules.size() == 0) {
+            return UNRESTRICTED;
+        }
+        List<byte[]> kinds = new ArrayList<>();
+        long windowMillis = 0;
+        for (int row = 0; row < rules.size(); row++) {
+            if (rules.get(row, 0) == KIND) {
+                kinds.add(rules.copyBytes(row));
+            } else {
+                windowMillis = rules.get(row, 1);
+            }
+        }
+        return new Binding(kinds.toArray(byte[][]::new), windowMillis == 0 ? null : tables.apply(FULL), windowMillis);
+    }
+}
