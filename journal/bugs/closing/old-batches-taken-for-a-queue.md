@@ -1,6 +1,6 @@
 # Writers' old batches and restamped ones are taken for a plain sender's queue
 
-**Found by** the tester of recorded runs (a model). Its seed 90217 had 36 windows over 90 s, up to 99.2 s. No link was late or lost. **This is still open.**
+**Found by** the tester of recorded runs (a model). Its seed 90217 had 36 windows over 90 s, up to 99.2 s. No link was late or lost. **This is still open for writers.** The part on restamped batches [is fixed](stamped-times-taken-for-a-queue.md).
 
 **How it showed.** Whenever a node was away, windows fell 60 to 89 s behind, although no plain batch took over 4.1 s. About once a second, that check registers a new writer, sends links at the start of the
 window that it was promised, and ends it.
@@ -32,4 +32,4 @@ Each is one run. The simulation shows the first wait only. The second was read f
 | The report of a head names the writer, and the coordinator drops it if that is registered | Not tried. It changes two messages, and needs a rule for a writer that ends before the report comes. |
 | The owner judges a restamped batch by the times that it came with | Not tried. The queue behind it would get only the [arrears](late-behind-batches-without-an-age.md), which is less than today. |
 
-**Tests.** `FalseQueuesTest.norDoWriters…` and `norDoesASender…` are known bugs. `aQueueIsWaitedFor…` fails with the second try.
+**Tests.** `FalseQueuesTest.norDoWriters…` is a known bug. `aQueueIsWaitedFor…` fails with the second try.

@@ -1,8 +1,11 @@
 package dev.windlass.engine.ingest;
 
 import dev.windlass.api.Rows;
+import dev.windlass.engine.Submission;
+import dev.windlass.engine.Verdict;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 
 /** When a batch's records were made, judged by a sample and so that a few stragglers among them change nothing. */
 record BatchAge(long medianTime, long latestTime) {
@@ -10,6 +13,26 @@ record BatchAge(long medianTime, long latestTime) {
 
     /** The parts of a batch must have a record. */
     static BatchAge of(List<Rows> parts) {
+        return ofSorted(sample(parts));
+    }
+
+    /**
+     * Returns the age of the records that a verdict accepts with their sender's own time, if there are any. A time that the
+     * cluster has given, to a late record or to an ordered one, says nothing of how long its sender has waited.
+     */
+    static Optional<BatchAge> ofAccepted(Submission submission, Verdict verdict, List<Part> accepted) {
+        List<Rows> asSent = submission.restamps()
+                ? List.of(submission.records())
+                : accepted.stream().map(Part::rows).toList();
+        long[] times = Arrays.stream(sample(asSent)).filter(verdict::accepts).toArray();
+        return times.length == 0 ? Optional.empty() : Optional.of(ofSorted(times));
+    }
+
+    private static BatchAge ofSorted(long[] times) {
+        return new BatchAge(times[times.length / 2], times[times.length - 1]);
+    }
+
+    private static long[] sample(List<Rows> parts) {
         long records = parts.stream().mapToLong(Rows::size).sum();
         long[] times = new long[(int) Math.min(SAMPLES, records)];
         long passed = 0;
@@ -25,7 +48,7 @@ record BatchAge(long medianTime, long latestTime) {
             passed += part.size();
         }
         Arrays.sort(times);
-        return new BatchAge(times[times.length / 2], times[times.length - 1]);
+        return times;
     }
 
     /** Returns when the batch was begun, if its records were made at an even rate. */

@@ -446,7 +446,11 @@ public final class InputLog implements AutoCloseable {
         onLogged.accept(firstOpen);
         inFlightBytes += heldBytes(parts);
         noteWindowOf(submission.key(), parts);
-        var judged = new InputWriter.Judged(Decision.on(submission, verdict, decisions.now(), parts), parts, logged);
+        var judged = new InputWriter.Judged(
+                Decision.on(submission, verdict, decisions.now(), parts),
+                parts,
+                BatchAge.ofAccepted(submission, verdict, parts),
+                logged);
         if (isSmall) {
             writer.gather(judged, Gathering.bytesOf(submission));
         } else {
@@ -517,7 +521,7 @@ public final class InputLog implements AutoCloseable {
             firstWindow = Math.min(
                     firstWindow, Objects.requireNonNull(inFlight.remove(key)).firstWindow());
             inFlightBytes -= heldBytes(submission.accepted());
-            admission.outstanding().noteLogged(key, submission.accepted());
+            admission.outstanding().noteLogged(key, submission.accepted(), submission.age());
         }
         admission.recount();
         onLogged.accept(firstWindow);

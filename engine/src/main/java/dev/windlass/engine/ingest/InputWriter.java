@@ -5,6 +5,7 @@ import dev.windlass.engine.log.Span;
 import dev.windlass.engine.protocol.NodeContext;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -18,8 +19,8 @@ final class InputWriter {
         void onLogged(List<Judged> submissions, InputRecord record, Span span, int recordBytes);
     }
 
-    /** A submission that has been let in. */
-    record Judged(Decision decision, List<Part> accepted, CompletableFuture<Decision> logged) {}
+    /** A submission that has been let in. It has an age if its sender has dated some of the accepted records. */
+    record Judged(Decision decision, List<Part> accepted, Optional<BatchAge> age, CompletableFuture<Decision> logged) {}
 
     private final NodeContext node;
     private final Journal journal;

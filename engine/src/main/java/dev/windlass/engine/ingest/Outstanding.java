@@ -257,7 +257,7 @@ public final class Outstanding {
      * Notes that this node has logged a batch, or found it logged. If that had been turned away, its sender has time to send the
      * next. And if most of it is old, it has waited in its client, and so may others.
      */
-    public void noteLogged(String key, List<Part> parts) {
+    void noteLogged(String key, List<Part> parts, Optional<BatchAge> age) {
         if (!isOnWallClock()) {
             refusals.remove(key);
             return;
@@ -268,17 +268,12 @@ public final class Outstanding {
                     parts.isEmpty() ? NONE : parts.getFirst().firstWindow());
             refusals.noteAnswered(key, Math.min(window, queueHeads.firstBehind(parts)), DELAY_MILLIS);
         }
-        if (!parts.isEmpty()) {
-            noteAge(
-                    BatchAge.of(parts.stream().map(Part::rows).toList()),
-                    /* mayBeOverdue= */ true,
-                    /* isRepeat= */ false);
-        }
+        age.ifPresent(known -> noteAge(known, /* mayBeOverdue= */ true, /* isRepeat= */ false));
     }
 
     /** Notes that this node, as a batch's owner, has found its verdict. */
     void noteRepeated(Submission batch) {
-        noteLogged(batch.key(), List.of());
+        noteLogged(batch.key(), List.of(), Optional.empty());
         if (batch.records().size() > 0) {
             noteUnlogged(batch.key(), BatchAge.of(List.of(batch.records())), /* isRepeat= */ true);
         }

@@ -2,13 +2,22 @@ package dev.windlass.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.windlass.api.Rows;
+import dev.windlass.components.contraction.removal.RetractionRows;
+import dev.windlass.components.contraction.tags.TagRows;
+import dev.windlass.components.link.AccountId;
+import dev.windlass.components.link.AccountIds;
 import dev.windlass.engine.ClockMode;
+import dev.windlass.engine.Submission;
 import dev.windlass.engine.WindowSummary;
 import dev.windlass.engine.WriterTerms;
 import dev.windlass.knownbugs.KnownBug;
 import dev.windlass.simulation.check.Writer;
+import dev.windlass.simulation.workload.RetractedLinks;
 import dev.windlass.simulation.workload.Sums;
+import dev.windlass.simulation.workload.Workload;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
@@ -20,6 +29,7 @@ class FalseQueuesTest {
     private static final String LAG = "the lag that one dead node causes";
 
     private final Scenario s = new Scenario(1);
+    private Workload workload = new Sums(40, 1, 2, false);
     private int writers;
 
     @Test
@@ -35,11 +45,43 @@ class FalseQueuesTest {
     }
 
     @Test
-    @KnownBug(fails = LAG)
     void norDoesASenderWhoseRecordsAreAllRestamped() {
         assertUsualLagBeside(client -> {
             client.restampLate();
             client.submitAt(now() - 3_600_000);
+        });
+    }
+
+    /** A retraction gets the first open window, however far behind that is. */
+    @Test
+    void norDoRetractions() {
+        RetractedLinks links = new RetractedLinks(24, 0, Map.of());
+        workload = links;
+        RetractionRows names = new RetractionRows();
+        names.addAccount(AccountId.of(1));
+        assertUsualLagBeside(client -> client.submitInOrder(links.retraction(names, null)));
+    }
+
+    /** A change of tags gets the start of the present window, which is old for most of a long one. */
+    @Test
+    void aChangeOfTagsAfterAnOutageKeepsNoWindowOpen() {
+        workload = new RetractedLinks(24, 0, Map.of());
+        s.windowMillis = 10_000;
+        run(() -> {
+            s.cluster.nodes().forEach(s.cluster::crash);
+            s.world.sleep(60_000);
+            s.cluster.nodes().forEach(s.cluster::start);
+            Rows change = TagRows.of("fraud", true, AccountIds.of(AccountId.of(1)));
+            long window = s.cluster.settings().windowOf(now()) + 3;
+            while (now() < s.cluster.settings().startOf(window + 2)) {
+                Submission tag = Submission.ordered("tag-" + now(), 1, change, new byte[0]);
+                BackupTest.call(s, node -> node.submit(tag));
+                s.world.sleep(700);
+            }
+            s.clients.publish(window);
+
+            WindowSummary summary = s.cluster.engine(0).summary(window, Duration.ofSeconds(5));
+            assertThat(summary.publishedAt() - summary.dueAt()).isLessThan(1_000);
         });
     }
 
@@ -92,7 +134,7 @@ class FalseQueuesTest {
     private void run(Runnable script) {
         s.clock = ClockMode.WALL;
         s.grace = Duration.ZERO;
-        s.workload = new Sums(40, 1, 2, false);
+        s.workload = workload;
         s.run(() -> {
             s.world.sleep(5_000);
             script.run();
