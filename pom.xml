@@ -49,10 +49,8 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- ./windlass takes a jar's age for the age of the whole build. -->
     <maven.jar.forceCreation>true</maven.jar.forceCreation>
-    <test.jvm.flags>
-      -Xmx3g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow
-      --add-opens=java.base/java.io=ALL-UNNAMED --add-opens=java.base/java.lang=ALL-UNNAMED -Djava.net.preferIPv4Stack=true
-    </test.jvm.flags>
+    <test.jvm.flags>"@${maven.multiModuleProjectDirectory}/.mvn/test.flags"</test.jvm.flags>
+    <build.folder>target</build.folder>
   </properties>
 
   <dependencyManagement>
@@ -139,6 +137,12 @@
       <artifactId>junit-jupiter</artifactId>
       <scope>test</scope>
     </dependency>
+    <!-- scripts/test starts each class through this. -->
+    <dependency>
+      <groupId>org.junit.platform</groupId>
+      <artifactId>junit-platform-console</artifactId>
+      <scope>test</scope>
+    </dependency>
     <dependency>
       <groupId>org.assertj</groupId>
       <artifactId>assertj-core</artifactId>
@@ -148,6 +152,7 @@
   </dependencies>
 
   <build>
+    <directory>${project.basedir}/${build.folder}</directory>
     <pluginManagement>
       <plugins>
         <plugin>
@@ -172,6 +177,16 @@
         <plugin>
           <artifactId>maven-dependency-plugin</artifactId>
           <version>3.8.1</version>
+          <executions>
+            <!-- scripts/test asks for this by its id. -->
+            <execution>
+              <id>tests</id>
+              <configuration>
+                <includeScope>test</includeScope>
+                <outputFile>${project.build.directory}/test-classpath</outputFile>
+              </configuration>
+            </execution>
+          </executions>
         </plugin>
       </plugins>
     </pluginManagement>

@@ -50,8 +50,7 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <!-- SimThread needs both flags. scripts/simulate sets them too. -->
-          <argLine>${test.jvm.flags} -Djdk.trackAllThreads=false</argLine>
+          <argLine>${test.jvm.flags} @src/test/test.flags</argLine>
         </configuration>
       </plugin>
       <plugin>
