@@ -22,4 +22,16 @@ class WholeIT {
                 .doesNotContain("NOT APPLIED")
                 .containsPattern("\\Rhub +[0-9.]+ s .*\\Rzone +[0-9.]+ s ");
     }
+
+    @Test
+    void removalsFromAGiantWithAHubAreExact(@TempDir Path scratch) throws Exception {
+        String report = Bench.runAsGiven(
+                scratch,
+                "whole --nodes 1 --accounts 5000 --hub 0 --giant hub --giant-accounts 20000 --preload-links 20000"
+                        + " --links 2000 --lookups 200 --removals 100 --warm-up 2 --windows 4 --phases calm");
+
+        assertThat(report)
+                .contains("exact: the label, size and tags in ", "4 requests of 100 links", "the giant's hub: ")
+                .doesNotContain("NOT APPLIED");
+    }
 }

@@ -18,6 +18,7 @@ import dev.windlass.bench.whole.Schedule;
 import dev.windlass.bench.whole.WholeBenchmark;
 import dev.windlass.client.ClientOptions;
 import dev.windlass.client.WindlassClient;
+import dev.windlass.traffic.Giant;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -36,6 +37,7 @@ import picocli.CommandLine.Option;
         description = "Sends links, scores payments, tags and retracts while nodes fail, and checks every answer.")
 public final class WholeCommand extends TargetCommand {
     private static final int WINDOWS_TO_GET_READY = 3;
+    private static final int LEAST_GIANT = 100;
 
     @Mixin
     NewClusterOptions newCluster = new NewClusterOptions(6);
@@ -57,6 +59,16 @@ public final class WholeCommand extends TargetCommand {
 
     @Option(names = "--removals", paramLabel = "N", description = "Links that are retracted each second.")
     int removals = 1_000;
+
+    @Option(
+            names = "--giant",
+            paramLabel = "SHAPE",
+            description =
+                    "Also loads a giant, and draws the removals from all of its links: random, thin, cycle, bridge or hub. Without it they cut off only small pieces.")
+    Giant.@Nullable Kind giant;
+
+    @Option(names = "--giant-accounts", paramLabel = "N", description = "Accounts of that giant.")
+    int giantAccounts = 5_000_000;
 
     @Option(names = "--batch", paramLabel = "N", description = "Links in a live request.")
     int batch = 500;
@@ -132,6 +144,7 @@ public final class WholeCommand extends TargetCommand {
     Path stacksFile;
 
     private @Nullable LocalCluster ownCluster;
+    private @Nullable Schedule planned;
 
     @Override
     void checkOptions() {
@@ -147,7 +160,8 @@ public final class WholeCommand extends TargetCommand {
                 share.of() == 1 || preloadOnly || startMs != null,
                 "the processes of a shared run need --preload-only, and then one --start");
         Drumbeat.checkPace(every, length);
-        var _ = schedule();
+        require(giantAccounts >= LEAST_GIANT, "--giant-accounts must be at least " + LEAST_GIANT);
+        planned = schedule();
     }
 
     @Override
@@ -165,7 +179,7 @@ public final class WholeCommand extends TargetCommand {
     @Override
     void executeOn(Target target, ClusterClient cluster, PrintWriter out, PrintWriter progress)
             throws IOException, InterruptedException {
-        Schedule schedule = schedule();
+        Schedule schedule = Objects.requireNonNull(planned);
         if (startMs == null) {
             ClientOptions options = ClientOptions.defaults().withLogin(target.login());
             try (WindlassClient client = new WindlassClient(target.urls(), options.withAutomaticHolds(false))) {
@@ -194,6 +208,8 @@ public final class WholeCommand extends TargetCommand {
                 accounts,
                 preloadLinks,
                 hubLinks,
+                giant,
+                giantAccounts,
                 links,
                 lookups,
                 removals,

@@ -3,6 +3,7 @@ package dev.windlass.bench.whole;
 import dev.windlass.bench.http.ClusterClient;
 import dev.windlass.bench.load.Tasks;
 import dev.windlass.bench.load.WallClock;
+import dev.windlass.traffic.Giant;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +15,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tags and retracts on schedule. Every process of a run sends the same requests with the same keys. They count once, and so each process
@@ -26,6 +28,7 @@ final class Corrector {
     private final ClusterClient cluster;
     private final Schedule schedule;
     private final Graph graph;
+    private final @Nullable Cuts cuts;
     private final long firstWindow;
     private final Effects effects = new Effects();
     private final Queue<Accepted> accepted = new ConcurrentLinkedQueue<>();
@@ -41,6 +44,7 @@ final class Corrector {
         this.cluster = cluster;
         this.schedule = schedule;
         this.graph = schedule.load().graph();
+        this.cuts = schedule.cuts();
         this.firstWindow = firstWindow;
     }
 
@@ -55,6 +59,9 @@ final class Corrector {
                 int group = step - Schedule.STEPS_FROM_TAG_TO_CUT;
                 if (group >= 0 && load.removals() > 0) {
                     tasks.start(() -> retract(group, step, Map.of("links", cutLinks(group))));
+                }
+                if (cuts != null && cuts.hasKeystone() && step == schedule.firstStepOf(0)) {
+                    tasks.start(() -> retract(Cuts.KEYSTONE, step, keystone(cuts)));
                 }
                 if (hubPhase >= 0 && step == schedule.firstStepOf(hubPhase)) {
                     tasks.start(() -> retract(Effects.HUB, step, Map.of("accounts", List.of(spell(graph.hub())))));
@@ -81,7 +88,11 @@ final class Corrector {
                 long publishedMs = cluster.read("/v1/windows/" + window)
                         .required("published_at")
                         .asLong();
-                effects.noteCut(retraction.group(), window);
+                if (cuts == null || retraction.group() == Effects.HUB) {
+                    effects.noteCut(retraction.group(), window);
+                } else {
+                    effects.noteRemoved(retraction.group(), window);
+                }
                 applied.add(
                         new Applied(retraction.group(), retraction.step(), window, publishedMs - retraction.sentMs()));
             }
@@ -122,16 +133,28 @@ final class Corrector {
         accepted.add(new Accepted(group, step, reply.required("id").asString(), sentMs));
     }
 
+    private Map<String, ?> keystone(Cuts ofGiant) {
+        return ofGiant.giant().kind() == Giant.Kind.HUB
+                ? Map.of("accounts", List.of(spell(graph.idInGiant(Giant.HUB))))
+                : Map.of("links", cutLinks(Cuts.KEYSTONE));
+    }
+
     private List<Map<String, String>> cutLinks(int group) {
+        if (cuts != null) {
+            return cuts.linksOf(group)
+                    .mapToLong(cuts.giant()::link)
+                    .mapToObj(link -> ends(graph.idInGiant(Giant.low(link)), graph.idInGiant(Giant.high(link))))
+                    .toList();
+        }
         return blocksOf(group)
-                .flatMap(block -> Block.CUT.stream().map(link -> ends(block, link)))
+                .flatMap(block ->
+                        Block.CUT.stream().map(link -> ends(graph.id(block, link.from()), graph.farEnd(block, link))))
                 .toList();
     }
 
     /** A key names the bytes of its body, and the order of {@link Map#of} differs between processes. */
-    private Map<String, String> ends(long block, Block.Pair link) {
-        return new TreeMap<>(
-                Map.of("src", spell(graph.id(block, link.from())), "dst", spell(graph.farEnd(block, link))));
+    private Map<String, String> ends(long src, long dst) {
+        return new TreeMap<>(Map.of("src", spell(src), "dst", spell(dst)));
     }
 
     private Stream<Long> blocksOf(int group) {

@@ -10,6 +10,7 @@ final class Effects {
 
     private final Map<Integer, Long> taggedFrom = new ConcurrentHashMap<>();
     private final Map<Integer, Long> cutFrom = new ConcurrentHashMap<>();
+    private final Map<Integer, Long> removedFrom = new ConcurrentHashMap<>();
 
     /** What has been done to a group by some window. */
     record Done(boolean tagged, boolean cut) {}
@@ -20,6 +21,15 @@ final class Effects {
 
     void noteCut(int group, long window) {
         cutFrom.put(group, window);
+    }
+
+    /** For a group of the giant's {@link Cuts}. */
+    void noteRemoved(int group, long window) {
+        removedFrom.put(group, window);
+    }
+
+    boolean isRemoved(int group, long window) {
+        return removedFrom.getOrDefault(group, Long.MAX_VALUE) <= window;
     }
 
     Done doneTo(int group, long window) {

@@ -50,6 +50,13 @@ record Figures(
                 .filter(retraction -> retraction.group() == Effects.HUB)
                 .forEach(hub -> out.printf(
                         Locale.ROOT, "the hub of %,d: %.2f s%n", schedule.load().hubLinks(), hub.millis() / 1e3));
+        retractions.applied().stream()
+                .filter(retraction -> retraction.group() == Cuts.KEYSTONE)
+                .forEach(keystone -> out.printf(
+                        Locale.ROOT,
+                        "the giant's %s: %.2f s%n",
+                        String.valueOf(schedule.load().giant()).toLowerCase(Locale.ROOT),
+                        keystone.millis() / 1e3));
         if (retractions.pending() > 0) {
             out.printf("NOT APPLIED: %d requests, which the rows above leave out%n", retractions.pending());
         }
@@ -73,7 +80,7 @@ record Figures(
 
     private String pairs(int phase) {
         List<Long> millis = retractions.applied().stream()
-                .filter(each -> each.group() != Effects.HUB && schedule.phaseNumber(each.step()) == phase)
+                .filter(each -> each.group() >= 0 && schedule.phaseNumber(each.step()) == phase)
                 .map(Corrector.Applied::millis)
                 .sorted()
                 .toList();
@@ -85,6 +92,6 @@ record Figures(
                         millis.get(millis.size() / 2) / 1e3,
                         millis.getLast() / 1e3,
                         millis.size(),
-                        schedule.groupBlocks() * Block.CUT.size());
+                        schedule.linksPerRetraction());
     }
 }

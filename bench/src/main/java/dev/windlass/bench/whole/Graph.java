@@ -26,6 +26,16 @@ public record Graph(long seed, Spelling spelling) {
         return id(block * Block.ACCOUNTS + account);
     }
 
+    /** The accounts of a giant have the numbers below the hub's. */
+    long idInGiant(int account) {
+        return id(HUB_NUMBER - 1 - account);
+    }
+
+    /** Returns which account of the giant has a number. It is negative for the hub and for a block's account. */
+    static long inGiant(long number) {
+        return HUB_NUMBER - 1 - number;
+    }
+
     long hub() {
         return id(HUB_NUMBER);
     }

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks every answer. Thread-safe.
@@ -33,6 +34,7 @@ final class Judge {
     private final String giantLabel;
     private final Map<AboutGroup, Lookup> aboutGroups = new ConcurrentHashMap<>();
     private final Map<AboutGiant, Lookup> aboutGiant = new ConcurrentHashMap<>();
+    private final @Nullable GiantJudge ofGiant;
     private final LongAdder answers = new LongAdder();
 
     private record AboutGroup(long window, int group, List<Done> oneOf) {}
@@ -44,11 +46,17 @@ final class Judge {
         this.graph = schedule.load().graph();
         this.firstWindow = firstWindow;
         this.giantLabel = graph.spelling().spell(Graph.GIANT_LABEL);
+        Cuts cuts = schedule.cuts();
+        ofGiant = cuts == null ? null : new GiantJudge(cuts, graph, firstWindow);
     }
 
     void hear(Lookup answer) {
         answers.increment();
         long number = graph.number(graph.spelling().parse(answer.account()));
+        if (ofGiant != null && Graph.inGiant(number) >= 0) {
+            ofGiant.hear((int) Graph.inGiant(number), answer);
+            return;
+        }
         long block = number / Block.ACCOUNTS;
         boolean glued = block >= schedule.firstGlued() && block < schedule.preloaded();
         boolean correctable = glued || block / schedule.groupBlocks() < schedule.steps();
@@ -83,6 +91,9 @@ final class Judge {
                 throw new WrongAnswer(answer + " should be " + right);
             }
         });
+        if (ofGiant != null) {
+            ofGiant.conclude(effects);
+        }
         return answers.sum();
     }
 
@@ -90,11 +101,13 @@ final class Judge {
         Totals totals = new Totals(schedule, effects, firstWindow, summary.window());
         long step = summary.window() - firstWindow;
         long links = step < schedule.steps() ? schedule.links((int) step) : 0;
-        if (summary.links() != links
-                || summary.accounts() != totals.accounts()
-                || summary.components() != totals.components()) {
+        GiantJudge.Counts more =
+                ofGiant == null ? new GiantJudge.Counts(0, 0) : ofGiant.check(summary.window(), effects);
+        long accounts = totals.accounts() + more.accounts();
+        long components = totals.components() + more.components();
+        if (summary.links() != links || summary.accounts() != accounts || summary.components() != components) {
             throw new WrongAnswer("%s should have %d links, %d accounts and %d components"
-                    .formatted(summary, links, totals.accounts(), totals.components()));
+                    .formatted(summary, links, accounts, components));
         }
     }
 

@@ -6,39 +6,49 @@ import static dev.windlass.traffic.Scramble.draw;
 import dev.windlass.bench.load.Encoding;
 import dev.windlass.bench.load.Spelling;
 import dev.windlass.client.Batch;
+import dev.windlass.traffic.Giant;
 import java.util.List;
+import java.util.Objects;
 
 /**
- * The links of one window, in a shuffled order: the cycles of some blocks, the ties of some, and for the rest repeats.
+ * The links of one window, in a shuffled order: the cycles of some blocks, the ties of some, some links of the giant, and for the rest repeats.
  *
  * @param cycles the blocks whose cycles are sent
  * @param ties the blocks whose ties are sent. Repeats are of blocks before these.
+ * @param ofGiant the numbers of the giant's links that are sent
  */
-record Links(Schedule schedule, long window, Blocks cycles, Blocks ties, long count) {
+record Links(Schedule schedule, long window, Range cycles, Range ties, Range ofGiant, long count) {
     /** A prime above any window's links, so that multiplying by it shuffles them. */
     private static final long STRIDE = 2_654_435_761L;
 
-    record Blocks(long from, long until) {
+    record Range(long from, long until) {
+        static final Range NONE = new Range(0, 0);
+
         long count() {
             return until - from;
         }
     }
 
-    static Links ofPreload(Schedule schedule, long window, Blocks blocks) {
-        return new Links(schedule, window, blocks, blocks, blocks.count() * Block.LINKS);
+    static Links ofPreload(Schedule schedule, long window, Range blocks) {
+        return new Links(schedule, window, blocks, blocks, Range.NONE, blocks.count() * Block.LINKS);
+    }
+
+    static Links ofGiant(Schedule schedule, long window, Range links) {
+        return new Links(schedule, window, Range.NONE, Range.NONE, links, links.count());
     }
 
     static Links ofStep(Schedule schedule, long firstWindow, int step) {
         return new Links(
                 schedule,
                 firstWindow + step,
-                new Blocks(schedule.born(step - 1), schedule.born(step)),
-                new Blocks(schedule.tied(step - 1), schedule.tied(step)),
+                new Range(schedule.born(step - 1), schedule.born(step)),
+                new Range(schedule.tied(step - 1), schedule.tied(step)),
+                new Range(schedule.giantLinks(step - 1), schedule.giantLinks(step)),
                 schedule.links(step));
     }
 
     long newLinks() {
-        return cycles.count() * Block.CYCLES.size() + ties.count() * Block.TIES.size();
+        return cycles.count() * Block.CYCLES.size() + ties.count() * Block.TIES.size() + ofGiant.count();
     }
 
     long startMs() {
@@ -61,16 +71,19 @@ record Links(Schedule schedule, long window, Blocks cycles, Blocks ties, long co
         long[] triples = new long[Math.toIntExact(3 * (until - from))];
         long cycleLinks = cycles.count() * Block.CYCLES.size();
         long newLinks = newLinks();
+        long blockLinks = newLinks - ofGiant.count();
         long firstGlued = schedule.firstGlued();
         for (long position = from; position < until; position++) {
             long number = position * STRIDE % count;
             int at = (int) (3 * (position - from));
             if (number < cycleLinks) {
                 put(triples, at, cycles.from() + number / Block.CYCLES.size(), Block.CYCLES, number);
-            } else if (number < newLinks) {
+            } else if (number < blockLinks) {
                 long block = ties.from() + (number - cycleLinks) / Block.TIES.size();
                 boolean glued = block >= firstGlued && block < schedule.preloaded();
                 put(triples, at, block, glued ? Block.GLUED_TIES : Block.TIES, number - cycleLinks);
+            } else if (number < newLinks) {
+                putOfGiant(triples, at, (int) (ofGiant.from() + number - blockLinks));
             } else {
                 long bits = draw(window, number);
                 put(triples, at, activeBlock(bits, ties.from()), Block.REPEATED, draw(bits, 1) >>> 1);
@@ -83,6 +96,12 @@ record Links(Schedule schedule, long window, Blocks cycles, Blocks ties, long co
     /** Half of all payments are by any accounts, and half mostly by the newest. */
     static long activeBlock(long bits, long blocks) {
         return (bits & 1) == 0 ? below(bits, blocks) : blocks - 1 - Graph.skewed(draw(bits, 0), blocks);
+    }
+
+    private void putOfGiant(long[] triples, int at, int number) {
+        long link = Objects.requireNonNull(schedule.cuts()).giant().link(number);
+        triples[at] = schedule.load().graph().idInGiant(Giant.low(link));
+        triples[at + 1] = schedule.load().graph().idInGiant(Giant.high(link));
     }
 
     private void put(long[] triples, int at, long block, List<Block.Pair> pairs, long number) {

@@ -6,10 +6,13 @@ import dev.windlass.bench.load.Tasks;
 import dev.windlass.client.WindlassClient;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
+import java.util.stream.LongStream;
 
 /**
- * Loads a share of the first blocks on the manual clock, and goes live. The processes of a run tell each other how far they are by their
+ * Loads a share of the first blocks and of the giant on the manual clock, and goes live. The processes of a run tell each other how far they are by their
  * writers' marks, and whichever finishes a window last closes it.
  */
 public record Preloader(WindlassClient client, ClusterClient cluster, Schedule schedule, Share share) {
@@ -20,15 +23,13 @@ public record Preloader(WindlassClient client, ClusterClient cluster, Schedule s
 
     public void run(int inFlight, PrintWriter progress) throws InterruptedException {
         var _ = cluster.awaitReady();
-        long blocksPerWindow = Math.max(1, schedule.load().preloadLinks() / Block.LINKS);
-        long windows = Math.ceilDiv(schedule.preloaded(), blocksPerWindow);
+        List<Links> preload = windows();
+        int windows = preload.size();
         long startNanos = System.nanoTime();
         // Each window is sent while the one before it loops.
-        for (long window = 0; window <= windows; window++) {
+        for (int window = 0; window <= windows; window++) {
             if (window < windows) {
-                long from = window * blocksPerWindow;
-                long until = Math.min(from + blocksPerWindow, schedule.preloaded());
-                send(Links.ofPreload(schedule, window, new Links.Blocks(from, until)), inFlight);
+                send(preload.get(window), inFlight);
                 closeWithTheOthers((window + 1) * schedule.load().windowMs());
             }
             if (window > 0) {
@@ -45,6 +46,22 @@ public record Preloader(WindlassClient client, ClusterClient cluster, Schedule s
             Thread.sleep(POLL);
         }
         client.useWallClock();
+    }
+
+    private List<Links> windows() {
+        List<Links> windows = new ArrayList<>();
+        long perWindow = schedule.load().preloadLinks();
+        ranges(schedule.preloaded(), Math.max(1, perWindow / Block.LINKS))
+                .forEach(blocks -> windows.add(Links.ofPreload(schedule, windows.size(), blocks)));
+        ranges(schedule.giantLinks(-1), Math.max(1, perWindow))
+                .forEach(links -> windows.add(Links.ofGiant(schedule, windows.size(), links)));
+        return windows;
+    }
+
+    private static List<Links.Range> ranges(long count, long each) {
+        return LongStream.iterate(0, from -> from < count, from -> from + each)
+                .mapToObj(from -> new Links.Range(from, Math.min(from + each, count)))
+                .toList();
     }
 
     private void send(Links links, int inFlight) throws InterruptedException {

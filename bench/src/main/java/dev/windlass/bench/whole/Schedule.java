@@ -1,5 +1,8 @@
 package dev.windlass.bench.whole;
 
+import dev.windlass.traffic.Giant;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Says which blocks are born, tagged and cut when. Live windows are counted from 0 here, and called steps.
  *
@@ -17,11 +20,23 @@ public final class Schedule {
     private final Load load;
     private final long preloaded;
     private final long[] bornBy;
+    private final @Nullable Cuts cuts;
 
     public Schedule(Load load) {
         this.load = load;
         preloaded = Math.max(1, Math.ceilDiv(load.accounts(), Block.ACCOUNTS));
         bornBy = new long[load.warmUpWindows() + load.phases().size() * load.phaseWindows()];
+        int perStep = (int) Math.ceilDiv(load.removals() * load.windowMs(), 1000);
+        cuts = load.giant() == null
+                ? null
+                : new Cuts(
+                        new Giant(
+                                load.giant(),
+                                load.giantAccounts(),
+                                Math.multiplyExact(perStep, steps()),
+                                load.graph().seed()),
+                        perStep,
+                        steps());
         double blocks = 0;
         for (int step = 0; step < steps(); step++) {
             blocks += (double) links(step) / LINKS_PER_NEW_LINK / Block.LINKS;
@@ -31,7 +46,8 @@ public final class Schedule {
             }
             if (Links.ofStep(this, 0, step).newLinks() > links(step)) {
                 throw new IllegalArgumentException("the load falls too far in " + phase(step)
-                        + ", which must tie the accounts of the window before");
+                        + ", which must tie the accounts of the window before"
+                        + (cuts == null ? "" : ", and replace the giant's removed links"));
             }
         }
         long lacking = steps() * groupBlocks() - firstGlued();
@@ -43,6 +59,22 @@ public final class Schedule {
 
     Load load() {
         return load;
+    }
+
+    /** Returns null unless the removals are drawn from a giant. */
+    @Nullable
+    Cuts cuts() {
+        return cuts;
+    }
+
+    /** Counts the giant's links that have been sent by the end of any step. */
+    long giantLinks(long step) {
+        return cuts == null ? 0 : cuts.sent(step);
+    }
+
+    /** Counts the links in one request. */
+    long linksPerRetraction() {
+        return cuts == null ? groupBlocks() * Block.CUT.size() : cuts.perStep();
     }
 
     int steps() {
@@ -88,6 +120,7 @@ public final class Schedule {
 
     /** Groups are tagged even if nothing is removed. */
     long groupBlocks() {
-        return Math.max(1, Math.ceilDiv(load.removals() * load.windowMs(), 1000L * Block.CUT.size()));
+        long removals = load.giant() == null ? load.removals() : 0;
+        return Math.max(1, Math.ceilDiv(removals * load.windowMs(), 1000L * Block.CUT.size()));
     }
 }

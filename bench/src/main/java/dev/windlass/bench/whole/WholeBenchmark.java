@@ -3,6 +3,7 @@ package dev.windlass.bench.whole;
 import dev.windlass.bench.fault.Drumbeat;
 import dev.windlass.bench.http.ClusterClient;
 import dev.windlass.bench.http.Lookup;
+import dev.windlass.bench.http.WindowSummary;
 import dev.windlass.bench.load.LookupLoad;
 import dev.windlass.bench.load.Share;
 import dev.windlass.bench.load.Tasks;
@@ -151,13 +152,14 @@ public final class WholeBenchmark {
     }
 
     private void examine(long window, PrintWriter progress) throws InterruptedException {
-        judge.check(cluster.awaitWindow(window), corrector.effects());
+        WindowSummary counts = cluster.awaitWindow(window);
         int step = (int) Math.min(window - firstWindow, schedule.steps() - 1);
         List<String> accounts = LongStream.range(0, PAYMENTS_AS_HISTORY)
                 .mapToObj(number -> payments.parties(Scramble.draw(window, number), step))
                 .flatMap(List::stream)
                 .toList();
         cluster.lookUp(window, accounts).forEach(judge::hear);
+        judge.check(counts, corrector.effects());
         var summary = cluster.read("/v1/windows/" + window);
         long endMs = (window + 1) * load.windowMs();
         progress.printf(

@@ -29,6 +29,8 @@ class JudgeTest {
             4_000,
             10_000,
             150,
+            null,
+            0,
             8_000,
             1,
             100,
@@ -44,7 +46,7 @@ class JudgeTest {
 
     @BeforeEach
     void preload() {
-        add(Links.ofPreload(schedule, 0, new Links.Blocks(0, schedule.preloaded())));
+        add(Links.ofPreload(schedule, 0, new Links.Range(0, schedule.preloaded())));
     }
 
     @Test
