@@ -6,6 +6,7 @@ import dev.windlass.text.Excerpts;
 import dev.windlass.text.Placeholders;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
 
 /** Keeps a file's ids out if they raise a {@link Doubt}. */
@@ -22,26 +23,28 @@ final class DoubtfulIds {
      * @throws CommandFailure if a program has rewritten it, and so probably its whole column
      */
     static void check(Row row, int column, FileOptions options) {
-        if (Doubt.isPlainlySound(row.bytes(), row.offset(column), row.length(column))) {
+        Doubt doubt = about(row, column).orElse(null);
+        if (doubt == null) {
             return;
         }
         String id = row.text(column);
-        Doubt doubt = options.takesLiterally(id) ? null : Doubt.about(id).orElse(null);
+        if (options.takesLiterally(id)) {
+            return;
+        }
         if (doubt == Doubt.REFORMATTED) {
             throw new CommandFailure("line %d: the id %s %s.".formatted(row.line(), Excerpts.quote(id), doubt.problem())
                     + " Export ids as text, or add --literal-ids to take them as they are spelled");
         }
-        if (doubt != null) {
-            throw new IllegalArgumentException(doubt.refusalOf(id));
-        }
+        throw new IllegalArgumentException(doubt.refusalOf(id));
+    }
+
+    private static Optional<Doubt> about(Row row, int column) {
+        return Doubt.about(row.bytes(), row.offset(column), row.length(column));
     }
 
     /** Tells whether, with no option, an id would have its row refused while the rest of the file goes on. */
     static boolean refusesRow(Row row, int column) {
-        return !Doubt.isPlainlySound(row.bytes(), row.offset(column), row.length(column))
-                && Doubt.about(row.text(column))
-                        .filter(doubt -> doubt != Doubt.REFORMATTED)
-                        .isPresent();
+        return about(row, column).filter(doubt -> doubt != Doubt.REFORMATTED).isPresent();
     }
 
     /** Stops a file in which a number that often means "none" joins many rows, and is unlike the other ids. */

@@ -7,10 +7,12 @@ import java.util.regex.Pattern;
 
 /**
  * Why an id is almost surely an accident. One NULL on many links would join all their accounts, and 7.0 would split account 7 in two.
- * Files, arguments and Kafka records are all judged here. No id is ever mended, since over HTTP the same text names an account of its own.
+ * Files, arguments, Kafka records and links over HTTP are all judged here. No id is ever mended, since a cluster that takes the text
+ * has it as an account of its own.
  */
 public enum Doubt {
     PLACEHOLDER("is a placeholder"),
+    HASHED_PLACEHOLDER("is a placeholder: the hash of an empty or missing value"),
     INVISIBLE("holds an invisible character or a comment"),
     REFORMATTED("is a number that a spreadsheet or data frame has reformatted");
 
@@ -41,30 +43,70 @@ public enum Doubt {
     /** Judges an id, which may have a prefix such as {@code card:}. */
     public static Optional<Doubt> about(String id) {
         byte[] utf8 = id.getBytes(UTF_8);
-        if (isPlainlySound(utf8, 0, utf8.length)) {
-            return Optional.empty();
-        }
-        if (Placeholders.include(id)) {
+        return about(utf8, 0, utf8.length);
+    }
+
+    /** Like {@link #about(String)}. It clears most ids by their bytes, since a pattern would cost more than all else that a link does. */
+    public static Optional<Doubt> about(byte[] utf8, int offset, int length) {
+        if (Placeholders.include(utf8, offset, length)) {
             return Optional.of(PLACEHOLDER);
         }
+        if (length >= HashedPlaceholders.SHORTEST && HashedPlaceholders.include(utf8, offset, length)) {
+            return Optional.of(HASHED_PLACEHOLDER);
+        }
+        if (isPrintableAscii(utf8, offset, length) && !endsLikeAReformattedNumber(utf8, offset, length)) {
+            return Optional.empty();
+        }
+        return byPatterns(new String(utf8, offset, length, UTF_8));
+    }
+
+    static Optional<Doubt> byPatterns(String id) {
         if (hasInvisiblePart(id)) {
             return Optional.of(INVISIBLE);
         }
         return isReformatted(id) ? Optional.of(REFORMATTED) : Optional.empty();
     }
 
-    /** Clears most ids, such as card:17, in one pass. A pattern would cost more than reading their row. */
-    public static boolean isPlainlySound(byte[] utf8, int offset, int length) {
-        boolean printable = true;
-        boolean numbered = false;
-        boolean marked = false;
-        for (int at = offset; at < offset + length; at++) {
-            byte b = utf8[at];
-            printable &= b > ' ' && b < Byte.MAX_VALUE;
-            numbered = (numbered && b != ':') || (b >= '1' && b <= '9');
-            marked |= b == '.' || b == ',' || b == '+' || b == '\'';
+    private static boolean isPrintableAscii(byte[] utf8, int offset, int length) {
+        for (int done = 0; done < length; done += Long.BYTES) {
+            long word = ByteWords.at(utf8, offset + done);
+            long others = ByteWords.below(word, '!') | ByteWords.notAscii(word) | ByteWords.equalTo(word, '\177');
+            if (others != 0 && ByteWords.before(others) < length - done) {
+                return false;
+            }
         }
-        return printable && numbered && !marked;
+        return true;
+    }
+
+    /** In printable ASCII, each ends in a dollar sign, a group of three digits, zeros after a point, or an exponent. */
+    private static boolean endsLikeAReformattedNumber(byte[] ascii, int offset, int length) {
+        int end = offset + length;
+        int digits = startOfDigits(ascii, offset, end);
+        if (digits == end || digits == offset) {
+            return ascii[end - 1] == '$';
+        }
+        return switch (ascii[digits - 1]) {
+            case '.', ',', '\'' -> ascii[digits] == '0' || end - digits == 3;
+            case '+' -> true;
+            case 'e', 'E' -> {
+                int fraction = startOfDigits(ascii, offset, digits - 1);
+                yield fraction > offset && ascii[fraction - 1] == '.';
+            }
+            default -> false;
+        };
+    }
+
+    private static int startOfDigits(byte[] ascii, int offset, int end) {
+        int start = end;
+        while (start > offset && ascii[start - 1] >= '0' && ascii[start - 1] <= '9') {
+            start--;
+        }
+        return start;
+    }
+
+    /** Tells whether the id stands for a missing value, and is not a damaged spelling of an account. */
+    public boolean isPlaceholder() {
+        return this == PLACEHOLDER || this == HASHED_PLACEHOLDER;
     }
 
     /** Tells whether {@link #INVISIBLE} holds, whatever else does. It also suits a part of an id. */

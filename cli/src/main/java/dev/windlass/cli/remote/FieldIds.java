@@ -2,7 +2,6 @@ package dev.windlass.cli.remote;
 
 import dev.windlass.files.LiteralIds;
 import dev.windlass.text.Doubt;
-import dev.windlass.text.Placeholders;
 import java.util.Optional;
 
 /** Makes ids of the values in one field of Kafka's records. Each is judged without its prefix, which could hide what is wrong. */
@@ -20,7 +19,8 @@ record FieldIds(String field, String prefix, LiteralIds literal) {
     /** A placeholder that the cluster can see is left to the cluster, which may have been told to take it. */
     Optional<String> refusalOfEnd(String value) {
         return doubtAbout(value)
-                .filter(doubt -> doubt != Doubt.PLACEHOLDER || !Placeholders.include(prefix + value))
+                .filter(doubt ->
+                        !doubt.isPlaceholder() || !Doubt.about(prefix + value).equals(Optional.of(doubt)))
                 .map(doubt -> refusal(doubt, value));
     }
 

@@ -75,7 +75,7 @@ final class NamedIds {
 
     private static Optional<String> problemOf(String id, boolean takesPlaceholders) {
         Optional<Doubt> doubt = Doubt.hasInvisiblePart(id) ? Optional.of(Doubt.INVISIBLE) : Doubt.about(id);
-        return doubt.filter(found -> found != Doubt.PLACEHOLDER || !takesPlaceholders)
+        return doubt.filter(found -> !found.isPlaceholder() || !takesPlaceholders)
                 .map(Doubt::problem)
                 .or(() -> Optional.of("looks like a badly split list")
                         .filter(_ -> BADLY_SPLIT.matcher(id).find()));

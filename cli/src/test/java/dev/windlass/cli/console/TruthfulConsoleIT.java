@@ -30,7 +30,7 @@ class TruthfulConsoleIT {
     @BeforeAll
     static void start(@TempDir Path directory) throws IOException {
         browser = Browser.start(directory);
-        cluster = RunningCluster.create(directory, 1, "--clock", "manual");
+        cluster = RunningCluster.create(directory, 1, "--clock", "manual", "--no-strict-ids");
         home = "http://127.0.0.1:" + cluster.port() + "/";
         publish("1,2");
     }

@@ -42,7 +42,7 @@ class NamedIdsIT {
 
     @BeforeAll
     static void start() throws IOException {
-        cluster = RunningCluster.create(folder, 1, "--clock", "manual");
+        cluster = RunningCluster.create(folder, 1, "--clock", "manual", "--no-strict-ids");
         url = "http://127.0.0.1:" + cluster.port();
         try (WindlassClient client = new WindlassClient(List.of(URI.create(url)), ClientOptions.defaults())) {
             assertThat(client.send(Batch.of(

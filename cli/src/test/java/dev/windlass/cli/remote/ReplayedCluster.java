@@ -30,7 +30,7 @@ abstract class ReplayedCluster {
 
     @BeforeAll
     static void startCluster() throws IOException {
-        cluster = RunningCluster.create(folder, 1, "--clock", "manual", "--keep-links", "20");
+        cluster = RunningCluster.create(folder, 1, "--clock", "manual", "--keep-links", "20", "--no-strict-ids");
         run("watermark 2024-01-01T00:00:00Z");
     }
 

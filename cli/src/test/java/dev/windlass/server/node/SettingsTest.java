@@ -57,12 +57,13 @@ class SettingsTest {
                 {"version": 1, "settings": {"nodes": 3, "partitions": 24, "window": "PT1M", "grace": "PT5S", "clock": "WALL",
                 "job": "PROPAGATION", "futureWindows": 8, "keptWindows": 1440, "keptLinkWindows": 1440}}""";
         assertThat(Settings.fromJson(stored.getBytes(UTF_8), "here"))
-                .isEqualTo(options("--job propagation --literal-ids").forNewCluster(3));
+                .isEqualTo(options("--job propagation --literal-ids --no-strict-ids")
+                        .forNewCluster(3));
     }
 
     @Test
     void refusesANewerOrDamagedFile() {
-        assertThatThrownBy(() -> Settings.fromJson("{\"version\":5}".getBytes(UTF_8), "here"))
+        assertThatThrownBy(() -> Settings.fromJson("{\"version\":6}".getBytes(UTF_8), "here"))
                 .hasMessageContaining("newer");
         for (String damaged : new String[] {"", "{\"vers", "{\"version\":1}", "{\"version\":1,\"settings\":{}}"}) {
             assertThatThrownBy(() -> Settings.fromJson(damaged.getBytes(UTF_8), "here"))

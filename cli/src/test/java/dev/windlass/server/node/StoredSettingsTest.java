@@ -34,8 +34,29 @@ class StoredSettingsTest {
     }
 
     @Test
+    void aClusterWithVersion4TakesReformattedIdsUntilAllNodesRefuseThem() throws InterruptedException {
+        String stored = """
+                {"version": 4, "settings": {"nodes": 3, "partitions": 24, "window": "PT1M", "grace": "PT5S", "clock": "WALL",
+                "maxRetryWait": "PT90S", "job": {"name": "contraction", "jar": "", "parameters": {}}, "maxSupersteps": 1000000,
+                "futureWindows": 8, "keptWindows": 1440, "keptLinkWindows": 1440, "keepsLinksApart": false,
+                "ids": {"literal": false, "allowed": []}}}""";
+        assertThat(metadata.compareAndSet("server.settings", Metadata.ABSENT, stored.getBytes(UTF_8)))
+                .isCompletedWithValue(true);
+
+        assertThat(startAll("--no-literal-ids").ids()).isEqualTo(IdRule.NO_PLACEHOLDERS);
+        assertThat(start(0, "--strict-ids").ids()).isEqualTo(IdRule.NO_PLACEHOLDERS);
+        assertThat(startAll("--strict-ids").ids()).isEqualTo(IdRule.STRICT);
+        assertThat(startAll("").ids()).isEqualTo(IdRule.STRICT);
+    }
+
+    @Test
+    void aNewClusterIsStrict() throws InterruptedException {
+        assertThat(startAll("").ids()).isEqualTo(IdRule.STRICT);
+    }
+
+    @Test
     void noLiteralIdsEndsAStoredLiteralIds() throws InterruptedException {
-        startAll("--literal-ids");
+        startAll("--literal-ids --no-strict-ids");
         assertThat(startAll("").ids()).isEqualTo(IdRule.LITERAL);
 
         assertLiteralUntilAllRefuse();

@@ -28,7 +28,7 @@ import tools.jackson.databind.node.ObjectNode;
  * @param savedWatchlists the names of the others, each of which has a file
  * @param columns all that the cluster's jobs have had. None for a job without records, and before format 4
  * @param revokedTokens the hashes of revoked first tokens. In any format it may be missing, and 0.3.0 passes over it
- * @param ids the placeholders that the cluster took, which were all before format 5
+ * @param ids the doubtful ids that the cluster took, which were all before format 5
  * @param topics how far Kafka sources had read, which is not known before format 6
  * @param limits the cluster's other settings by their options, such as {@code --keep}. None before format 6
  * @param settingWarnings where nodes had other options than the cluster had stored. It may be missing
@@ -94,8 +94,8 @@ public record Description(
             if (format < 4) {
                 tree.withArrayProperty("columns");
             }
-            if (tree instanceof ObjectNode fields && !tree.has("ids")) {
-                fields.set("ids", MAPPER.valueToTree(IdRule.LITERAL));
+            if (tree instanceof ObjectNode fields) {
+                IdRule.completeIn(fields);
             }
             if (tree instanceof ObjectNode fields && format < 6) {
                 fields.set(TOPICS, MAPPER.valueToTree(SavedTurns.UNKNOWN));

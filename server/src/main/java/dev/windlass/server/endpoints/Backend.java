@@ -72,7 +72,7 @@ public final class Backend {
 
     public Backend(NodeConfig node, EngineSettings settings, JobSpec job, JobPlan plan) {
         this(node, settings, job.name());
-        attach(new ClusterSettings.Constant(job, IdRule.NO_PLACEHOLDERS), plan);
+        attach(new ClusterSettings.Constant(job, IdRule.STRICT), plan);
     }
 
     /** Ends the start-up, during which all calls but the status get a 503. */

@@ -1,23 +1,37 @@
 package dev.windlass.server.input;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.windlass.text.Doubt;
 import dev.windlass.text.Placeholders;
 import java.util.Collections;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
- * Which {@linkplain Placeholders placeholders} a cluster takes as ids. The names of the components are part of the stored form.
+ * Which ids a cluster takes although they raise a {@link Doubt}. The names of the components are part of the stored form.
  *
  * @param literal whether it takes them all
- * @param allowed those that it takes otherwise
+ * @param strict whether it heeds every doubt. Otherwise it refuses only plain {@link Placeholders}, as 0.5.0 and 0.6.0 did.
+ * @param allowed those that it takes in any case
  */
-public record IdRule(boolean literal, SortedSet<String> allowed) {
-    public static final IdRule NO_PLACEHOLDERS = new IdRule(false, new TreeSet<>());
+public record IdRule(
+        boolean literal,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean strict,
+        SortedSet<String> allowed) {
+    /** The rule of a new cluster. */
+    public static final IdRule STRICT = new IdRule(false, true, new TreeSet<>());
+
+    /** The rule of a cluster that 0.5.0 or 0.6.0 created. */
+    public static final IdRule NO_PLACEHOLDERS = new IdRule(false, false, new TreeSet<>());
 
     /** The rule of every cluster that a release before 0.5.0 created. */
-    public static final IdRule LITERAL = new IdRule(true, new TreeSet<>());
+    public static final IdRule LITERAL = new IdRule(true, false, new TreeSet<>());
 
     public IdRule {
         allowed = Collections.unmodifiableSortedSet(new TreeSet<>(allowed));
@@ -27,13 +41,31 @@ public record IdRule(boolean literal, SortedSet<String> allowed) {
     public IdRule or(IdRule other) {
         SortedSet<String> both = new TreeSet<>(allowed);
         both.addAll(other.allowed);
-        return new IdRule(literal || other.literal, both);
+        return new IdRule(literal || other.literal, strict && other.strict, both);
+    }
+
+    public boolean refuses(byte[] utf8, int offset, int length) {
+        return !literal
+                && (strict ? Doubt.about(utf8, offset, length).isPresent() : Placeholders.include(utf8, offset, length))
+                && !allowed.contains(new String(utf8, offset, length, UTF_8));
+    }
+
+    /** Gives a stored object the rule that its release had, if that stored none, or no {@code strict}. */
+    public static void completeIn(ObjectNode holder) {
+        if (!holder.has("ids")) {
+            holder.set("ids", JsonMapper.shared().valueToTree(LITERAL));
+        }
+        if (holder.get("ids") instanceof ObjectNode rule && !rule.has("strict")) {
+            rule.put("strict", false);
+        }
     }
 
     /** Returns the options that give this rule, whatever the cluster's was. */
     public List<String> arguments() {
         return Stream.concat(
-                        Stream.of(literal ? "--literal-ids" : "--no-literal-ids"),
+                        Stream.of(
+                                literal ? "--literal-ids" : "--no-literal-ids",
+                                strict ? "--strict-ids" : "--no-strict-ids"),
                         allowed.stream().map(id -> "--allow-id=" + id))
                 .toList();
     }

@@ -11,7 +11,7 @@ import java.util.List;
  * @param accounts the denied ones that the batch named
  * @param prefixes likewise
  * @param invalidRecords a hash of the indexes of a job's invalid records, or 0
- * @param placeholders a set of bits, two for each row, of the ends that were refused as placeholders
+ * @param placeholders a set of bits, two for each row, of the ends that were refused as placeholders, or for another doubt about their ids
  * @param rejected a set of the indexes of all invalid and denied links, if a key is to tell them or a job has judged them
  */
 @SuppressWarnings("ArrayRecordComponent") // Notes are compared as bytes.

@@ -31,6 +31,7 @@ record Choice(String option, @Nullable String value) {
     static final String KEEP = "--keep";
     static final String KEEP_LINKS = "--keep-links";
     static final String LITERAL_IDS = "--literal-ids";
+    static final String STRICT_IDS = "--strict-ids";
     static final String ALLOW_ID = "--allow-id";
     static final String JAR = "--jar";
     static final String PARAMETER = "--param ";
@@ -92,6 +93,7 @@ record Choice(String option, @Nullable String value) {
                 values.containsKey(KEEP_LINKS),
                 new IdRule(
                         Boolean.parseBoolean(valueOf.apply(LITERAL_IDS)),
+                        Boolean.parseBoolean(valueOf.apply(STRICT_IDS)),
                         new TreeSet<>(idsIn(valueOf.apply(ALLOW_ID)))));
     }
 
@@ -112,7 +114,8 @@ record Choice(String option, @Nullable String value) {
             return List.of();
         }
         return switch (option) {
-            case LITERAL_IDS -> List.of(Boolean.parseBoolean(given) ? LITERAL_IDS : "--no-literal-ids");
+            case LITERAL_IDS, STRICT_IDS ->
+                List.of(Boolean.parseBoolean(given) ? option : "--no" + option.substring(1));
             case ALLOW_ID ->
                 idsIn(given).stream().map(id -> ALLOW_ID + "=" + id).toList();
             default -> List.of(option, given);
@@ -154,6 +157,7 @@ record Choice(String option, @Nullable String value) {
         Map<String, String> values = new TreeMap<>();
         values.put(GRACE, Durations.format(grace));
         values.put(LITERAL_IDS, Boolean.toString(ids.literal()));
+        values.put(STRICT_IDS, Boolean.toString(ids.strict()));
         values.put(ALLOW_ID, String.join(",", ids.allowed()));
         parameters.forEach((name, value) -> values.put(PARAMETER + name, value));
         return values;

@@ -16,7 +16,7 @@ final class IdOptions {
             names = "--allow-id",
             paramLabel = "ID",
             split = ",",
-            description = "An account that looks like a placeholder for a missing value, as NA does.")
+            description = "An account that looks like a mistake, as NA or 7.0.")
     private @Nullable List<String> allowed;
 
     /**
@@ -30,9 +30,23 @@ final class IdOptions {
             description = "Take every id as it is spelled, even null. Default: only if created before 0.5.0.")
     private @Nullable Boolean literal;
 
+    /**
+     * An existing cluster may have accounts such as 7.0, whose next links it must not refuse. So it stays off there until its
+     * operator has looked. It bears on meaning, so there is no figure. See journal/decisions/files/one-judge-of-ids.md.
+     */
+    @Option(
+            names = "--strict-ids",
+            negatable = true,
+            description =
+                    "Also refuse ids such as 7.0, and the hash of an empty text. Default: unless created before 0.7.0.")
+    private @Nullable Boolean strict;
+
     /** Returns the {@link Choice}s that these options make. */
     Stream<String> named() {
-        return Stream.of(allowed == null ? null : Choice.ALLOW_ID, literal == null ? null : Choice.LITERAL_IDS)
+        return Stream.of(
+                        allowed == null ? null : Choice.ALLOW_ID,
+                        literal == null ? null : Choice.LITERAL_IDS,
+                        strict == null ? null : Choice.STRICT_IDS)
                 .filter(Objects::nonNull);
     }
 
@@ -40,6 +54,7 @@ final class IdOptions {
     IdRule over(IdRule other) {
         return new IdRule(
                 requireNonNullElse(literal, other.literal()),
+                requireNonNullElse(strict, other.strict()),
                 new TreeSet<>(requireNonNullElse(allowed, literal == null ? other.allowed() : List.<String>of())));
     }
 }

@@ -46,8 +46,8 @@ public record Settings(
         boolean keepsLinksApart,
         IdRule ids) {
 
-    /** From 4 on, a cluster has a {@link SettingsRecord}. */
-    static final int FORMAT_VERSION = 4;
+    /** From 4 on, a cluster has a {@link SettingsRecord}. From 5 on, its {@link IdRule} may be strict. */
+    static final int FORMAT_VERSION = 5;
 
     static final Duration DEFAULT_GRACE = Duration.ofSeconds(5);
 
@@ -76,7 +76,7 @@ public record Settings(
                 engine.keptWindows(),
                 engine.keptInputWindows(),
                 /* keepsLinksApart= */ false,
-                IdRule.NO_PLACEHOLDERS);
+                IdRule.STRICT);
     }
 
     /** Returns the settings for running a file through a job, or throws an {@link IllegalArgumentException}. */
@@ -239,8 +239,8 @@ public record Settings(
             if (stored.required("version").intValue() <= 2 && stored.get("settings") instanceof ObjectNode settings) {
                 settings.set("maxRetryWait", JsonMapper.shared().valueToTree(EngineSettings.DEFAULT_MAX_RETRY_WAIT));
             }
-            if (stored.get("settings") instanceof ObjectNode settings && !settings.has("ids")) {
-                settings.set("ids", JsonMapper.shared().valueToTree(IdRule.LITERAL));
+            if (stored.get("settings") instanceof ObjectNode settings) {
+                IdRule.completeIn(settings);
             }
             if (stored.get("settings") instanceof ObjectNode settings && !settings.has("keepsLinksApart")) {
                 settings.put("keepsLinksApart", false);

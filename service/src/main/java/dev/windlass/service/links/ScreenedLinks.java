@@ -1,7 +1,5 @@
 package dev.windlass.service.links;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.windlass.api.Rows;
 import dev.windlass.components.link.LinkEnd;
 import dev.windlass.server.input.IdRule;
@@ -9,15 +7,15 @@ import dev.windlass.server.input.Screen;
 import dev.windlass.server.input.VerdictNote;
 import dev.windlass.service.lists.AccountFilter;
 import dev.windlass.service.lists.DeniedLinks;
+import dev.windlass.text.Doubt;
 import dev.windlass.text.Excerpts;
-import dev.windlass.text.Placeholders;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 
 /**
- * The links of a batch that are kept out, because they are denied or name a placeholder. Both rules can change while a
+ * The links of a batch that are kept out, because they are denied or have an id that raises a {@link Doubt}. Both rules can change while a
  * batch is retried, so what they found is stored with its verdict.
  */
 public final class ScreenedLinks implements Screen.Outcome {
@@ -28,25 +26,25 @@ public final class ScreenedLinks implements Screen.Outcome {
     private final BitSet keptOut;
 
     /** Two bits for each row, of its src and its dst. */
-    private final BitSet placeholders;
+    private final BitSet doubtful;
 
-    private ScreenedLinks(AccountFilter.Outcome denial, int edition, BitSet placeholders) {
+    private ScreenedLinks(AccountFilter.Outcome denial, int edition, BitSet doubtful) {
         this.edition = edition;
         this.denial = denial;
-        this.placeholders = placeholders;
+        this.doubtful = doubtful;
         keptOut = (BitSet) denial.denied().clone();
-        placeholders.stream().forEach(bit -> keptOut.set(bit / ENDS.size()));
+        doubtful.stream().forEach(bit -> keptOut.set(bit / ENDS.size()));
     }
 
     public static ScreenedLinks of(Rows links, AccountFilter denyList, IdRule ids) {
-        BitSet placeholders = new BitSet();
+        BitSet doubtful = new BitSet();
         if (!ids.literal() && links.hasBytes()) {
             for (int row = 0; row < links.size(); row++) {
-                placeholders.set(bitOf(row, LinkEnd.SRC), isRefused(links, row, LinkEnd.SRC, ids));
-                placeholders.set(bitOf(row, LinkEnd.DST), isRefused(links, row, LinkEnd.DST, ids));
+                doubtful.set(bitOf(row, LinkEnd.SRC), isRefused(links, row, LinkEnd.SRC, ids));
+                doubtful.set(bitOf(row, LinkEnd.DST), isRefused(links, row, LinkEnd.DST, ids));
             }
         }
-        return new ScreenedLinks(denyList.apply(links), denyList.edition(), placeholders);
+        return new ScreenedLinks(denyList.apply(links), denyList.edition(), doubtful);
     }
 
     /** Returns the outcome that gave a {@link #note}. */
@@ -59,9 +57,7 @@ public final class ScreenedLinks implements Screen.Outcome {
 
     private static boolean isRefused(Rows links, int row, LinkEnd end, IdRule ids) {
         int length = end.textLength(links, row);
-        return length > 0
-                && Placeholders.include(links.bytes(), end.textOffset(links, row), length)
-                && !ids.allowed().contains(new String(links.bytes(), end.textOffset(links, row), length, UTF_8));
+        return length > 0 && ids.refuses(links.bytes(), end.textOffset(links, row), length);
     }
 
     private static int bitOf(int row, LinkEnd end) {
@@ -77,13 +73,17 @@ public final class ScreenedLinks implements Screen.Outcome {
     @Override
     public Optional<String> flawOf(Rows links, int row) {
         return ENDS.stream()
-                .filter(end ->
-                        placeholders.get(bitOf(row, end)) && !denial.denied().get(row))
+                .filter(end -> doubtful.get(bitOf(row, end)) && !denial.denied().get(row))
                 .findFirst()
-                .map(end -> "%s %s is a placeholder. If it is an account, start the cluster with --allow-id"
-                        .formatted(
-                                end.name().toLowerCase(Locale.ROOT),
-                                Excerpts.quote(end.id(links, row).toString())));
+                .map(end -> refusalOf(end, end.id(links, row).toString()));
+    }
+
+    private static String refusalOf(LinkEnd end, String id) {
+        return "%s %s %s. If it is an account, start the cluster with --allow-id"
+                .formatted(
+                        end.name().toLowerCase(Locale.ROOT),
+                        Excerpts.quote(id),
+                        Doubt.about(id).orElse(Doubt.PLACEHOLDER).problem());
     }
 
     @Override
@@ -98,12 +98,12 @@ public final class ScreenedLinks implements Screen.Outcome {
 
     @Override
     public byte[] note() {
-        if (placeholders.isEmpty()) {
+        if (doubtful.isEmpty()) {
             return denial.note();
         }
         VerdictNote denied = VerdictNote.of(denial.note());
         return VerdictNote.FORMAT.encode(
-                new VerdictNote(denied.accounts(), denied.prefixes(), 0, placeholders.toByteArray()));
+                new VerdictNote(denied.accounts(), denied.prefixes(), 0, doubtful.toByteArray()));
     }
 
     @Override

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
@@ -45,6 +46,28 @@ class OneRuleTest extends ServedInMemory {
                 .containsExactly("0,-1,5,");
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "201.0, reformatted",
+        "card:4.11111E+15, reformatted",
+        "email:e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855, hash of an empty",
+        "card:\u200b1, invisible"
+    })
+    void aNewClusterRefusesWhatFilesRefuseAndAnOlderOneTakesIt(String id, String problem) throws IOException {
+        String body = "1e10,12e345,5\nann,%s,5".formatted(id);
+        Backend backend = serve(ComponentsJob.CONTRACTION);
+        backend.attach(engine);
+        JsonNode refused = node.csv("new", body).json();
+
+        assertThat(verdicts(refused)).containsExactly("1 invalid");
+        assertThat(refused.at("/rejected/0/detail").asString()).contains(problem, "--allow-id");
+        backend.attach(IdRule.NO_PLACEHOLDERS);
+        assertThat(verdicts(node.csv("old", body).json())).isEmpty();
+        assertThat(node.csv("new", body).json()).isEqualTo(refused);
+        backend.attach(new IdRule(false, true, new TreeSet<>(List.of(id))));
+        assertThat(verdicts(node.csv("allowed", body).json())).isEmpty();
+    }
+
     @Test
     void aKeyKeepsItsVerdictWhileTheRuleChanges() throws IOException {
         Backend backend = serve(ComponentsJob.CONTRACTION);
@@ -52,7 +75,7 @@ class OneRuleTest extends ServedInMemory {
         node.post("/v1/deny-list/add", "{\"accounts\": [\"junk\"]}").text();
         String body = "NA,ann,5\nNA,null,5\njunk,null,5\nann,bob,5";
         List<IdRule> rules =
-                List.of(IdRule.NO_PLACEHOLDERS, new IdRule(false, new TreeSet<>(List.of("NA"))), IdRule.LITERAL);
+                List.of(IdRule.NO_PLACEHOLDERS, new IdRule(false, false, new TreeSet<>(List.of("NA"))), IdRule.LITERAL);
         List<JsonNode> first = rules.stream()
                 .map(rule -> {
                     backend.attach(rule);
