@@ -8,6 +8,9 @@ public interface Finish extends LoopPhase {
     /** While a job publishes this above 0, it has much work in its {@linkplain #memo memos}, and partitions move only if they must. */
     Aggregate WORK_AT_STAKE = Aggregate.sum("work-at-stake");
 
+    /** The total behind {@link #awaitClose}. */
+    Aggregate AWAITING_CLOSE = Aggregate.sum("awaiting-close");
+
     /** Passes rows to the stream that follows the loop. They must not be changed afterwards. */
     void emit(Rows rows);
 
@@ -21,5 +24,14 @@ public interface Finish extends LoopPhase {
      */
     default void wakeAt(long window) {
         publish(WAKE, window);
+    }
+
+    /**
+     * Keeps the window from being published before a further pass, which comes once it has closed even if no input is left. That is for work
+     * which needs {@linkplain Superstep#hasLastInput all input}. The job must be incremental, and declare {@link #AWAITING_CLOSE}. The last of
+     * {@link LoopContext#MAX_PASSES} has to finish that work.
+     */
+    default void awaitClose() {
+        publish(AWAITING_CLOSE, 1);
     }
 }

@@ -52,6 +52,11 @@ public record JobPlan(Format<?> input, List<Stage> stages, List<Declaration> dec
                         .anyMatch(each -> each.name().equals(LaterWindow.SHARING.name()));
     }
 
+    /** Tells whether a window may need a pass {@linkplain Finish#awaitClose after its close}, whatever earlier ones have taken. */
+    public boolean awaitsClose() {
+        return declarations.contains(Finish.AWAITING_CLOSE);
+    }
+
     /** Tells whether a window's first loop may start before the previous window has finished. */
     public boolean overlapsWindows() {
         return stages.getFirst().stateUse() != StateUse.THROUGHOUT;

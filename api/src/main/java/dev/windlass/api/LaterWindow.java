@@ -17,8 +17,9 @@ import java.util.List;
  * <p>Each is then published and read like any other window. The engine may finish fewer, and runs the rest by loops of their own.
  *
  * @param input this partition's batches for the window's first pass, which must not be changed
+ * @param hasLastInput whether this partition has no further input for the window
  */
-public record LaterWindow(long window, List<Rows> input) {
+public record LaterWindow(long window, List<Rows> input, boolean hasLastInput) {
     /** The aggregate behind {@link Superstep#shareWith}. */
     public static final Aggregate SHARING = Aggregate.min("sharing-windows");
 }

@@ -12,6 +12,12 @@ public interface Superstep extends LoopPhase {
 
     Headroom headroom();
 
+    /**
+     * Tells whether the window has closed, and this pass has all of this partition's input that earlier ones have left. A restored loop may
+     * be told that it has not. See {@link Finish#awaitClose}.
+     */
+    boolean hasLastInput();
+
     /** Writes a line to the log of the partition's node. A superstep that is run again writes it again. */
     void log(String line);
 

@@ -1,9 +1,11 @@
 package dev.windlass.components.common;
 
 import dev.windlass.api.KeyedRows;
+import dev.windlass.api.PartitionView;
 import dev.windlass.api.Rows;
 import dev.windlass.api.TableSpec;
 import dev.windlass.api.TableView;
+import java.util.function.IntPredicate;
 
 /** How a job's accounts lead to their components: each points towards a root, which knows the size and the label. */
 public interface AccountLayout {
@@ -16,6 +18,11 @@ public interface AccountLayout {
     /** Returns the row at which an account's way to its root starts. That is {@link KeyedRows#ABSENT} if it is gone, or its slot is. */
     default int nodeOf(TableView accounts, int slot) {
         return slot;
+    }
+
+    /** Tells by their slots which accounts have more neighbours than their caps allow. */
+    default IntPredicate fullAccounts(PartitionView state) {
+        return _ -> false;
     }
 
     /** Returns the address that an account points to, which for a root is its own. */

@@ -10,6 +10,7 @@ import dev.windlass.api.Routing;
 import dev.windlass.api.Rows;
 import dev.windlass.api.TableView;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 
 /** The partitions' side of a {@link LabelReader}. */
@@ -22,6 +23,9 @@ public final class LabelQueries {
 
     /** In place of a number, tells that the window has tags. A total would tell too, but may take a call to the coordinator. */
     static final long HAS_TAGS = -1;
+
+    /** Is added to the number of an account that is full. */
+    static final long IS_FULL = 1L << Integer.SIZE;
 
     /** In place of the parent in a page, for a row that only keeps the count. */
     public static final long SKIPPED = -1;
@@ -77,13 +81,15 @@ public final class LabelQueries {
         if (tags.areUsed(state)) {
             answer.add(HAS_TAGS);
         }
+        IntPredicate full = layout.fullAccounts(state);
         for (int row = 0; row < request.size(); row++) {
-            int slot = layout.nodeOf(
-                    accounts,
-                    accounts.find(
-                            request.get(row, 0), request.bytes(), request.bytesOffset(row), request.bytesLength(row)));
+            int own = accounts.find(
+                    request.get(row, 0), request.bytes(), request.bytesOffset(row), request.bytesLength(row));
+            int slot = layout.nodeOf(accounts, own);
             if (slot != KeyedRows.ABSENT) {
-                answer.add(request.get(row, 1), layout.parent(accounts, state.partition(), slot));
+                answer.add(
+                        request.get(row, 1) + (full.test(own) ? IS_FULL : 0),
+                        layout.parent(accounts, state.partition(), slot));
             }
         }
         return answer;

@@ -12,6 +12,7 @@ import dev.windlass.components.read.TaggedLabels;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -39,7 +40,8 @@ public class LabelReader implements ComponentsReader {
     private static final int GROWTH_OF_SMALL_ROUND = 4;
 
     private static final long NO_ROOT = -1;
-    private static final Root UNSEEN = new Root(NO_ROOT, AccountId.of(0), 0, Map.of());
+    private static final Located UNSEEN =
+            new Located(NO_ROOT, new Root(NO_ROOT, AccountId.of(0), 0, Map.of()), /* isFull= */ false);
 
     private final PublishedWindow window;
     private final LabelQueries queries;
@@ -84,7 +86,7 @@ public class LabelReader implements ComponentsReader {
 
     private TaggedLabels lookup(AccountIds accounts, boolean withTags) {
         if (accounts.size() == 1) {
-            return labelsOf(accounts, List.of(locate(accounts.get(0)).map(Located::root)));
+            return labelsOf(accounts, List.of(locate(accounts.get(0))));
         }
         // Row 0 stands for the label of an unseen account.
         Rows roots = new Rows(3);
@@ -107,21 +109,25 @@ public class LabelReader implements ComponentsReader {
                 new Labels(accounts, labels, sizes),
                 withTags && found.hasTags()
                         ? tagsOf(addresses, window::hold)
-                        : Collections.nCopies(accounts.size(), Map.of()));
+                        : Collections.nCopies(accounts.size(), Map.of()),
+                found.full());
     }
 
-    private static TaggedLabels labelsOf(AccountIds accounts, List<Optional<Root>> found) {
+    private static TaggedLabels labelsOf(AccountIds accounts, List<Optional<Located>> found) {
         AccountIds labels = new AccountIds(accounts.size());
         long[] sizes = new long[accounts.size()];
         List<Map<String, Long>> tags = new ArrayList<>(accounts.size());
         Map<Long, Map<String, Long>> byRoot = new HashMap<>();
+        BitSet full = new BitSet(0);
         for (int index = 0; index < sizes.length; index++) {
-            Root root = found.get(index).orElse(UNSEEN);
+            Located located = found.get(index).orElse(UNSEEN);
+            Root root = located.root();
+            full.set(index, located.isFull());
             labels.add(root.label());
             sizes[index] = root.size();
             tags.add(root.tags().isEmpty() ? root.tags() : byRoot.computeIfAbsent(root.address(), _ -> root.tags()));
         }
-        return new TaggedLabels(new Labels(accounts, labels, sizes), tags);
+        return new TaggedLabels(new Labels(accounts, labels, sizes), tags, full);
     }
 
     /** Returns the counts of tags for each of some roots' addresses. Each is unpacked when it is read, since maps are large. */
@@ -274,7 +280,7 @@ public class LabelReader implements ComponentsReader {
     }
 
     /** {@code parents} has (index, parent) for the accounts that exist. */
-    private record Found(Rows parents, boolean hasTags) {}
+    private record Found(Rows parents, boolean hasTags, BitSet full) {}
 
     private Found find(AccountIds accounts) {
         Rows request = new Rows(2, accounts.size());
@@ -287,9 +293,16 @@ public class LabelReader implements ComponentsReader {
             hasTags = !share.isEmpty() && share.get(0, 0) == LabelQueries.HAS_TAGS;
             found.addRange(share, hasTags ? 1 : 0, share.size());
         }
-        return new Found(found, hasTags);
+        BitSet full = new BitSet(0);
+        for (int row = 0; row < found.size(); row++) {
+            if (found.get(row, 0) >= LabelQueries.IS_FULL) {
+                found.set(row, 0, found.get(row, 0) - LabelQueries.IS_FULL);
+                full.set((int) found.get(row, 0));
+            }
+        }
+        return new Found(found, hasTags, full);
     }
 
     /** An account's own address, and its root. */
-    public record Located(long address, Root root) {}
+    public record Located(long address, Root root, boolean isFull) {}
 }

@@ -37,6 +37,9 @@ final class RootWalk {
     /** The account's address until it is found. */
     private static final long NOWHERE = -1;
 
+    /** Is added to the account's address, or to the 0 in its place, if it is full. */
+    private static final long IS_FULL = 1L << 62;
+
     final Query step = new Query("root-walk", Routing.BY_ADDRESS, (Query.BriefHandler) this::step);
 
     private final AccountLayout layout;
@@ -52,7 +55,8 @@ final class RootWalk {
         return outcome(window.follow(step, start(window, AccountIds.of(account), 0, /* wantsAddress= */ true)));
     }
 
-    CompletableFuture<List<Optional<Root>>> rootsOf(PublishedWindow window, AccountIds accounts) {
+    /** The accounts' own addresses are left out. */
+    CompletableFuture<List<Optional<LabelReader.Located>>> rootsOf(PublishedWindow window, AccountIds accounts) {
         if (accounts.size() == 0) {
             return CompletableFuture.completedFuture(List.of());
         }
@@ -61,8 +65,8 @@ final class RootWalk {
             starts.add(start(window, accounts, index, /* wantsAddress= */ false));
         }
         return window.followEach(step, starts).thenApply(ends -> {
-            List<Optional<Root>> roots = new ArrayList<>(ends.size());
-            ends.forEach(end -> roots.add(outcome(end).map(LabelReader.Located::root)));
+            List<Optional<LabelReader.Located>> roots = new ArrayList<>(ends.size());
+            ends.forEach(end -> roots.add(outcome(end)));
             return roots;
         });
     }
@@ -87,7 +91,8 @@ final class RootWalk {
                 RingTags.labelIn(end, 0, ID, labelBytes),
                 end.get(0, SIZE),
                 RingTags.read(end, 0, labelBytes));
-        return Optional.of(new LabelReader.Located(end.get(0, ACCOUNT), root));
+        return Optional.of(
+                new LabelReader.Located(end.get(0, ACCOUNT) & ~IS_FULL, root, (end.get(0, ACCOUNT) & IS_FULL) != 0));
     }
 
     private Rows step(Rows request, PartitionView state) {
@@ -96,13 +101,14 @@ final class RootWalk {
         long account = request.get(0, ACCOUNT);
         int slot = Keys.addressIndex(request.get(0, NEXT));
         if (account == NOWHERE) {
-            slot = layout.nodeOf(
-                    accounts, accounts.find(request.get(0, ID), request.bytes(), 0, request.bytesLength(0)));
+            int own = accounts.find(request.get(0, ID), request.bytes(), 0, request.bytesLength(0));
+            slot = layout.nodeOf(accounts, own);
             if (slot == KeyedRows.ABSENT) {
                 answer.add(PublishedWindow.END, 0, NOWHERE);
                 return answer;
             }
             account = request.get(0, WANTS_ADDRESS) == 0 ? 0 : Keys.address(state.partition(), slot);
+            account |= layout.fullAccounts(state).test(own) ? IS_FULL : 0;
         }
         long parent = layout.parent(accounts, state.partition(), slot);
         if (parent == Keys.address(state.partition(), slot)) {

@@ -44,9 +44,9 @@ final class Climbs {
     /** For each of the first edges, the pair of the numbers of its ends' questions. */
     private final Rows questions;
 
-    Climbs(LoopContext context) {
-        edges = context.rows("held-edges", Edge.WIDTH);
-        questions = context.rows("held-questions", 1);
+    Climbs(LoopContext context, String name) {
+        edges = context.rows(name + "-edges", Edge.WIDTH);
+        questions = context.rows(name + "-questions", 1);
     }
 
     /** One partition's {@link #QUESTIONS} in one superstep. */
@@ -106,14 +106,20 @@ final class Climbs {
      */
     void sendPairs(Superstep step, boolean isBacklog) {
         boolean[] gone = new boolean[edges.size()];
-        dropParallel(gone);
+        markParallel(gone, Edge.NEAR, Edge.FAR);
         Outbox meetings = step.outbox(PAIRS);
         Rows message = new Rows(PAIRS.width());
         int kept = 0;
         for (int row = 0; row < questions.size(); row++) {
             if (!gone[row] && (questions.get(row, 0) == BOTH_BUSY || (isBacklog && isBetweenRoots(row)))) {
                 message.truncate(0);
-                Edge.add(message, pairOf(row), edges.get(row, Edge.FAR), edges, row, /* turned= */ false);
+                Edge.add(
+                        message,
+                        pairOf(row, Edge.NEAR, Edge.FAR),
+                        edges.get(row, Edge.FAR),
+                        edges,
+                        row,
+                        /* turned= */ false);
                 message.set(0, Solver.MOVED_NEAR, edges.get(row, Edge.NEAR));
                 meetings.sendCopy(message, 0);
                 gone[row] = true;
@@ -139,9 +145,30 @@ final class Climbs {
                         /* turned= */ false);
             }
         }
-        if (edges.isEmpty()) {
-            return;
+        if (!edges.isEmpty()) {
+            boolean[] dropped = raise(step);
+            markParallel(dropped, Edge.NEAR, Edge.FAR);
+            keep(row -> !dropped[row]);
         }
+    }
+
+    /** Like {@link #weed}, for edges that may not bind. So an earlier one cannot stand for another with the same ends. */
+    void dropJoined(Superstep step) {
+        if (!questions.isEmpty()) {
+            boolean[] dropped = raise(step);
+            keep(row -> !dropped[row]);
+        }
+    }
+
+    /** Keeps the earliest of the edges that have the same addresses in two fields. */
+    void dropParallel(int near, int far) {
+        boolean[] dropped = new boolean[edges.size()];
+        markParallel(dropped, near, far);
+        keep(row -> !dropped[row]);
+    }
+
+    /** Tells for each edge whether its ends have met. */
+    private boolean[] raise(Superstep step) {
         KeyedRows grandparents = new KeyedRows(2);
         for (Rows answers : step.inbox(ANSWERS)) {
             for (int row = 0; row < answers.size(); row++) {
@@ -158,8 +185,7 @@ final class Climbs {
             Edge.setEnds(edges, row, near, far, /* turned= */ false);
         }
         questions.clear();
-        dropParallel(dropped);
-        keep(row -> !dropped[row]);
+        return dropped;
     }
 
     /** Drops the edges of the windows that no longer share the pass. */
@@ -173,18 +199,18 @@ final class Climbs {
         return found == KeyedRows.ABSENT ? end : grandparents.get(found, 1);
     }
 
-    private void dropParallel(boolean[] dropped) {
+    private void markParallel(boolean[] dropped, int near, int far) {
         KeyedRows pairs = new KeyedRows(EARLIEST + 1);
         for (int row = 0; row < dropped.length; row++) {
             if (dropped[row]) {
                 continue;
             }
             int known = pairs.size();
-            int pair = pairs.insert(pairOf(row));
+            int pair = pairs.insert(pairOf(row, near, far));
             int other = (int) pairs.get(pair, EARLIEST);
             if (pair == known) {
                 pairs.set(pair, EARLIEST, row);
-            } else if (end(row, Edge.NEAR) == end(other, Edge.NEAR)) {
+            } else if (end(row, near) == end(other, near)) {
                 boolean isEarlier = Edge.compare(edges, row, edges, other) < 0;
                 dropped[isEarlier ? other : row] = true;
                 pairs.set(pair, EARLIEST, isEarlier ? row : other);
@@ -197,18 +223,22 @@ final class Climbs {
                 && end(row, Edge.FAR) == Edge.account(edges, row, Edge.FAR_ACCOUNT);
     }
 
-    private long pairOf(int row) {
-        return Keys.mix(end(row, Edge.NEAR)) + end(row, Edge.FAR);
+    private long pairOf(int row, int near, int far) {
+        return Keys.mix(end(row, near)) + end(row, far);
     }
 
     private long end(int row, int field) {
         return Handle.address(edges.get(row, field));
     }
 
-    private void keep(IntPredicate stays) {
+    void keep(IntPredicate stays) {
+        int first = 0;
+        while (first < edges.size() && stays.test(first)) {
+            first++;
+        }
         Rows kept = new Rows(Edge.WIDTH);
-        IntStream.range(0, edges.size()).filter(stays).forEach(row -> kept.addCopy(edges, row));
-        edges.clear();
+        IntStream.range(first, edges.size()).filter(stays).forEach(row -> kept.addCopy(edges, row));
+        edges.truncate(first);
         edges.addRange(kept, 0, kept.size());
     }
 }

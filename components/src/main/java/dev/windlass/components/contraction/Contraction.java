@@ -8,6 +8,7 @@ import dev.windlass.api.LoopContext;
 import dev.windlass.api.PublishedWindow;
 import dev.windlass.api.RowLimit;
 import dev.windlass.api.Rows;
+import dev.windlass.components.contraction.caps.BindingRules;
 import dev.windlass.components.contraction.query.ForestReader;
 import dev.windlass.components.contraction.query.LinkPages;
 import dev.windlass.components.contraction.removal.Expiry;
@@ -102,6 +103,14 @@ public final class Contraction implements Job {
         if (!keepsLinks && !expiry.ages().isEmpty()) {
             throw new IllegalArgumentException("Links cannot expire with --link-store off");
         }
+        BindingRules rules = BindingRules.of(flow);
+        if (!keepsLinks && rules.isRestricted()) {
+            throw new IllegalArgumentException(
+                    "--bind-kinds and --cap need the link store, which --link-store off leaves out");
+        }
+        if (rules.hasCaps()) {
+            Gate.declareIn(flow);
+        }
         if (keepsLinks) {
             LinkKeeper.declareIn(flow);
             RetractingPass.declareIn(flow);
@@ -109,8 +118,8 @@ public final class Contraction implements Job {
             Retractions.declareIn(flow);
             LinkPages.declareQueries(flow);
         }
-        BiFunction<LoopContext, @Nullable Rows, ContractionLoop> loops =
-                (context, copies) -> new ContractionLoop(context, strategy, keepsLinks, prefixes, expiry, copies);
+        BiFunction<LoopContext, @Nullable Rows, ContractionLoop> loops = (context, copies) ->
+                new ContractionLoop(context, strategy, keepsLinks, prefixes, expiry, rules, copies);
         flow.source(Link.FORMAT)
                 .window()
                 .iterateIncrementally(context ->

@@ -10,6 +10,7 @@ import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
 import dev.windlass.components.common.LabelQueries;
 import dev.windlass.components.contraction.backlog.Deferred;
+import dev.windlass.components.contraction.caps.BindingRules;
 import dev.windlass.components.contraction.removal.Expiry;
 import dev.windlass.components.contraction.removal.RetractionIntake;
 import dev.windlass.components.contraction.store.Forest;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>The {@link Intake} turns links into edges between accounts at or near the roots that earlier passes left.
- *       The {@link LinkKeeper} stores each on the way.
+ *       The {@link LinkKeeper} stores each on the way. The {@link Screen} drops those that do not bind, and those with a cap wait at the {@link Gate}.
  *   <li>The {@link Course} mostly finds them few enough for a {@link WholePass}, which later windows may share. That is all then.
  *   <li>Otherwise, while many edges are open, the {@link EdgeRouter} sends each to its lower end. That {@linkplain Hooks hooks}
  *       itself by the earliest. Any other edge goes on from above that end, until its ends meet.
@@ -55,6 +56,8 @@ final class ContractionLoop implements Loop {
     private final LoopContext context;
     private final Strategy strategy;
     private final boolean keepsLinks;
+    private final BindingRules rules;
+    private final @Nullable Gate gate;
     private final Course course;
     private final Newcomers newcomers;
     private final WaitingLinks waiting;
@@ -82,6 +85,7 @@ final class ContractionLoop implements Loop {
             boolean keepsLinks,
             TagPrefixes prefixes,
             Expiry expiry,
+            BindingRules rules,
             @Nullable Rows copies) {
         if (context.partitions() > Handle.MAX_PARTITIONS) {
             throw new IllegalArgumentException("Contraction runs on at most " + Handle.MAX_PARTITIONS + " partitions");
@@ -91,10 +95,12 @@ final class ContractionLoop implements Loop {
         this.keepsLinks = keepsLinks;
         this.strategy = strategy;
         course = new Course(context, strategy);
+        this.rules = rules;
+        gate = rules.hasCaps() ? new Gate(context, rules, course) : null;
         newcomers = new Newcomers(context);
         waiting = new WaitingLinks(context, course, newcomers);
         intake = new Intake(context, strategy, waiting);
-        climbs = new Climbs(context);
+        climbs = new Climbs(context, "held");
         horizon = new Horizon(context);
         copied = new Deferred(context.rows("copied-links", COPIED_TIME + 1), COPIED_TIME, course::windowOf);
         ends = new LaterEnds(context, course);
@@ -120,7 +126,7 @@ final class ContractionLoop implements Loop {
 
     @Override
     public void entry(Superstep step) {
-
+        rules.store(step, context.windowMillis());
         if (keepsLinks) {
             LinkKeeper.enter(step);
             retractions.enter(step);
@@ -131,7 +137,7 @@ final class ContractionLoop implements Loop {
         long room = course.linksToAsk(step, 1 + step.laterWindows().size()) - count;
         intake.enter(step, links, room >= 0);
         step.contribute(OPEN_EDGES, count);
-        List<LaterWindow> sharing = sharingWindows(step, room);
+        List<LaterWindow> sharing = sharingWindows(step, gate == null ? Integer.MAX_VALUE : gate.enter(step), room);
         for (LaterWindow later : sharing) {
             if (!later.input().isEmpty()) {
                 enterLater(step, later);
@@ -156,6 +162,9 @@ final class ContractionLoop implements Loop {
                 LinkKeeper.startIfEmpty(step);
             }
             retractions.advance(step);
+        }
+        if (gate != null) {
+            gate.advance(step);
         }
         if (step.number() == ANSWERING) {
             answer(step);
@@ -182,6 +191,9 @@ final class ContractionLoop implements Loop {
             whole.finish(finish);
         }
         tags.finish(finish);
+        if (gate != null) {
+            gate.finish(finish, /* wantsClose= */ copies != null);
+        }
         accounts = Nodes.countAccounts(finish.table(Forest.ACCOUNTS));
         rings = SizeIndex.countRoots(finish.table(SizeIndex.SIZES));
         marked = finish.table(TagBook.MARKS).size();
@@ -194,6 +206,9 @@ final class ContractionLoop implements Loop {
             retractions.finishLater(later, finish);
             ends.finishLater(finish, later.window());
         }
+        if (gate != null) {
+            gate.finishLater(finish, later.window());
+        }
         tags.changed().clear();
         if (laterTags.finish(finish, later.window(), tags)) {
             marked = finish.table(TagBook.MARKS).size();
@@ -204,16 +219,22 @@ final class ContractionLoop implements Loop {
         endWindow(later, finish);
     }
 
+    /** Tells after the finish whether it is known of all links so far if they bind, and those that do are joined. */
+    boolean isSettled() {
+        return gate == null || gate.isSettled();
+    }
+
     /** Returns the {@linkplain TagPass#changed changes of tags} in the window that has finished last. */
     Rows changedTags() {
         return tags.changed();
     }
 
     /** Returns the later windows that this partition can take part in, given for how many more rows it has room. */
-    private List<LaterWindow> sharingWindows(Superstep step, long room) {
+    private List<LaterWindow> sharingWindows(Superstep step, int most, long room) {
         List<LaterWindow> offered = step.laterWindows();
         int limit = Math.min(
-                Course.laterWindowsToTry(step), keepsLinks ? retractions.sharingWindows(step) : offered.size());
+                Math.min(most, Course.laterWindowsToTry(step)),
+                keepsLinks ? retractions.sharingWindows(step) : offered.size());
         int count = 0;
         for (long rows = 0; count < limit; count++) {
             rows += Course.weightOf(offered.get(count).input());
@@ -237,13 +258,14 @@ final class ContractionLoop implements Loop {
     private void answer(Superstep step) {
         horizon.learn(step);
         if (step.hasMessages()) {
-            Rows toTrace = waiting.answer(step);
-            step.contribute(OPEN_EDGES, intake.forward(step));
+            OwnAccounts own = new OwnAccounts(step, context.partition(), rules);
+            Rows toTrace = waiting.answer(step, own);
+            step.contribute(OPEN_EDGES, intake.forward(step, own));
             if (course.way() == Course.Way.WHOLE) {
                 whole.begin(step, toTrace);
             }
         }
-        step.contribute(OPEN_EDGES, waiting.size());
+        step.contribute(OPEN_EDGES, waiting.size() + passGate(step, 0, climbs.edges()));
         step.contribute(UNSETTLED, 1);
         if (hasLinksLeft()) {
             step.voteToContinue();
@@ -263,10 +285,12 @@ final class ContractionLoop implements Loop {
         }
         Joining.NewEdges edges = new Joining.NewEdges();
         Sightings sightings = sightings(step);
-        edges.linksSent = waiting.release(step, edges.others, null, sightings);
+        Screen screen = screen(step);
+        edges.linksSent = waiting.release(step, edges.others, null, screen, sightings);
         edges.traced = course.way() == Course.Way.WHOLE ? edges.others.size() : 0;
         boolean proposes = course.way() == Course.Way.HOOKING && !joining().isFewLeft(step);
-        addHalfLinks(step, proposes ? edges.own : edges.others, edges.others, sightings);
+        addHalfLinks(step, proposes ? edges.own : edges.others, edges.others, screen, sightings);
+        edges.linksSent += passGate(step, edges.linksSent, edges.others);
         edges.others.addRange(held, 0, held.size());
         held.clear();
         if (course.way() == Course.Way.HOOKING) {
@@ -284,9 +308,11 @@ final class ContractionLoop implements Loop {
         Climbs.answer(step);
         Rows held = climbs.edges();
         Sightings sightings = sightings(step);
-        long sent = waiting.release(step, held, climbs, sightings);
-        addHalfLinks(step, held, held, sightings);
-        step.contribute(OPEN_EDGES, sent + held.size());
+        Screen screen = screen(step);
+        int sent = waiting.release(step, held, climbs, screen, sightings);
+        addHalfLinks(step, held, held, screen, sightings);
+        long gated = passGate(step, sent, held);
+        step.contribute(OPEN_EDGES, sent + gated + held.size());
         if (step.number() == FIRST_WITH_EDGES) {
             climbs.sendPairs(step, /* isBacklog= */ course.lastWindow() > context.window());
         }
@@ -296,17 +322,28 @@ final class ContractionLoop implements Loop {
         }
     }
 
-    private void addHalfLinks(Superstep step, Rows own, Rows others, Sightings sightings) {
+    private void addHalfLinks(Superstep step, Rows own, Rows others, Screen screen, Sightings sightings) {
         if (step.aggregated(OPEN_EDGES) > 0) {
             HalfLinks.addEdges(
                     step,
-                    context.partition(),
+                    new OwnAccounts(step, context.partition(), rules),
                     step.aggregated(OPEN_EDGES) / context.partitions(),
                     own,
                     others,
+                    screen,
                     sightings);
         }
         sightings.flush();
+    }
+
+    private Screen screen(Superstep step) {
+        long links = Math.max(waiting.size(), step.aggregated(OPEN_EDGES) / context.partitions());
+        return new Screen(step, context.partition(), course, gate, links);
+    }
+
+    /** Adds the edges that no longer wait at the gate to some others, and returns how many still do. */
+    private int passGate(Superstep step, int linksSent, Rows out) {
+        return gate == null ? 0 : gate.release(step, linksSent, out);
     }
 
     private Sightings sightings(Superstep step) {
@@ -318,6 +355,7 @@ final class ContractionLoop implements Loop {
     /** Changes of tags in later windows count too, until the solver has been told of them. */
     private boolean hasLinksLeft() {
         return waiting.size() > 0
+                || (gate != null && gate.hasEdges())
                 || switch (course.way()) {
                     case UNDECIDED -> !climbs.edges().isEmpty() || laterTags.hasChanges();
                     case WHOLE -> whole.isSolving();

@@ -4,6 +4,7 @@ import dev.windlass.api.Channel;
 import dev.windlass.api.Outbox;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
+import dev.windlass.components.contraction.caps.Standing;
 import dev.windlass.components.contraction.store.Edge;
 import dev.windlass.components.contraction.store.Handle;
 import dev.windlass.components.link.LinkEnd;
@@ -33,7 +34,7 @@ final class HalfLinks {
     /**
      * Sends a link on, given a row with its bytes.
      *
-     * @param knownAccount the address of the end that has been looked up, marked if that is the {@link Edge#SRC_BIT src}
+     * @param knownAccount the address of the end that has been looked up, with its {@link Standing}, and marked if that is the {@link Edge#SRC_BIT src}
      */
     void send(long otherKey, long knownEnd, long knownAccount, long time, long tieBreaker, Rows links, int row) {
         outbox.send(otherKey, knownEnd, knownAccount, time, tieBreaker);
@@ -43,18 +44,24 @@ final class HalfLinks {
     }
 
     /**
-     * Adds an edge for each link that has arrived, unless its accounts were joined by its time.
+     * Adds an edge for each link that has arrived, unless it does not bind or its accounts were joined by its time.
      *
      * @param expected about how many have arrived, if many have
      * @param own takes those whose near end is the account here and the lower one, so that they need no further message
      */
-    static void addEdges(Superstep step, int partition, long expected, Rows own, Rows others, Sightings sightings) {
-        OwnAccounts accounts = new OwnAccounts(step, partition);
+    static void addEdges(
+            Superstep step,
+            OwnAccounts accounts,
+            long expected,
+            Rows own,
+            Rows others,
+            Screen screen,
+            Sightings sightings) {
         int ownBefore = own.size();
         int othersBefore = others.size();
         long seen = 0;
         for (Rows links : step.inbox(CHANNEL)) {
-            addEdges(links, accounts, own, others, sightings);
+            addEdges(links, accounts, own, others, screen, sightings);
             if (seen < SAMPLE_LINKS && seen + links.size() >= SAMPLE_LINKS) {
                 double further = SPARE_ROOM * expected / (seen + links.size()) - 1;
                 own.reserve((int) (further * (own.size() - ownBefore)));
@@ -64,19 +71,25 @@ final class HalfLinks {
         }
     }
 
-    private static void addEdges(Rows links, OwnAccounts accounts, Rows own, Rows others, Sightings sightings) {
-        int[] slots = accounts.slotsOf(LinkRows.srcIds(links));
+    private static void addEdges(
+            Rows links, OwnAccounts accounts, Rows own, Rows others, Screen screen, Sightings sightings) {
+        Rows ids = LinkRows.srcIds(links);
+        int[] slots = accounts.slotsOf(ids);
         for (int row = 0; row < slots.length; row++) {
-            long near = accounts.end(slots[row], links.get(row, TIME));
+            long time = links.get(row, TIME);
+            long near = accounts.end(slots[row], time);
             long far = links.get(row, KNOWN_END);
-            if (!Handle.isSameAccount(near, far)) {
-                long account = accounts.address(slots[row]);
-                boolean isOwn = Handle.isSameAccount(near, account) && Handle.priority(near) < Handle.priority(far);
-                addEdge(links, row, near, account, isOwn ? own : others);
+            long account = accounts.account(slots[row], ids, row);
+            boolean areApart = !Handle.isSameAccount(near, far);
+            boolean isOwn =
+                    areApart && Handle.isSameAccount(near, account) && Handle.priority(near) < Handle.priority(far);
+            Rows out = screen.sort(account, links.get(row, KNOWN_ACCOUNT), time, links, row, isOwn ? own : others);
+            if (areApart && out != null) {
+                addEdge(links, row, near, account, out);
             }
         }
         for (int row = 0; row < slots.length; row++) {
-            long known = Edge.account(links, row, KNOWN_ACCOUNT);
+            long known = Handle.address(links.get(row, KNOWN_ACCOUNT));
             sightings.addOwn(accounts.address(slots[row]), known, links.get(row, TIME), links, row);
         }
     }

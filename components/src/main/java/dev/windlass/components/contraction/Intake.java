@@ -70,8 +70,7 @@ final class Intake {
     }
 
     /** Looks up the {@code src} of the links that have come here and sends them on. Returns how many there are. */
-    long forward(Superstep step) {
-        OwnAccounts accounts = new OwnAccounts(step, context.partition());
+    long forward(Superstep step, OwnAccounts accounts) {
         long links = 0;
         for (Rows batch : step.inbox(LINKS)) {
             forward(batch, accounts, new HalfLinks(step));
@@ -117,14 +116,15 @@ final class Intake {
     }
 
     private static void forward(Rows links, OwnAccounts accounts, HalfLinks onward) {
-        int[] slots = accounts.slotsOf(LinkRows.srcIds(links));
+        Rows ids = LinkRows.srcIds(links);
+        int[] slots = accounts.slotsOf(ids);
         for (int row = 0; row < slots.length; row++) {
             long dst = links.get(row, DST_KEY);
             long time = links.get(row, TIME);
             onward.send(
                     dst,
                     accounts.end(slots[row], time),
-                    accounts.address(slots[row]) | Edge.SRC_BIT,
+                    accounts.account(slots[row], ids, row) | Edge.SRC_BIT,
                     time,
                     LinkRows.tieBreaker(links.get(row, 0), dst, links, row),
                     links,

@@ -26,7 +26,7 @@ final class Joining {
         /** How many of the others have had their ends traced. */
         int traced;
 
-        /** How many links it has sent on, which are not edges yet. */
+        /** How many links it has sent on, which are not edges yet, and how many edges wait at the {@link Gate}. */
         int linksSent;
     }
 

@@ -6,6 +6,9 @@ import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
 import dev.windlass.api.Table;
 import dev.windlass.api.TableView;
+import dev.windlass.components.contraction.caps.BindingRules;
+import dev.windlass.components.contraction.caps.Standing;
+import dev.windlass.components.contraction.store.Binding;
 import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.Handle;
 import dev.windlass.components.contraction.store.Nodes;
@@ -15,8 +18,12 @@ final class OwnAccounts {
     private final int partition;
     private final Table accounts;
     private final Horizon.Earlier horizons;
+    private final BindingRules rules;
+    private final Binding binding;
 
-    OwnAccounts(Superstep step, int partition) {
+    OwnAccounts(Superstep step, int partition, BindingRules rules) {
+        this.rules = rules;
+        binding = Binding.of(step);
         this.partition = partition;
         accounts = step.table(Forest.ACCOUNTS);
         horizons = new Horizon.Earlier(step);
@@ -38,6 +45,11 @@ final class OwnAccounts {
 
     long address(int slot) {
         return Keys.address(partition, slot);
+    }
+
+    /** Returns an account's address with its {@link Standing}, given a row whose key is its id. */
+    long account(int slot, Rows ids, int row) {
+        return address(slot) | Standing.of(rules, binding, ids, row, slot);
     }
 
     /** Returns where an account's link starts: the highest handle that is known to be joined to it by earlier links. */

@@ -38,6 +38,9 @@ final class PassPlan implements Stages.Plan<PassPlan.Stage> {
     private final BiFunction<LoopContext, @Nullable Rows, ContractionLoop> contraction;
     private final Rebuild rebuild;
 
+    /** Has a row once the pass's links have left their window {@linkplain ContractionLoop#isSettled settled}. */
+    private final Rows settled;
+
     PassPlan(
             LoopContext context,
             Strategy strategy,
@@ -46,6 +49,7 @@ final class PassPlan implements Stages.Plan<PassPlan.Stage> {
         this.strategy = strategy;
         this.contraction = contraction;
         rebuild = new Rebuild(context, strategy.effort());
+        settled = context.rows("window-is-settled", 1);
     }
 
     @Override
@@ -105,7 +109,7 @@ final class PassPlan implements Stages.Plan<PassPlan.Stage> {
 
     private Stage catchUp(Superstep step) {
         rebuild.takeClimbs(step, /* all= */ true);
-        rebuild.takeLinks(step, /* all= */ true);
+        rebuild.takeLinks(step, /* all= */ true, /* isSettled= */ !settled.isEmpty());
         return Stage.CATCH_UP;
     }
 
@@ -138,6 +142,9 @@ final class PassPlan implements Stages.Plan<PassPlan.Stage> {
         @Override
         public void finish(Finish finish) {
             loop(finish).finish(live(finish));
+            if (loop(finish).isSettled()) {
+                settled.add();
+            }
             keep(finish, copies);
         }
 

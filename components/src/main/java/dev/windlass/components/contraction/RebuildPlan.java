@@ -187,7 +187,7 @@ final class RebuildPlan implements Stages.Plan<RebuildPlan.Stage> {
 
     private Stage join(Superstep step) {
         noted.set(Noted.HOOKS, Joins.next(ForestPhase.building(step)));
-        rebuild.takeLinks(step, takesAll(step));
+        rebuild.takeLinks(step, takesAll(step), /* isSettled= */ false);
         return new Stage(Task.JOIN);
     }
 
@@ -233,7 +233,7 @@ final class RebuildPlan implements Stages.Plan<RebuildPlan.Stage> {
     }
 
     private @Nullable Stage endSlice(Superstep step, long signals) {
-        rebuild.endSlice(step, signals);
+        rebuild.endSlice(step, signals, pass.window());
         return null;
     }
 

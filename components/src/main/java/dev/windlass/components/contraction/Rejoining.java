@@ -10,6 +10,8 @@ import dev.windlass.api.Outbox;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
 import dev.windlass.components.contraction.removal.LinksLeft;
+import dev.windlass.components.contraction.split.Unlinked;
+import dev.windlass.components.contraction.store.Binding;
 import dev.windlass.components.contraction.store.Edge;
 import dev.windlass.components.contraction.store.ForestPhase;
 import dev.windlass.components.contraction.store.Handle;
@@ -18,12 +20,19 @@ import dev.windlass.components.contraction.tags.TagPass;
 import dev.windlass.components.contraction.tags.TagPrefixes;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Joins links anew that are stored already, and so name their accounts by address. Each visits both owners, and is then an edge. */
+/**
+ * Joins links anew that are stored already, and so name their accounts by address. Each visits both owners, which brings back an account that
+ * was gone. It is then an edge if it {@linkplain Binding binds}, and the verdict on that must be final.
+ */
 final class Rejoining implements Loop {
     private static final int OTHER = 1;
     private static final int OTHER_END = 3;
     private static final long NOT_KNOWN = -1;
+
+    /** In place of an account's end, if its owner knows that the link does not bind. */
+    private static final long UNBOUND = -2;
 
     /** A row of {@link LinksLeft}, and the handle at which the other account's links start. */
     static final Channel LINKS = Channel.byAddress("links-anew", OTHER_END + 1);
@@ -61,12 +70,12 @@ final class Rejoining implements Loop {
     @Override
     public void entry(Superstep step) {
         TagPass.startClimbs(step, climbs);
-        NodeTable nodes = ForestPhase.nodes(step);
+        Ends ends = new Ends(step);
         Outbox owners = step.outbox(LINKS);
         for (int row = 0; row < links.size(); row++) {
             int first = Keys.addressPartition(links.get(row, 0)) == partition ? 0 : OTHER;
             long account = links.get(row, first);
-            long end = Keys.addressPartition(account) == partition ? endOf(nodes, account) : NOT_KNOWN;
+            long end = Keys.addressPartition(account) == partition ? ends.of(account, links, row) : NOT_KNOWN;
             send(owners, links.get(row, OTHER - first), account, end, links, row);
         }
         step.contribute(ContractionLoop.OPEN_EDGES, links.size());
@@ -91,36 +100,58 @@ final class Rejoining implements Loop {
     }
 
     private void receive(Superstep step, Rows batch, Joining.NewEdges edges) {
-        NodeTable nodes = ForestPhase.nodes(step);
+        Ends ends = new Ends(step);
         int[] slots = new int[batch.size()];
         Arrays.setAll(slots, row -> Keys.addressIndex(batch.get(row, 0)));
-        nodes.prefetch(slots, 0, slots.length);
+        ends.nodes.prefetch(slots, 0, slots.length);
         for (int row = 0; row < batch.size(); row++) {
             long account = batch.get(row, 0);
             long other = batch.get(row, OTHER);
-            long end = endOf(nodes, account);
-            if (batch.get(row, OTHER_END) == NOT_KNOWN) {
+            long end = ends.of(account, batch, row);
+            long otherEnd = batch.get(row, OTHER_END);
+            if (otherEnd == NOT_KNOWN) {
                 send(step.outbox(LINKS), other, account, end, batch, row);
                 edges.linksSent++;
-            } else if (!Handle.isSameAccount(end, batch.get(row, OTHER_END))) {
+            } else if (end != UNBOUND && otherEnd != UNBOUND && !Handle.isSameAccount(end, otherEnd)) {
                 // The store keeps no direction.
                 long side = account < other ? Edge.SRC_BIT : 0;
-                int edge =
-                        edges.others.add(end, batch.get(row, OTHER_END), account | side, other | (side ^ Edge.SRC_BIT));
+                int edge = edges.others.add(end, otherEnd, account | side, other | (side ^ Edge.SRC_BIT));
                 edges.others.set(edge, Edge.TIME, batch.get(row, LinksLeft.TIME));
                 edges.others.appendBytesOf(batch, row);
             }
         }
     }
 
-    private long endOf(NodeTable nodes, long account) {
-        return Handle.storedAbove(nodes, Keys.address(partition, nodes.enter(Keys.addressIndex(account))));
-    }
-
     private static void send(Outbox owners, long to, long other, long otherEnd, Rows links, int row) {
         owners.send(to, other, links.get(row, LinksLeft.TIME), otherEnd);
         if (links.hasBytes()) {
             owners.appendBytes(links.bytes(), links.bytesOffset(row), links.bytesLength(row));
+        }
+    }
+
+    /** This partition's accounts in one superstep. */
+    private final class Ends {
+        final NodeTable nodes;
+
+        private final Binding binding;
+        private final @Nullable Unlinked unlinked;
+
+        Ends(Superstep step) {
+            nodes = ForestPhase.nodes(step);
+            binding = Binding.of(step);
+            unlinked = binding.isRestricted() && ((ForestPhase) step).isBuilding() ? new Unlinked(step) : null;
+        }
+
+        /** Returns the handle at which a link starts from one of them, or {@link #UNBOUND}. */
+        long of(long account, Rows links, int row) {
+            int slot = Keys.addressIndex(account);
+            int node = nodes.enter(slot);
+            if (unlinked != null) {
+                unlinked.noteLink(slot);
+            }
+            return binding.mayBind(links, row) && binding.admits(slot, links.get(row, LinksLeft.TIME))
+                    ? Handle.storedAbove(nodes, Keys.address(partition, node))
+                    : UNBOUND;
         }
     }
 }

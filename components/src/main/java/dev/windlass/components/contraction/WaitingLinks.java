@@ -9,6 +9,7 @@ import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
 import dev.windlass.components.common.Endpoints;
 import dev.windlass.components.contraction.backlog.ByWindow;
+import dev.windlass.components.contraction.caps.Standing;
 import dev.windlass.components.contraction.store.Edge;
 import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.Handle;
@@ -29,6 +30,7 @@ final class WaitingLinks {
 
     private static final int WINDOW = 2;
 
+    /** With the account's {@link Standing}. */
     private static final int ADDRESS = 1;
 
     // Where the account's links start, if they are past its horizon and if they are not.
@@ -87,8 +89,8 @@ final class WaitingLinks {
     }
 
     /** Answers the questions. For a pass that is known to go to the solver whole, it returns the handles at which edges will start. */
-    Rows answer(Superstep step) {
-        Answers answers = new Answers(step);
+    Rows answer(Superstep step, OwnAccounts accounts) {
+        Answers answers = new Answers(step, accounts);
         if (step.aggregated(Course.LATER_ROWS) == 0) {
             step.inbox(QUESTIONS).forEach(answers::giveForOwnWindow);
         } else {
@@ -100,11 +102,11 @@ final class WaitingLinks {
     }
 
     /**
-     * Adds an edge for each link whose two ends are now known and may have been apart. Sends on the others, and returns how many.
+     * Adds an edge for each link that may bind, and whose two ends are now known and may have been apart. Sends on the others, and returns how many.
      *
      * @param climbs is told of each edge's questions, if the edges are its own
      */
-    int release(Superstep step, Rows edges, @Nullable Climbs climbs, Sightings sightings) {
+    int release(Superstep step, Rows edges, @Nullable Climbs climbs, Screen screen, Sightings sightings) {
         if (links.isEmpty()) {
             return 0;
         }
@@ -125,14 +127,20 @@ final class WaitingLinks {
             if (links.get(link, SRC_QUESTION) == NOT_ASKED || links.get(link, DST_QUESTION) == NOT_ASKED) {
                 sendOn(link, answers, onward);
                 sent++;
-            } else if (addEdge(link, answers, uses, edges, sightings) && climbs != null) {
+                continue;
+            }
+            Rows out = addEdge(link, answers, uses, edges, screen, sightings);
+            if (out != null && climbs != null) {
                 int src = (int) links.get(link, SRC_QUESTION);
                 int dst = (int) links.get(link, DST_QUESTION);
-                climbs.noteQuestions(
-                        src,
-                        dst,
-                        answers.get(src, HORIZON) == BELOW_BUSY_PARENT
-                                && answers.get(dst, HORIZON) == BELOW_BUSY_PARENT);
+                Climbs gated = screen.holderOf(out);
+                (gated == null ? climbs : gated)
+                        .noteQuestions(
+                                src,
+                                dst,
+                                gated == null
+                                        && answers.get(src, HORIZON) == BELOW_BUSY_PARENT
+                                        && answers.get(dst, HORIZON) == BELOW_BUSY_PARENT);
             }
         }
         links.clear();
@@ -188,26 +196,26 @@ final class WaitingLinks {
                 link);
     }
 
-    /** Tells whether it has added one. */
-    private boolean addEdge(int link, Rows answers, int[] uses, Rows edges, Sightings sightings) {
-        int src = (int) links.get(link, SRC_QUESTION);
-        int dst = (int) links.get(link, DST_QUESTION);
-        sightings.add(
-                answers.get(src, ADDRESS),
-                answers.get(dst, ADDRESS),
-                LinkRows.time(links, link),
-                links,
-                link,
-                uses[src] > 1 && uses[dst] > 1);
-        long near = end(link, answers, src);
-        long far = end(link, answers, dst);
-        if (!Handle.isSameAccount(near, far)) {
-            int edge = edges.add(near, far, answers.get(src, ADDRESS) | Edge.SRC_BIT, answers.get(dst, ADDRESS));
-            edges.set(edge, Edge.TIME, LinkRows.time(links, link));
-            edges.set(edge, Edge.TIE_BREAKER, LinkRows.tieBreaker(links, link));
-            edges.appendBytes(links.bytes(), LinkRows.kindOffset(links, link), LinkRows.kindLength(links, link));
+    /** Returns the edges to which it has added one, if any. */
+    private @Nullable Rows addEdge(int link, Rows answers, int[] uses, Rows edges, Screen screen, Sightings sightings) {
+        int srcQuestion = (int) links.get(link, SRC_QUESTION);
+        int dstQuestion = (int) links.get(link, DST_QUESTION);
+        long src = answers.get(srcQuestion, ADDRESS);
+        long dst = answers.get(dstQuestion, ADDRESS);
+        long time = LinkRows.time(links, link);
+        boolean mayRepeat = uses[srcQuestion] > 1 && uses[dstQuestion] > 1;
+        sightings.add(Handle.address(src), Handle.address(dst), time, links, link, mayRepeat);
+        long near = end(link, answers, srcQuestion);
+        long far = end(link, answers, dstQuestion);
+        Rows out = screen.sort(src, dst, time, links, link, edges);
+        if (out == null || Handle.isSameAccount(near, far)) {
+            return null;
         }
-        return !Handle.isSameAccount(near, far);
+        int edge = out.add(near, far, src | Edge.SRC_BIT, dst);
+        out.set(edge, Edge.TIME, time);
+        out.set(edge, Edge.TIE_BREAKER, LinkRows.tieBreaker(links, link));
+        out.appendBytes(links.bytes(), LinkRows.kindOffset(links, link), LinkRows.kindLength(links, link));
+        return out;
     }
 
     /** An owner's answers in one superstep. */
@@ -219,8 +227,8 @@ final class WaitingLinks {
         private final Outbox askers;
         private final Climbs.Asking parents;
 
-        Answers(Superstep step) {
-            accounts = new OwnAccounts(step, context.partition());
+        Answers(Superstep step, OwnAccounts accounts) {
+            this.accounts = accounts;
             askers = step.outbox(ANSWERS);
             long links = step.aggregated(ContractionLoop.OPEN_EDGES) + step.aggregated(Course.LATER_ROWS);
             parents = new Climbs.Asking(step, way == Course.Way.UNDECIDED ? links : 0, context.partitions());
@@ -229,7 +237,7 @@ final class WaitingLinks {
         void giveForOwnWindow(Rows questions) {
             int[] slots = accounts.slotsOf(questions);
             for (int row = 0; row < slots.length; row++) {
-                send(questions.get(row, Endpoints.REPLY_TO), slots[row]);
+                send(questions, row, slots[row]);
             }
         }
 
@@ -240,20 +248,21 @@ final class WaitingLinks {
                 return;
             }
             for (int row = 0; row < questions.size(); row++) {
-                long replyTo = questions.get(row, Endpoints.REPLY_TO);
                 int slot = accounts.find(questions, row);
                 if (Nodes.of(accounts.table(), slot) != KeyedRows.ABSENT) {
-                    send(replyTo, slot);
+                    send(questions, row, slot);
                     continue;
                 }
                 boolean hasSlot = slot != KeyedRows.ABSENT;
                 int node = newcomers.expect(accounts.table(), questions, row, hasSlot, window);
                 long end = Handle.ofRoot(accounts.address(node), Forest.ALONE);
-                send(replyTo, accounts.address(hasSlot ? slot : node), end, end, Long.MIN_VALUE);
+                long account = accounts.account(hasSlot ? slot : node, questions, row);
+                send(questions.get(row, Endpoints.REPLY_TO), account, end, end, Long.MIN_VALUE);
             }
         }
 
-        private void send(long replyTo, int slot) {
+        private void send(Rows questions, int row, int slot) {
+            long replyTo = questions.get(row, Endpoints.REPLY_TO);
             long horizon = accounts.horizon(slot);
             long lateEnd = accounts.end(slot, Long.MAX_VALUE);
             long earlyEnd = horizon == Long.MIN_VALUE ? lateEnd : accounts.end(slot, horizon);
@@ -261,7 +270,12 @@ final class WaitingLinks {
                     && horizon == Long.MIN_VALUE
                     && !Handle.isSameAccount(lateEnd, accounts.address(slot));
             boolean isBusy = climbs && !parents.ask(Handle.address(lateEnd), replyTo);
-            send(replyTo, accounts.address(slot), lateEnd, earlyEnd, isBusy ? BELOW_BUSY_PARENT : horizon);
+            send(
+                    replyTo,
+                    accounts.account(slot, questions, row),
+                    lateEnd,
+                    earlyEnd,
+                    isBusy ? BELOW_BUSY_PARENT : horizon);
         }
 
         private void send(long replyTo, long address, long lateEnd, long earlyEnd, long horizon) {

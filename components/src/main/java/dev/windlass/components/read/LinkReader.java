@@ -1,6 +1,7 @@
 package dev.windlass.components.read;
 
 import dev.windlass.components.link.AccountId;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -31,13 +32,20 @@ public interface LinkReader {
             AccountId neighbour,
             String kind,
             long time,
-            @Nullable Long lastTime) {}
+            @Nullable Long lastTime,
+            boolean binds) {}
 
     /** How many links lie between a cursor and the {@code next}, which is null after the last. */
     record Count(long links, @Nullable String next) {}
 
     /** Counts some hundred thousand of an account's links, which is much quicker than listing them. An unseen account has no count. */
     Optional<Count> count(AccountId account, @Nullable String cursor);
+
+    /** An account that has had more neighbours than its cap allows, and the first window in which it had. */
+    record FullAccount(AccountId account, long window) {}
+
+    /** Returns all of those, in any order. Each page is fetched when it is asked for, and may be empty. */
+    Iterator<List<FullAccount>> fullAccounts();
 
     /** Tells whether an account is unseen because it was retracted, and not because no link has named it. */
     boolean isRetracted(AccountId account);

@@ -8,6 +8,7 @@ import dev.windlass.api.Job;
 import dev.windlass.api.Loop;
 import dev.windlass.api.Superstep;
 import dev.windlass.components.ComponentsJob;
+import dev.windlass.components.contraction.caps.BindingRules;
 import dev.windlass.components.contraction.removal.Expiry;
 import dev.windlass.components.contraction.tags.TagPrefixes;
 import dev.windlass.components.link.Link;
@@ -131,7 +132,9 @@ class ContractionTest {
 
             @Override
             public void step(Superstep step) {
-                new ContractionLoop(context, Strategy.DEFAULT, true, TagPrefixes.NONE, Expiry.NONE, null).step(step);
+                new ContractionLoop(
+                                context, Strategy.DEFAULT, true, TagPrefixes.NONE, Expiry.NONE, BindingRules.NONE, null)
+                        .step(step);
             }
         });
         try (Harness harness = new Harness(withoutEntry, Contraction::reader, 1, true)) {

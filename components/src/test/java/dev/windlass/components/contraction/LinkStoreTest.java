@@ -119,8 +119,8 @@ class LinkStoreTest {
     }
 
     private void expect(Link link) {
-        expect(link.src(), new DistinctLink(link.dst(), link.kind(), link.time(), link.time()));
-        expect(link.dst(), new DistinctLink(link.src(), link.kind(), link.time(), link.time()));
+        expect(link.src(), new DistinctLink(link.dst(), link.kind(), link.time(), link.time(), /* binds= */ true));
+        expect(link.dst(), new DistinctLink(link.src(), link.kind(), link.time(), link.time(), /* binds= */ true));
     }
 
     private void expect(AccountId account, DistinctLink seen) {
@@ -132,7 +132,8 @@ class LinkStoreTest {
                                 old.neighbour(),
                                 old.kind(),
                                 Math.min(old.time(), seen.time()),
-                                Math.max(old.lastTime(), seen.time())));
+                                Math.max(old.lastTime(), seen.time()),
+                                /* binds= */ true));
     }
 
     private void assertLinks(LinkReader reader, AccountId account, String kind, int limit) {

@@ -7,12 +7,15 @@ import dev.windlass.api.Keys;
 import dev.windlass.components.contraction.split.Effort;
 import dev.windlass.components.link.AccountId;
 import dev.windlass.components.link.Link;
+import dev.windlass.components.testing.BindingOracle;
 import dev.windlass.engine.local.LocalRunner;
 import dev.windlass.engine.loop.PassHeadroom;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,8 +43,37 @@ class MixedRunTest {
         assertExact(seed, window -> window % 40 < 35 ? 0 : Long.MAX_VALUE);
     }
 
+    /** After a change to caps, try {@code -Dbinding.seeds=3000}. */
+    static IntStream bindingSeeds() {
+        return IntStream.range(0, Integer.getInteger("binding.seeds", 30));
+    }
+
+    @ParameterizedTest
+    @MethodSource("bindingSeeds")
+    void everyWindowIsTheComponentsOfItsLinksThatBind(int seed) {
+        assertExact(new Mix(new Random(Keys.mix(~seed)), rulesFrom(new Random(Keys.mix(seed)))), _ -> Long.MAX_VALUE);
+    }
+
+    private static BindingOracle rulesFrom(Random random) {
+        List<List<String>> kinds = List.of(List.of(), List.of(), List.of(""), List.of("card"), List.of("", "card"));
+        int[] caps = {0, 1, 2, 2, 3, 3, 5, 8, 20, 300};
+        Map<String, Integer> capped = new TreeMap<>();
+        for (String prefix : List.of("*", "card:", "card:1", "1", "id")) {
+            if (random.nextInt(5) < 2) {
+                capped.put(prefix, caps[random.nextInt(caps.length)]);
+            }
+        }
+        return new BindingOracle(
+                capped.isEmpty() ? List.of("") : kinds.get(random.nextInt(kinds.size())), capped, WINDOW_MILLIS);
+    }
+
     private static void assertExact(int seed, IntToLongFunction memoryBytesIn) {
-        Mix mix = new Mix(new Random(Keys.mix(seed)));
+        assertExact(
+                new Mix(new Random(Keys.mix(seed)), new BindingOracle(List.of(), Map.of(), WINDOW_MILLIS)),
+                memoryBytesIn);
+    }
+
+    private static void assertExact(Mix mix, IntToLongFunction memoryBytesIn) {
         try (RetractingRun run = mix.run) {
             while (run.window() < mix.windows) {
                 mix.advance(memoryBytesIn.applyAsLong(run.window()));
@@ -53,6 +85,7 @@ class MixedRunTest {
             }
 
             IntStream.range(0, run.window()).forEach(window -> SplitChecks.assertExact(run, window, mix.random));
+            IntStream.range(0, run.window()).forEach(window -> BindingChecks.assertExact(run, window, mix.random));
         }
     }
 
@@ -81,7 +114,7 @@ class MixedRunTest {
         private final int distinctTimes;
         private final boolean grows;
 
-        Mix(Random random) {
+        Mix(Random random, BindingOracle binding) {
             this.random = random;
             Effort effort = new Effort(
                     oneOf(8, 16),
@@ -115,7 +148,7 @@ class MixedRunTest {
             if (random.nextInt(3) > 0) {
                 Collections.shuffle(ids, random);
             }
-            run = new RetractingRun(job, options);
+            run = new RetractingRun(job, binding, options);
         }
 
         /** Runs one window, or one backlog. */

@@ -14,6 +14,7 @@ import dev.windlass.components.link.AccountIds;
 import dev.windlass.components.link.Link;
 import dev.windlass.components.link.LinkRows;
 import dev.windlass.components.link.RowType;
+import dev.windlass.components.testing.BindingOracle;
 import dev.windlass.components.testing.Harness;
 import dev.windlass.components.testing.Oracle;
 import dev.windlass.engine.local.LocalRunner;
@@ -42,13 +43,18 @@ final class RetractingRun implements AutoCloseable {
     static final long WINDOW_MILLIS = 60_000;
     static final String TAG = "fraud";
 
-    /** What is left in a window. */
-    record Truth(Set<Link> links, Map<AccountId, Oracle.Component> rings, Set<AccountId> tagged) {}
+    /** What is left in a window. The links are those that bind. */
+    record Truth(
+            Set<Link> links,
+            Map<AccountId, Oracle.Component> rings,
+            Set<AccountId> tagged,
+            Map<AccountId, Long> full) {}
 
     private record Sent(RetractionId id, Set<AccountId> accounts, Set<Link> removes) {}
 
     final LocalRunner runner;
     final List<Link> links = new ArrayList<>();
+    private final BindingOracle binding;
     private final List<Sent> sent = new ArrayList<>();
     private final List<Runnable> atClose = new ArrayList<>();
     private final List<Truth> truths = new ArrayList<>();
@@ -62,7 +68,16 @@ final class RetractingRun implements AutoCloseable {
         this(JobPlan.of(job, Map.of()), options);
     }
 
+    RetractingRun(Job job, BindingOracle binding, LocalRunner.Options options) {
+        this(JobPlan.of(job, binding.parameters()), binding, options);
+    }
+
     RetractingRun(JobPlan plan, LocalRunner.Options options) {
+        this(plan, new BindingOracle(List.of(), Map.of(), WINDOW_MILLIS), options);
+    }
+
+    private RetractingRun(JobPlan plan, BindingOracle binding, LocalRunner.Options options) {
+        this.binding = binding;
         runner = new LocalRunner(plan, options.withThreads(Harness.REPEATABLE.threads()));
     }
 
@@ -72,7 +87,7 @@ final class RetractingRun implements AutoCloseable {
     }
 
     Truth truth(int window) {
-        return window < 0 ? new Truth(Set.of(), Map.of(), Set.of()) : truths.get(window);
+        return window < 0 ? new Truth(Set.of(), Map.of(), Set.of(), Map.of()) : truths.get(window);
     }
 
     void link(long src, long dst) {
@@ -173,14 +188,17 @@ final class RetractingRun implements AutoCloseable {
             left.removeAll(each.removes);
             retracted.addAll(each.accounts);
         });
+        Set<AccountId> existing = links.stream()
+                .flatMap(link -> Stream.of(link.src(), link.dst())
+                        .filter(account -> left.contains(link) || !retracted.contains(account)))
+                .collect(Collectors.toSet());
+        Set<Link> bound = binding.parameters().isEmpty() ? left : binding.advance(window, left, existing);
         Oracle oracle = new Oracle();
-        oracle.addAll(List.copyOf(left));
-        oracle.addAll(links.stream()
-                .flatMap(link -> Stream.of(link.src(), link.dst()))
-                .filter(account -> !retracted.contains(account))
+        oracle.addAll(List.copyOf(bound));
+        oracle.addAll(existing.stream()
                 .map(account -> new Link(account, account, 0, ""))
                 .toList());
-        return new Truth(left, oracle.components(), tagged);
+        return new Truth(bound, oracle.components(), tagged, binding.full());
     }
 
     /** Gives each later pass so many supersteps for retractions. */

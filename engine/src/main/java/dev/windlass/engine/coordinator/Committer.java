@@ -1,6 +1,5 @@
 package dev.windlass.engine.coordinator;
 
-import dev.windlass.api.BackedUpInput;
 import dev.windlass.api.LoopContext;
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.EngineException;
@@ -163,7 +162,7 @@ final class Committer {
         }
         if (passes.count() > 0
                 && passes.records() == waiting.getFirst().records()
-                && (control.results().wake() != BackedUpInput.UNFINISHED || passes.count() == LoopContext.MAX_PASSES)) {
+                && (!control.results().needsAnotherPass() || passes.count() == LoopContext.MAX_PASSES)) {
             batchWindows = Math.min(maxBatchWindows, batchWindows * BATCH_GROWTH);
             return commitPasses(control, clusterTime);
         }

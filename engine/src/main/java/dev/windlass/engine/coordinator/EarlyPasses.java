@@ -220,10 +220,12 @@ final class EarlyPasses {
     /**
      * The owners learn of a close only once it is stored, and must then report that they have sealed the window. But punctual senders
      * have nothing more for it, so a pass that starts with the decision mostly takes all, and spares those three steps.
+     * A job that awaits the close would need another pass all the same.
      */
     private boolean isClosingNow(Control control, long window) {
         return control.watermark().clock() == ClockMode.WALL
                 && control.watermark().firstOpen() == window + 1
+                && !node.catalog().job().awaitsClose()
                 && window > passedAtClose
                 && window >= firstToPassAtClose;
     }

@@ -1,6 +1,7 @@
 package dev.windlass.engine.coordinator;
 
 import dev.windlass.api.Aggregate;
+import dev.windlass.api.BackedUpInput;
 import dev.windlass.api.Finish;
 import dev.windlass.engine.log.Attachment;
 import dev.windlass.engine.protocol.Commit;
@@ -30,6 +31,11 @@ record Results(History history, long lastWithInput, Underway underway) {
     /** Returns the window from which the job's last pass has {@linkplain Finish#wakeAt asked} for passes without input. */
     long wake() {
         return latest(Finish.WAKE);
+    }
+
+    /** Tells whether the job's last pass has left work without which its window must not be published. */
+    boolean needsAnotherPass() {
+        return wake() == BackedUpInput.UNFINISHED || latest(Finish.AWAITING_CLOSE) > 0;
     }
 
     boolean hasWorkAtStake() {

@@ -62,6 +62,9 @@ public final class LocalRunner implements AutoCloseable {
     private int nextPartition;
     private boolean windowUsedCache;
 
+    /** {@code isLast} says that no later pass over the window brings any. */
+    private record PassInput(List<List<Rows>> byPartition, boolean isLast) {}
+
     public LocalRunner(JobPlan job, Options options) {
         this.catalog = Catalog.of(job);
         this.options = options;
@@ -96,11 +99,12 @@ public final class LocalRunner implements AutoCloseable {
         try {
             int pass = 0;
             windowUsedCache = false;
-            for (List<Rows> batches : passes.isEmpty() ? List.of(List.<Rows>of()) : passes) {
+            for (int index = 0; index < Math.max(1, passes.size()) || awaitsClose(window, pass); index++) {
+                List<Rows> batches = index < passes.size() ? passes.get(index) : List.of();
                 long records = batches.stream().mapToLong(Rows::size).sum();
-                if (records > 0 || isAwake(window)) {
-                    Threads threads = threadsFor(records);
-                    run = runLoop(window, pass++, deal(batches, isOrdered), Collections.emptySortedMap(), threads)
+                if (records > 0 || index >= Math.max(1, passes.size()) || isAwake(window)) {
+                    var input = new PassInput(deal(batches, isOrdered), /* isLast= */ index + 1 >= passes.size());
+                    run = runLoop(window, pass++, input, Collections.emptySortedMap(), threadsFor(records))
                             .getFirst();
                 }
             }
@@ -119,15 +123,16 @@ public final class LocalRunner implements AutoCloseable {
      * @throws EngineException if the job fails, in which case the windows of that loop have changed nothing
      */
     public List<WindowRun> runBacklog(SortedMap<Long, List<Rows>> windows, Predicate<Rows> isOrdered) {
-        SortedMap<Long, List<List<Rows>>> waiting = new TreeMap<>();
-        windows.forEach((window, batches) -> waiting.put(window, deal(batches, isOrdered)));
+        SortedMap<Long, PassInput> waiting = new TreeMap<>();
+        windows.forEach(
+                (window, batches) -> waiting.put(window, new PassInput(deal(batches, isOrdered), /* isLast= */ true)));
         Threads threads = threadsFor(windows.values().stream()
                 .flatMap(List::stream)
                 .mapToLong(Rows::size)
                 .sum());
         List<WindowRun> runs = new ArrayList<>();
         while (!waiting.isEmpty()) {
-            Map.Entry<Long, List<List<Rows>>> first = waiting.pollFirstEntry();
+            Map.Entry<Long, PassInput> first = waiting.pollFirstEntry();
             requireNext(first.getKey());
             windowUsedCache = false;
             try {
@@ -186,6 +191,12 @@ public final class LocalRunner implements AutoCloseable {
         return catalog.aggregates().contains(Finish.WAKE) && open(window).total(Finish.WAKE) <= window;
     }
 
+    private boolean awaitsClose(long window, int passes) {
+        return catalog.job().awaitsClose()
+                && passes < LoopContext.MAX_PASSES
+                && open(window).total(Finish.AWAITING_CLOSE) > 0;
+    }
+
     private void requireNext(long window) {
         if (window <= latestWindow) {
             throw new IllegalArgumentException("Window " + window + " does not come after window " + latestWindow);
@@ -212,7 +223,7 @@ public final class LocalRunner implements AutoCloseable {
 
     /** Returns the cost of the pass, and of each of the later windows that it has finished. */
     private List<WindowRun> runLoop(
-            long window, int pass, List<List<Rows>> inputs, SortedMap<Long, List<List<Rows>>> later, Threads threads) {
+            long window, int pass, PassInput inputs, SortedMap<Long, PassInput> later, Threads threads) {
         List<List<WindowLoop.Share>> all = new ArrayList<>(List.of(newShares(window, pass, inputs)));
         later.forEach((next, input) -> all.add(newShares(next, 0, input)));
         List<WindowLoop.Share> shares = states.stream()
@@ -277,14 +288,18 @@ public final class LocalRunner implements AutoCloseable {
         return inputs;
     }
 
-    private List<WindowLoop.Share> newShares(long window, int pass, List<List<Rows>> inputs) {
-        return states.stream()
+    private List<WindowLoop.Share> newShares(long window, int pass, PassInput inputs) {
+        List<WindowLoop.Share> shares = states.stream()
                 .map(state -> new WindowLoop.Share(
                         new PartitionLoop(
                                 catalog, window, options.windowMillis(), pass, state.partition(), states.size()),
                         state,
-                        inputs.get(state.partition())))
+                        inputs.byPartition().get(state.partition())))
                 .toList();
+        if (inputs.isLast()) {
+            shares.forEach(share -> share.loop().noteLastInput());
+        }
+        return shares;
     }
 
     private Lockstep newLoop(long window, List<WindowLoop.Share> shares, Threads threads) {

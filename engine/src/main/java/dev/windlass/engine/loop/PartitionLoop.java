@@ -37,6 +37,7 @@ public final class PartitionLoop {
     private StageRun run;
     private int preparedBatches;
     private boolean outgrowsAhead;
+    private volatile boolean hasLastInput;
     private long[] totals;
     private long work;
     private long records;
@@ -90,6 +91,11 @@ public final class PartitionLoop {
         }
     }
 
+    /** Notes that the window has closed, and that this pass leaves none of its input in this partition. */
+    public void noteLastInput() {
+        hasLastInput = true;
+    }
+
     /** Lets the first passes over the next windows share this one. They must have prepared all their input. */
     synchronized void offer(List<PartitionLoop> later) {
         laterLoops = later;
@@ -108,8 +114,8 @@ public final class PartitionLoop {
         if (usable != null) {
             usable.sets().limitUnsorted(lane.headroom().heapBytes() / SPARE_PER_UNSORTED_BYTE);
         }
-        Turn.Stepping turn =
-                new Turn.Stepping(catalog, usable, run.input().batches(), position, unread, totals, lane, laterWindows);
+        Turn.Stepping turn = new Turn.Stepping(
+                catalog, usable, run.input().batches(), position, unread, totals, lane, laterWindows, hasLastInput);
         runJob("in superstep " + position.barriers(), usable, loop -> {
             if (position.superstep() == 0) {
                 loop.entry(turn);
@@ -134,7 +140,7 @@ public final class PartitionLoop {
     }
 
     private synchronized LaterWindow asLaterWindow() {
-        return new LaterWindow(window, Collections.unmodifiableList(run.input().batches()));
+        return new LaterWindow(window, Collections.unmodifiableList(run.input().batches()), hasLastInput);
     }
 
     private synchronized Outcome finishBy(Loop shared, CarriedState state, Position position) {

@@ -173,6 +173,7 @@ abstract sealed class Turn implements LoopPhase {
         private final int number;
         private final Lane lane;
         private final List<LaterWindow> laterWindows;
+        private final boolean hasLastInput;
 
         Stepping(
                 Catalog catalog,
@@ -182,11 +183,18 @@ abstract sealed class Turn implements LoopPhase {
                 List<Mail.Parcel> parcels,
                 long[] totals,
                 Lane lane,
-                List<LaterWindow> laterWindows) {
+                List<LaterWindow> laterWindows,
+                boolean hasLastInput) {
             super(catalog, state, input, position.aggregated(), parcels, totals);
             this.number = position.superstep();
             this.lane = lane;
             this.laterWindows = laterWindows;
+            this.hasLastInput = hasLastInput;
+        }
+
+        @Override
+        public boolean hasLastInput() {
+            return hasLastInput;
         }
 
         @Override

@@ -1,5 +1,6 @@
 package dev.windlass.engine.worker;
 
+import dev.windlass.api.Aggregate;
 import dev.windlass.api.BackedUpInput;
 import dev.windlass.api.Finish;
 import dev.windlass.api.Rows;
@@ -160,6 +161,7 @@ final class BatchRun {
         for (int next = index + unstarted.size(); next < end; next++) {
             takeInput(batch.windows()[next]);
             countRecords(next);
+            noteLastInput();
             unstarted.add(places().stream()
                     .map(place -> share(
                             place, passes[place].loop(), passes[place].input().batches()))
@@ -170,6 +172,14 @@ final class BatchRun {
                 place -> WindowLoop.Share.leading(
                         unstarted.stream().map(shares -> shares.get(place)).toList()));
         unstarted.remove();
+    }
+
+    private void noteLastInput() {
+        for (int place : places()) {
+            if (!batch.early() && preparer(place).isLast(passes[place])) {
+                passes[place].loop().noteLastInput();
+            }
+        }
     }
 
     /** All windows but the last are committed as they finish, so an attempt must rather fail than leave any of their input out. */
@@ -315,8 +325,9 @@ final class BatchRun {
             changesByPartition.get(index).add(outcomes.get(index).changes());
             totals = node.catalog().fold(window, totals, outcomes.get(index).totals());
         }
-        int wake = node.catalog().aggregateNumbers().getOrDefault(Finish.WAKE.name(), -1);
-        if (window != batch.lastWindow() && wake >= 0 && totals[wake] == BackedUpInput.UNFINISHED) {
+        if (window != batch.lastWindow()
+                && (totalOf(Finish.WAKE, totals) == BackedUpInput.UNFINISHED
+                        || totalOf(Finish.AWAITING_CLOSE, totals) > 0)) {
             throw needsOwnBatch(window);
         }
         results.add(new Report.Result(
@@ -324,6 +335,11 @@ final class BatchRun {
                 records[results.size()],
                 totals,
                 outcomes.stream().anyMatch(PartitionLoop.Outcome::usedCache)));
+    }
+
+    private long totalOf(Aggregate wanted, long[] totals) {
+        int number = node.catalog().aggregateNumbers().getOrDefault(wanted.name(), -1);
+        return number < 0 ? wanted.identity() : totals[number];
     }
 
     private long changedBytes(int place) {

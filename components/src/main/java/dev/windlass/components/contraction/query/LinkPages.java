@@ -14,6 +14,7 @@ import dev.windlass.api.Rows;
 import dev.windlass.api.SetsView;
 import dev.windlass.components.contraction.query.LinkScan.Entry;
 import dev.windlass.components.contraction.query.LinkScan.Place;
+import dev.windlass.components.contraction.store.Binding;
 import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.ForestView;
 import dev.windlass.components.contraction.store.LinkStore;
@@ -25,13 +26,16 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.BitSet;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -41,10 +45,16 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LinkPages implements LinkReader {
     /**
-     * From an id to its address, and whether the store is complete. An unseen account gets no row. A request with a second field also
+     * From an id to its address, whether the store is complete, and the two fields below. An unseen account gets no row. A request with a second field also
      * finds a retracted one, as {@link #RETRACTED}. That is no query of its own, which a node of release 0.5.0 would not know.
      */
     private static final Query FIND = new Query("link-owner", Routing.BY_KEY, LinkPages::find);
+
+    private static final int IS_RESTRICTED = 2;
+    private static final int FULL_SINCE = 3;
+
+    /** From (a neighbour, a link's first time, a number) with its kind, to the numbers of those that the kind and that end let bind. */
+    private static final Query ADMITTED = new Query("admitted-links", Routing.BY_ADDRESS, LinkPages::admitted);
 
     private static final long RETRACTED = -1;
 
@@ -63,7 +73,7 @@ public final class LinkPages implements LinkReader {
 
     public static void declareQueries(Dataflow flow) {
         ForestView.declare(flow, FIND);
-        flow.declare(LinkScan.SCAN);
+        flow.declare(LinkScan.SCAN, ADMITTED, FullPages.PAGE);
     }
 
     @Override
@@ -79,7 +89,7 @@ public final class LinkPages implements LinkReader {
         List<Entry> entries = read(scan, cursor == null ? Place.START : decode(cursor, scan), limit + 1);
         String next = entries.size() > limit ? encode(entries.get(limit).place(), scan) : null;
         return Optional.of(new Page(
-                spellOut(entries.subList(0, Math.min(limit, entries.size()))), next, found.get(0, 1) != 0));
+                spellOut(entries.subList(0, Math.min(limit, entries.size())), found), next, found.get(0, 1) != 0));
     }
 
     @Override
@@ -110,6 +120,11 @@ public final class LinkPages implements LinkReader {
         request.appendBytesOf(id, 0);
         Rows found = window.ask(FIND, request).getFirst();
         return !found.isEmpty() && found.get(0, 1) == RETRACTED;
+    }
+
+    @Override
+    public Iterator<List<FullAccount>> fullAccounts() {
+        return new FullPages(window);
     }
 
     private Rows locate(AccountId account) {
@@ -157,21 +172,60 @@ public final class LinkPages implements LinkReader {
         return stop;
     }
 
-    private List<DistinctLink> spellOut(List<Entry> entries) {
+    private List<DistinctLink> spellOut(List<Entry> entries, Rows account) {
         List<Long> neighbours = entries.stream()
                 .map(entry -> LinkStore.neighbourIn(entry.place().value()))
                 .distinct()
                 .toList();
         Map<Long, AccountId> ids =
                 HookReads.askByAddress(window, HookReads.IDS, neighbours, (rows, row) -> AccountId.read(rows, row, 0));
-        return entries.stream()
-                .map(entry -> new DistinctLink(
-                        Objects.requireNonNull(
-                                ids.get(LinkStore.neighbourIn(entry.place().value()))),
-                        new String(entry.place().kind(), UTF_8),
-                        entry.firstTime(),
-                        SetsView.isKnown(entry.lastTime()) ? entry.lastTime() : null))
-                .toList();
+        BitSet binding = binding(entries, account);
+        List<DistinctLink> links = new ArrayList<>(entries.size());
+        for (Entry entry : entries) {
+            links.add(new DistinctLink(
+                    Objects.requireNonNull(
+                            ids.get(LinkStore.neighbourIn(entry.place().value()))),
+                    new String(entry.place().kind(), UTF_8),
+                    entry.firstTime(),
+                    SetsView.isKnown(entry.lastTime()) ? entry.lastTime() : null,
+                    binding.get(links.size())));
+        }
+        return links;
+    }
+
+    /** Returns the places of those of an account's links that bind, given its answer to {@link #FIND}. */
+    private BitSet binding(List<Entry> entries, Rows account) {
+        BitSet binding = new BitSet(entries.size());
+        if (account.get(0, IS_RESTRICTED) == 0) {
+            binding.set(0, entries.size());
+            return binding;
+        }
+        for (int from = 0; from < entries.size(); from += MAX_ENTRIES_PER_ROUND) {
+            Rows request = new Rows(3);
+            for (int number = from; number < Math.min(entries.size(), from + MAX_ENTRIES_PER_ROUND); number++) {
+                Entry entry = entries.get(number);
+                if (Binding.admitsBy(account.get(0, FULL_SINCE), entry.firstTime())) {
+                    request.add(LinkStore.neighbourIn(entry.place().value()), entry.firstTime(), number);
+                    request.appendBytes(entry.place().kind(), 0, entry.place().kind().length);
+                }
+            }
+            for (Rows answer : request.isEmpty() ? List.<Rows>of() : window.ask(ADMITTED, request)) {
+                IntStream.range(0, answer.size()).forEach(row -> binding.set((int) answer.get(row, 0)));
+            }
+        }
+        return binding;
+    }
+
+    private static Rows admitted(Rows request, PartitionView state) {
+        Binding binding = Binding.of(state);
+        Rows answer = new Rows(1);
+        for (int row = 0; row < request.size(); row++) {
+            if (binding.mayBind(request, row)
+                    && binding.admits(Keys.addressIndex(request.get(row, 0)), request.get(row, 1))) {
+                answer.add(request.get(row, 2));
+            }
+        }
+        return answer;
     }
 
     private String encode(Place place, LinkScan scan) {
@@ -214,10 +268,14 @@ public final class LinkPages implements LinkReader {
 
     private static Rows find(Rows request, PartitionView state) {
         int slot = state.table(Forest.ACCOUNTS).find(request.get(0, 0), request.bytes(), 0, request.bytesLength(0));
-        Rows answer = new Rows(2);
+        Rows answer = new Rows(FULL_SINCE + 1);
         if (Nodes.of(state.table(Forest.ACCOUNTS), slot) != KeyedRows.ABSENT) {
+            Binding binding = Binding.of(state);
             answer.add(
-                    Keys.address(state.partition(), slot), LinkStore.isComplete(state.sets(LinkStore.LINKS)) ? 1 : 0);
+                    Keys.address(state.partition(), slot),
+                    LinkStore.isComplete(state.sets(LinkStore.LINKS)) ? 1 : 0,
+                    binding.isRestricted() ? 1 : 0,
+                    binding.fullSince(slot));
         } else if (slot != KeyedRows.ABSENT && request.width() > 1) {
             answer.add(Keys.address(state.partition(), slot), RETRACTED);
         }

@@ -41,14 +41,14 @@ public record LinksLeft(int partition) {
         PLACE.set(phase, last.isEmpty() ? Cursor.END : Position.after(last, 0));
     }
 
-    /** Returns the links among the next {@code limit} entries, of which a link has two. The cut must be marked. {@code last} gets the last entry, unless none follows. */
-    public Rows next(Superstep step, Cut cut, int limit, Rows last) {
+    /** Returns the links before a time among the next {@code limit} entries, of which a link has two. The cut must be marked. {@code last} gets the last entry, unless none follows. */
+    public Rows next(Superstep step, Cut cut, int limit, long before, Rows last) {
         Rows links = new Rows(WIDTH);
         Position from = PLACE.get(step);
         for (int left = limit; ; ) {
             int wanted = HeapCosts.entriesPerRead(step, left);
             Rows entries = view(step, cut).read(from, Long.MAX_VALUE, wanted);
-            addLinks(entries, links);
+            addLinks(entries, before, links);
             left -= wanted;
             if (entries.size() < wanted) {
                 return links;
@@ -61,11 +61,12 @@ public record LinksLeft(int partition) {
         }
     }
 
-    private void addLinks(Rows entries, Rows links) {
+    private void addLinks(Rows entries, long before, Rows links) {
         for (int row = 0; row < entries.size(); row++) {
             long account = LinkStore.accountOf(entries.get(row, SetsView.KEY), partition);
             long value = entries.get(row, SetsView.VALUE);
             if (entries.get(row, SetsView.FIRST_TIME) != SetsView.REMOVED
+                    && entries.get(row, SetsView.FIRST_TIME) < before
                     && !LinkStore.isMark(value)
                     && isListedFrom(account, LinkStore.neighbourIn(value))) {
                 long neighbour = LinkStore.neighbourIn(value);

@@ -7,6 +7,7 @@ import dev.windlass.api.Rows;
 import dev.windlass.components.contraction.removal.LinksLeft;
 import dev.windlass.components.contraction.store.ForestPhase;
 import dev.windlass.components.contraction.store.Register;
+import dev.windlass.components.contraction.store.RowSearch;
 import dev.windlass.components.contraction.tags.TagPass;
 
 /** The links and the changes of tags that windows have given the live forest, and that the one which is being built has yet to get. */
@@ -44,6 +45,16 @@ public final class Arrears {
 
     static int waitingLinks(LoopPhase phase) {
         return phase.archive(LINKS).size() - (int) Register.ARREARS_JOINED.get(phase);
+    }
+
+    /** Returns how many of those are before the start of a window. */
+    static int waitingBefore(LoopPhase phase, long time) {
+        if (time == Long.MAX_VALUE) {
+            return waitingLinks(phase);
+        }
+        Archive links = phase.archive(LINKS);
+        int from = (int) Register.ARREARS_JOINED.get(phase);
+        return RowSearch.firstMatch(from, links.size(), row -> links.get(row, LinksLeft.TIME) >= time) - from;
     }
 
     static Rows nextLinks(LoopPhase phase, int count) {

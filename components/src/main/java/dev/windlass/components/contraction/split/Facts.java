@@ -7,6 +7,7 @@ import dev.windlass.api.LoopContext;
 import dev.windlass.api.Rows;
 import dev.windlass.api.SetsView;
 import dev.windlass.api.Superstep;
+import dev.windlass.components.contraction.store.Binding;
 import dev.windlass.components.contraction.store.LinkStore;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -30,8 +31,8 @@ final class Facts {
     /** In place of the limit up to which a set has been listed. */
     static final long WHOLE = Long.MAX_VALUE;
 
-    /** After the asker's address: an account, its node, the moment from which it had that, and 1 if it has no removed link. */
-    static final Channel ACCOUNTS = Channel.byAddress("account-facts", 5).asTrailing();
+    /** After the asker's address: an account, its node, the moment from which it had that, 1 if it has no removed link, and a time before which it admits all links. */
+    static final Channel ACCOUNTS = Channel.byAddress("account-facts", 6).asTrailing();
 
     static final int TARGET_IS_ASKED = 9;
     static final int PARENT_IS_ASKED = 10;
@@ -64,6 +65,8 @@ final class Facts {
 
     private static final int LEAVES = 6;
     private static final int CROWD = 7;
+
+    private static final int ADMITS_BEFORE = 8;
 
     // The fields of a node. A root has only its size.
     private static final int TARGET = 1;
@@ -110,7 +113,7 @@ final class Facts {
     Facts(LoopContext context, Repair repair) {
         this.partition = context.partition();
         this.repair = repair;
-        accounts = context.keyedRows("known-accounts", CROWD + 1);
+        accounts = context.keyedRows("known-accounts", ADMITS_BEFORE + 1);
         nodes = context.keyedRows("known-nodes", PARENT + 1);
         entries = context.keyedRows("known-entries", IS_REMOVED + 1);
         kinds = context.keyedRows("known-kinds", 1);
@@ -330,6 +333,13 @@ final class Facts {
         return entries.get(link, KIND) != 0;
     }
 
+    /** Tells whether a link is left and known to {@linkplain Binding bind}. Only those of a kind that may are listed. */
+    boolean binds(int link) {
+        return isLeft(link)
+                && Binding.admitsBy(accounts.get(accountOf(link), ADMITS_BEFORE), timeOf(link))
+                && Binding.admitsBy(accounts.get(neighbourIn(link), ADMITS_BEFORE), timeOf(link));
+    }
+
     /** Returns null while neither account has listed all that it has lost. */
     @Nullable
     Boolean isRemoved(int link) {
@@ -438,6 +448,7 @@ final class Facts {
         accounts.set(
                 account, NODE, facts.get(row, 2) == NONE ? NONE : node(facts.get(row, 2), /* isOnItsWay= */ true) + 1L);
         accounts.set(account, BORN, facts.get(row, 3));
+        accounts.set(account, ADMITS_BEFORE, facts.get(row, 5));
         accounts.set(account, HAS_ALL_REMOVED, accounts.get(account, HAS_ALL_REMOVED) | facts.get(row, 4));
         return wasGone;
     }

@@ -11,6 +11,7 @@ import dev.windlass.api.Superstep;
 import dev.windlass.api.TableView;
 import dev.windlass.components.common.Endpoints;
 import dev.windlass.components.contraction.removal.LinksLeft;
+import dev.windlass.components.contraction.store.Binding;
 import dev.windlass.components.contraction.store.Edge;
 import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.Handle;
@@ -219,13 +220,18 @@ final class Informant {
             step.outbox(Facts.ACCOUNTS).send(Keys.address(asker, 0), account, Facts.NONE);
             watched.add(account, asker, 1);
         } else {
-            step.outbox(Facts.ACCOUNTS)
-                    .send(
-                            Keys.address(asker, 0),
-                            account,
-                            Keys.address(partition, node),
-                            Nodes.born(forest, node),
-                            removed.hasAny(account) ? 0 : 1);
+            Binding binding = Binding.of(step);
+            Rows fact = new Rows(Facts.ACCOUNTS.width(), 1);
+            fact.add(
+                    Keys.address(asker, 0),
+                    account,
+                    Keys.address(partition, node),
+                    Nodes.born(forest, node),
+                    removed.hasAny(account) ? 0 : 1,
+                    Math.min(
+                            binding.fullSince(Keys.addressIndex(account)),
+                            binding.finalBefore(repair.startOfWindow())));
+            step.outbox(Facts.ACCOUNTS).sendCopy(fact, 0);
             ask(step, Keys.address(partition, node), asker, /* isAccount= */ false, wanted);
         }
     }
@@ -338,6 +344,7 @@ final class Informant {
         long ahead = entries.size() > MOST_FOLLOWED ? 0 : questions.get(question, 4);
         sets.set(sets.find(keyOf(account, asker)), BEFORE, repair.startOfWindow());
         Outbox links = step.outbox(Facts.LINKS);
+        Binding binding = Binding.of(step);
         long[] values = removed.of(account, limit);
         long[] left = IntStream.range(0, Math.min(limit, entries.size()))
                 .filter(row -> entries.get(row, SetsView.FIRST_TIME) != SetsView.REMOVED)
@@ -351,7 +358,9 @@ final class Informant {
         for (int row = 0; row < Math.min(limit, entries.size()); row++) {
             long time = entries.get(row, SetsView.FIRST_TIME);
             long value = entries.get(row, SetsView.VALUE);
-            if (time == SetsView.REMOVED || time >= repair.joinedBefore()) {
+            if (time == SetsView.REMOVED
+                    || time >= repair.joinedBefore()
+                    || !(LinkStore.isMark(value) || binding.mayBind(entries, row))) {
                 continue;
             }
             links.send(Keys.address(asker, 0), account, value, time);

@@ -307,7 +307,7 @@ final class Race {
                     }
                 }
                 case NOT_JOINED -> {
-                    if (facts.isLeft(link) && linksOut.put(Keys.mix(link), link) == null && linksOut.size() > PROBES) {
+                    if (facts.binds(link) && linksOut.put(Keys.mix(link), link) == null && linksOut.size() > PROBES) {
                         linksOut.pollLastEntry();
                     }
                 }
@@ -349,7 +349,7 @@ final class Race {
 
         /** A link of the running window may be stored at only one of its ends so far. */
         private void meet(int link, Way way) {
-            if (facts.isLeft(link) && facts.timeOf(link) < repair.startOfWindow()) {
+            if (facts.binds(link) && facts.timeOf(link) < repair.startOfWindow()) {
                 blocked += way == Way.PAST_HIGHER_CUT ? 1 : 0;
                 if (way.compareTo(wayOfMeeting) < 0 && (way == Way.CLEAR || sparesPrunedSides(link))) {
                     meeting = link;

@@ -20,6 +20,7 @@ import dev.windlass.components.contraction.removal.LinksLeft;
 import dev.windlass.components.contraction.removal.Retractions;
 import dev.windlass.components.contraction.stages.LocalStage;
 import dev.windlass.components.contraction.stages.Variables;
+import dev.windlass.components.contraction.store.Binding;
 import dev.windlass.components.contraction.store.Bypasses;
 import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.ForestPhase;
@@ -150,7 +151,14 @@ public final class Rebuild {
     }
 
     public static void declareIn(Dataflow flow) {
-        flow.declare(Suspects.ARCHIVE, Filing.CLAIMS, Arrears.LINKS, Arrears.CLIMBS, LACKING_MEMORY, LACKING_DISK);
+        flow.declare(
+                Suspects.ARCHIVE,
+                Filing.CLAIMS,
+                Arrears.LINKS,
+                Arrears.CLIMBS,
+                Unlinked.TABLE,
+                LACKING_MEMORY,
+                LACKING_DISK);
         flow.declare(Inquiry.QUESTIONS, Inquiry.ANSWERS, Inheritance.PIECES, Inheritance.CLAIMS);
         DECLARATIONS.forEach(flow::declare);
     }
@@ -291,9 +299,13 @@ public final class Rebuild {
         note(building, to > from, to < end);
     }
 
-    /** Takes the next part of the slice, and some links of the {@link Arrears} or all, as far as they fit the heap together. It must come before the pass adds any, since the live forest has to be ahead. */
-    public void takeLinks(Superstep step, boolean all) {
-        int waiting = Arrears.waitingLinks(step);
+    /**
+     * Takes the next part of the slice, and some links of the {@link Arrears} or all, as far as they fit the heap together. It must come before the pass adds any, since the live forest has to be ahead.
+     *
+     * @param isSettled whether the live forest has all links of the running window that bind. Otherwise a cap may yet keep those out.
+     */
+    public void takeLinks(Superstep step, boolean all, boolean isSettled) {
+        int waiting = Arrears.waitingBefore(step, isSettled ? Long.MAX_VALUE : finalBefore(step));
         int due = all ? waiting : Math.min(waiting, Math.max(ARREARS_PER_ENTRY * entries(), waiting / 2));
         Rows next = Arrears.nextLinks(step, Math.min(due, Effort.fitting(step)));
         boolean fitAtOnce = next.size() == waiting
@@ -315,12 +327,17 @@ public final class Rebuild {
         }
     }
 
-    /** Reads a slice of the stored links, if any are left. */
+    /**
+     * Reads a slice of the stored links, if any are left. Those that a cap may yet keep out are left to the {@link Arrears}. So it waits
+     * until those have all of the running window's.
+     */
     public void readStored(Superstep step) {
         if (phase(step) == Phase.JOINING) {
-            boolean reads = hasRoom(step, 0, stored.isDone(step) ? 0 : DISK_PER_ACCOUNT) && !stored.isDone(step);
+            boolean reads = hasRoom(step, 0, stored.isDone(step) ? 0 : DISK_PER_ACCOUNT)
+                    && !stored.isDone(step)
+                    && finalBefore(step) > Register.FOLLOWS_FROM.get(step) * context.windowMillis();
             if (reads) {
-                unjoined.takeOver(stored.next(step, cut(step), entries(), lastEntry));
+                unjoined.takeOver(stored.next(step, cut(step), entries(), finalBefore(step), lastEntry));
             }
             slice.set(Slice.HAS_READ, reads);
             note(step, reads, reads ? !lastEntry.isEmpty() : !stored.isDone(step));
@@ -396,7 +413,7 @@ public final class Rebuild {
     }
 
     /** Comes after a slice's last stage, and goes on to the next phase if no partition has more. */
-    public void endSlice(LoopPhase phase, long signals) {
+    public void endSlice(LoopPhase phase, long signals, long runningWindow) {
         if (phase(phase) == Phase.COUNTING) {
             suspects.keep(phase);
             Register.COMPARED.set(phase, slice.get(Slice.COMPARED));
@@ -408,6 +425,10 @@ public final class Rebuild {
             case CLEARING -> {
                 setCut(phase, Retractions.marked(phase));
                 stored.restart(phase);
+                if (Binding.of(phase).isRestricted()) {
+                    Register.FOLLOWS_FROM.set(phase, runningWindow);
+                    new Unlinked(phase).addRetracted(phase, cut(phase));
+                }
                 enter(phase, Phase.JOINING);
             }
             case JOINING -> {
@@ -516,12 +537,15 @@ public final class Rebuild {
         end(phase);
     }
 
-    /** A retracted account that all links have left alone is gone, unless it is linked to itself. */
+    /** A retracted account that all links have left alone is gone, unless it is linked to itself, or by a link that does not bind. */
     private void dropRetracted(LoopPhase phase) {
         ForestPhase building = ForestPhase.building(phase);
         NodeTable nodes = ForestPhase.nodes(building);
         NodeTable live = ForestPhase.nodes(live(phase));
+        Unlinked unlinked = new Unlinked(phase);
+        boolean allBind = !Binding.of(phase).isRestricted();
         int[] alone = Removed.retractedSlots(phase, cut(phase))
+                .filter(slot -> allBind || unlinked.has(slot))
                 .filter(slot -> Nodes.of(live, slot) != KeyedRows.ABSENT)
                 .filter(slot -> !Nodes.isEmpty(nodes, slot) && Forest.state(nodes, slot) == Forest.ALONE)
                 .sorted()
@@ -552,6 +576,10 @@ public final class Rebuild {
     private void note(LoopPhase phase, boolean hasAdvanced, boolean hasMore) {
         Register.HAS_ADVANCED.set(phase, hasAdvanced ? 1 : 0);
         slice.set(Slice.HAS_MORE, hasMore);
+    }
+
+    private long finalBefore(LoopPhase phase) {
+        return Binding.of(phase).finalBefore(context.window() * context.windowMillis());
     }
 
     private int entries() {

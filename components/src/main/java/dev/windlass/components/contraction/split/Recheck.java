@@ -8,6 +8,7 @@ import dev.windlass.api.Rows;
 import dev.windlass.api.SetsView;
 import dev.windlass.api.Superstep;
 import dev.windlass.components.contraction.removal.LinksLeft;
+import dev.windlass.components.contraction.store.Binding;
 import dev.windlass.components.contraction.store.HeapCosts;
 import dev.windlass.components.contraction.store.LinkStore;
 import java.util.stream.IntStream;
@@ -86,6 +87,8 @@ final class Recheck implements Loop {
 
     /** Tells whether the repair goes on. */
     private boolean keep(Superstep step, Rows entries, KeyedRows grown) {
+        // The second forest gets later links with its arrears.
+        long before = Binding.of(step).finalBefore(repair.startOfWindow());
         long kept = Effort.entriesOf(repair.links());
         for (int row = 0; row < entries.size(); row++) {
             long account = LinkStore.accountOf(entries.get(row, SetsView.KEY), partition);
@@ -96,7 +99,7 @@ final class Recheck implements Loop {
             }
             if (LinkStore.isMark(value)) {
                 step.outbox(ELSEWHERE).send(value, account);
-            } else {
+            } else if (time < before) {
                 repair.links().add(account, LinkStore.neighbourIn(value), time);
                 repair.links().appendBytesOf(entries, row);
             }

@@ -99,6 +99,15 @@ final class RemovedEnds {
         values.clear();
     }
 
+    /** Returns how many accounts it has values for. They are numbered in the order in which they came. */
+    int accounts() {
+        return accounts.size();
+    }
+
+    long account(int number) {
+        return accounts.get(number, 0);
+    }
+
     boolean hasAny(long account) {
         return accounts.find(account) != KeyedRows.ABSENT;
     }

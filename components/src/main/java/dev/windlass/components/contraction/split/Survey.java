@@ -1,11 +1,13 @@
 package dev.windlass.components.contraction.split;
 
 import dev.windlass.api.Aggregate;
+import dev.windlass.api.Keys;
 import dev.windlass.api.Loop;
 import dev.windlass.api.LoopContext;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
 import dev.windlass.components.contraction.stages.LocalStage;
+import dev.windlass.components.contraction.store.Binding;
 import java.util.function.Consumer;
 
 /**
@@ -15,6 +17,7 @@ import java.util.function.Consumer;
 final class Survey {
     static final Aggregate CASES = Aggregate.sum("removed-links");
 
+    private final int partition;
     private final Repair repair;
     private final RemovedEnds removed;
     private final Referee referee;
@@ -23,6 +26,7 @@ final class Survey {
 
     /** The state of {@code context} lasts for the whole repair. */
     Survey(LoopContext context, Repair repair) {
+        partition = context.partition();
         this.repair = repair;
         removed = new RemovedEnds(context);
         informant = new Informant(context, repair, removed);
@@ -66,7 +70,9 @@ final class Survey {
 
     void advance(Superstep step) {
         repair.countSuperstep(step);
+        int known = removed.accounts();
         removed.receive(step);
+        submitRetracted(step, known);
         repair.bypasses.receive(step);
         if (repair.entersWindow()) {
             informant.renewRoots(step);
@@ -103,7 +109,27 @@ final class Survey {
         if (repair.spend((long) Effort.ENTRIES_PER_REMOVED_LINK * notes.size())) {
             removed.spread(step, notes);
             Referee.submit(step, notes);
+            submitRetracted(step, 0);
         }
+    }
+
+    /**
+     * A retracted account goes with its last link. If that did not bind it is no cut, so the account needs a case of its own. This looks at the
+     * ends of removed links from one on.
+     */
+    private void submitRetracted(Superstep step, int from) {
+        if (from == removed.accounts() || !Binding.of(step).isRestricted()) {
+            return;
+        }
+        Rows notes = new Rows(Removed.OTHER + 1);
+        for (int number = from; number < removed.accounts(); number++) {
+            long account = removed.account(number);
+            if (Keys.addressPartition(account) == partition
+                    && Removed.isRetracted(step, Keys.addressIndex(account), repair.to())) {
+                notes.add(account, Removed.ITSELF);
+            }
+        }
+        Referee.submit(step, notes);
     }
 
     private static Loop stage(LocalStage first, Consumer<Superstep> always) {

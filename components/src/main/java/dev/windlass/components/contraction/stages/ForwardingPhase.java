@@ -94,6 +94,11 @@ public abstract class ForwardingPhase implements Superstep, Finish {
     }
 
     @Override
+    public boolean hasLastInput() {
+        return ((Superstep) phase).hasLastInput();
+    }
+
+    @Override
     public boolean hasMessages() {
         return ((Superstep) phase).hasMessages();
     }

@@ -116,6 +116,11 @@ public final class Binding {
         return fullSince(slot) != NEVER;
     }
 
+    /** Returns the time before which the verdicts on stored links are final, given the start of the running window. */
+    public long finalBefore(long startOfWindow) {
+        return hasCaps() ? startOfWindow : Long.MAX_VALUE;
+    }
+
     /** Returns the window of a time, in a cluster that has caps. */
     public long windowOf(long time) {
         return time / windowMillis;

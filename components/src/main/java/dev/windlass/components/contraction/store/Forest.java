@@ -8,6 +8,7 @@ import dev.windlass.api.Rows;
 import dev.windlass.api.TableSpec;
 import dev.windlass.api.TableView;
 import dev.windlass.components.common.AccountLayout;
+import java.util.function.IntPredicate;
 
 /**
  * The layout of an account's row: its id, a value and a state. The state packs a kind, a number and a reference.
@@ -67,6 +68,11 @@ public final class Forest {
         @Override
         public int nodeOf(TableView accounts, int slot) {
             return Nodes.of(accounts, slot);
+        }
+
+        @Override
+        public IntPredicate fullAccounts(PartitionView state) {
+            return Binding.of(state)::isFull;
         }
 
         @Override

@@ -183,7 +183,7 @@ public final class ForestPhase extends ForwardingPhase {
         return firstNewNode();
     }
 
-    private boolean isBuilding() {
+    public boolean isBuilding() {
         return era.number() == Era.REBUILT;
     }
 

@@ -93,7 +93,9 @@ public enum Register {
     /** The last fence at which it has removed outdated ones of those. */
     HOOKS_DROPPED_AT,
     /** The number of an {@link Era} that all hooks which it has gone through are before. */
-    HOOKS_FILED_BEFORE;
+    HOOKS_FILED_BEFORE,
+    /** The window in which the second forest began to be given the links that come. */
+    FOLLOWS_FROM;
 
     /** A register's number, which is also its slot, and its value. */
     static final TableSpec TABLE = new TableSpec("forest-registers", 2).startingEmpty();

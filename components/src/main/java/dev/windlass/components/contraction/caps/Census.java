@@ -1,0 +1,294 @@
+package dev.windlass.components.contraction.caps;
+
+import dev.windlass.api.Aggregate;
+import dev.windlass.api.Channel;
+import dev.windlass.api.Dataflow;
+import dev.windlass.api.Finish;
+import dev.windlass.api.KeyedRows;
+import dev.windlass.api.Keys;
+import dev.windlass.api.LoopContext;
+import dev.windlass.api.Outbox;
+import dev.windlass.api.Rows;
+import dev.windlass.api.Superstep;
+import dev.windlass.components.contraction.backlog.Deferred;
+import dev.windlass.components.contraction.stages.Variables;
+import dev.windlass.components.contraction.store.Binding;
+import dev.windlass.components.contraction.store.CountingSort;
+import dev.windlass.components.contraction.store.Handle;
+import dev.windlass.components.contraction.store.LinkStore;
+import java.util.Arrays;
+import java.util.BitSet;
+
+/**
+ * Finds out which of one partition's accounts become full in a pass, and in which of its windows. It hears of their sightings from the
+ * partitions that have the links, and tells those of each account that is full.
+ *
+ * <pre>
+ * superstep           what happens
+ * 2, and perhaps 3    Sightings are sent.
+ * the next, the count Each adds to its account's {@linkplain NeighbourBounds bound}. Only if that passes the cap are the stored links read.
+ * the two after it    Other partitions list what they keep of those accounts, if any do.
+ * </pre>
+ */
+public final class Census {
+    /** An account, its neighbour, the window, and an address that has the sender's partition and the cap. */
+    public static final Channel SIGHTINGS = Channel.byAddress("capped-sightings", 4);
+
+    /** A partition's address, an account that is full, and from which window. */
+    public static final Channel VERDICTS = Channel.byAddress("full-verdicts", 3).asTrailing();
+
+    /** Is above 0 while further sightings are to be sent. */
+    public static final Aggregate MORE_TO_COME = Aggregate.sum("sightings-to-come");
+
+    /** A partition's address, an account of which that keeps some links, and the cap. */
+    private static final Channel QUESTIONS = Channel.byAddress("neighbour-questions", 3);
+
+    private static final int NEIGHBOUR = 1;
+    private static final int WINDOW = 2;
+    private static final int SENDER_AND_CAP = 3;
+
+    /** In place of the neighbour, from a partition that only wants the verdict. */
+    private static final long NO_NEIGHBOUR = -1;
+
+    /** In place of the sender and the cap, for a neighbour from the store. */
+    private static final long STORED = -1;
+
+    private static final long NOT_FULL = Long.MAX_VALUE;
+    private static final int FIRST_TO_COUNT = 3;
+    private static final int SUPERSTEPS_FOR_QUESTIONS = 2;
+
+    private enum Progress {
+        COUNTED_IN
+    }
+
+    private final LoopContext context;
+    private final BindingRules rules;
+    private final FullAccounts full;
+    private final Variables<Progress> progress;
+
+    /** Rows of {@link #SIGHTINGS}, of the accounts that are not decided yet. */
+    private final Rows heard;
+
+    public Census(LoopContext context, BindingRules rules, FullAccounts full) {
+        this.context = context;
+        this.rules = rules;
+        this.full = full;
+        progress = new Variables<>(context, "census");
+        heard = context.rows("heard-sightings", SIGHTINGS.width());
+    }
+
+    public static void declareIn(Dataflow flow) {
+        flow.declare(Binding.FULL, NeighbourBounds.TABLE, SIGHTINGS, VERDICTS, QUESTIONS);
+        flow.declare(MORE_TO_COME, Finish.AWAITING_CLOSE);
+    }
+
+    /** Tells the owner of an account that {@linkplain Standing#mayFill may fill} of a neighbour. */
+    public static void tell(Outbox sightings, int sender, long account, long neighbour, long window) {
+        sightings.send(Handle.address(account), neighbour, window, Keys.address(sender, Standing.capIn(account)));
+    }
+
+    /** Asks for the verdict on such an account. */
+    public static void ask(Outbox sightings, int sender, long account) {
+        tell(sightings, sender, account, NO_NEIGHBOUR, 0);
+    }
+
+    /** Comes in each superstep after the entry. Tells whether all verdicts have arrived. */
+    public boolean advance(Superstep step) {
+        boolean hasHeardAll = step.number() >= FIRST_TO_COUNT && step.aggregated(MORE_TO_COME) == 0;
+        long countedIn = progress.get(Progress.COUNTED_IN);
+        if (step.hasMessages()) {
+            Deferred.addAll(step.inbox(SIGHTINGS), heard);
+            answerQuestions(step);
+        }
+        if (countedIn == 0 && hasHeardAll) {
+            progress.set(Progress.COUNTED_IN, step.number());
+            count(step);
+        } else if (countedIn != 0 && step.number() == countedIn + SUPERSTEPS_FOR_QUESTIONS) {
+            decideAll(step, heard);
+            heard.clear();
+        }
+        if (!heard.isEmpty()) {
+            step.contribute(MORE_TO_COME, progress.get(Progress.COUNTED_IN) == 0 ? 0 : 1);
+            step.voteToContinue();
+        }
+        return countedIn != 0 && hasHeardAll;
+    }
+
+    /** Decides what needs no read. Of the other accounts, only those with links elsewhere stay among the {@link #heard}. */
+    private void count(Superstep step) {
+        if (heard.isEmpty()) {
+            return;
+        }
+        Rows doubtful = new Rows(SIGHTINGS.width());
+        Rows wanted = new Rows(StoredNeighbours.WANTED_WIDTH);
+        Binding binding = Binding.of(step);
+        NeighbourBounds bounds = new NeighbourBounds(step, rules);
+        for (Sightings own = new Sightings(heard); own.next(); ) {
+            int bound = bounds.get(own.slot);
+            if (own.isAskedAbout && binding.isFull(own.slot)) {
+                own.tellSenders(step, context.window());
+            } else if (own.count == 0 || bound + own.count <= own.cap) {
+                bounds.set(own.slot, bound + own.count);
+            } else if (own.windowOfFilling() == context.window() || bound == 0) {
+                decide(step, bounds, own);
+            } else if (bound + own.distinct <= own.cap) {
+                bounds.set(own.slot, bound + own.distinct);
+            } else {
+                own.copyTo(doubtful);
+                wanted.add(own.slot, own.cap);
+            }
+        }
+        heard.clear();
+        readStored(step, wanted, doubtful);
+    }
+
+    private void readStored(Superstep step, Rows wanted, Rows doubtful) {
+        KeyedRows spread = new KeyedRows(1);
+        StoredNeighbours.list(step, context.partition(), wanted, new StoredNeighbours.Listener() {
+            @Override
+            public void neighbour(long account, long neighbour) {
+                doubtful.add(account, neighbour, context.window(), STORED);
+            }
+
+            @Override
+            public void elsewhere(long account, int cap, int partition) {
+                step.outbox(QUESTIONS).send(Keys.address(partition, 0), account, cap);
+                spread.insert(account);
+            }
+        });
+        Rows whole = new Rows(SIGHTINGS.width());
+        for (int row = 0; row < doubtful.size(); row++) {
+            (spread.find(doubtful.get(row, 0)) == KeyedRows.ABSENT ? whole : heard).addCopy(doubtful, row);
+        }
+        decideAll(step, whole);
+    }
+
+    private void answerQuestions(Superstep step) {
+        Rows wanted = new Rows(StoredNeighbours.WANTED_WIDTH);
+        for (Rows questions : step.inbox(QUESTIONS)) {
+            for (int row = 0; row < questions.size(); row++) {
+                wanted.add(LinkStore.keyOf(questions.get(row, 1), context.partition()), questions.get(row, 2));
+            }
+        }
+        StoredNeighbours.list(step, context.partition(), wanted, new StoredNeighbours.Listener() {
+            @Override
+            public void neighbour(long account, long neighbour) {
+                step.outbox(SIGHTINGS).send(account, neighbour, context.window(), STORED);
+            }
+
+            @Override
+            public void elsewhere(long account, int cap, int partition) {
+                throw new IllegalStateException("Only an account's owner has marks");
+            }
+        });
+    }
+
+    /** The rows have all neighbours of their accounts, or else more than the cap. */
+    private void decideAll(Superstep step, Rows rows) {
+        if (rows.isEmpty()) {
+            return;
+        }
+        NeighbourBounds bounds = new NeighbourBounds(step, rules);
+        for (Sightings own = new Sightings(rows); own.next(); ) {
+            decide(step, bounds, own);
+        }
+    }
+
+    /** The bound is stored at once. It stays a bound if the later windows do not share the pass after all. */
+    private void decide(Superstep step, NeighbourBounds bounds, Sightings own) {
+        long window = own.windowOfFilling();
+        bounds.set(own.slot, own.distinct);
+        if (window != NOT_FULL) {
+            full.add(own.slot, window);
+            own.tellSenders(step, window);
+        }
+    }
+
+    /** Goes through some rows of {@link #SIGHTINGS}, one account at a time. */
+    private final class Sightings {
+        private final Rows rows;
+        private final int[] order;
+
+        /** Each with the first window that has it. */
+        private final KeyedRows neighbours = new KeyedRows(2);
+
+        private final BitSet senders = new BitSet();
+        private int from;
+        private int to;
+
+        int slot;
+        int cap;
+        boolean isAskedAbout;
+
+        /** Its rows that name a neighbour. */
+        int count;
+
+        /** Those neighbours, up to one more than the cap, once {@link #windowOfFilling} has counted them. */
+        int distinct;
+
+        Sightings(Rows rows) {
+            this.rows = rows;
+            KeyedRows accounts = new KeyedRows(1);
+            accounts.reserve(rows.size());
+            int[] numbers = new int[rows.size()];
+            Arrays.setAll(numbers, row -> accounts.insert(rows.get(row, 0)));
+            order = CountingSort.order(numbers, accounts.size());
+        }
+
+        boolean next() {
+            from = to;
+            if (from == order.length) {
+                return false;
+            }
+            long account = rows.get(order[from], 0);
+            slot = Keys.addressIndex(account);
+            count = 0;
+            for (; to < order.length && rows.get(order[to], 0) == account; to++) {
+                count += rows.get(order[to], NEIGHBOUR) == NO_NEIGHBOUR ? 0 : 1;
+            }
+            // Neighbours from the store come after all that were sent.
+            cap = Keys.addressIndex(rows.get(order[from], SENDER_AND_CAP));
+            isAskedAbout = count < to - from;
+            return true;
+        }
+
+        /** Returns the first window in which these neighbours are more than the cap, or {@link #NOT_FULL}. */
+        long windowOfFilling() {
+            neighbours.truncate(0);
+            for (int place = from; place < to; place++) {
+                long neighbour = rows.get(order[place], NEIGHBOUR);
+                if (neighbour != NO_NEIGHBOUR) {
+                    int known = neighbours.size();
+                    int row = neighbours.insert(neighbour);
+                    long window = rows.get(order[place], WINDOW);
+                    neighbours.set(row, 1, row == known ? window : Math.min(window, neighbours.get(row, 1)));
+                }
+            }
+            distinct = Math.min(neighbours.size(), cap + 1);
+            if (distinct <= cap) {
+                return NOT_FULL;
+            }
+            long[] firstWindows = new long[neighbours.size()];
+            Arrays.setAll(firstWindows, row -> neighbours.get(row, 1));
+            Arrays.sort(firstWindows);
+            return firstWindows[cap];
+        }
+
+        void tellSenders(Superstep step, long window) {
+            senders.clear();
+            for (int place = from; place < to; place++) {
+                if (rows.get(order[place], SENDER_AND_CAP) != STORED) {
+                    senders.set(Keys.addressPartition(rows.get(order[place], SENDER_AND_CAP)));
+                }
+            }
+            long account = Keys.address(context.partition(), slot);
+            senders.stream().forEach(sender -> step.outbox(VERDICTS).send(Keys.address(sender, 0), account, window));
+        }
+
+        void copyTo(Rows out) {
+            for (int place = from; place < to; place++) {
+                out.addCopy(rows, order[place]);
+            }
+        }
+    }
+}

@@ -1,0 +1,94 @@
+package dev.windlass.components.contraction.caps;
+
+import dev.windlass.api.Finish;
+import dev.windlass.api.KeyedRows;
+import dev.windlass.api.LoopContext;
+import dev.windlass.api.LoopPhase;
+import dev.windlass.api.Rows;
+import dev.windlass.api.Table;
+import dev.windlass.api.TableView;
+import dev.windlass.components.contraction.backlog.Deferred;
+import dev.windlass.components.contraction.removal.Cut;
+import dev.windlass.components.contraction.removal.Retractions;
+import dev.windlass.components.contraction.store.Binding;
+import dev.windlass.components.contraction.store.Forest;
+import dev.windlass.components.contraction.store.Nodes;
+
+/**
+ * Keeps one partition's {@link Binding#FULL} through one pass. An account stops being full only in a window in which it is unseen. So one
+ * that a retraction has removed is full until its window has had its last link, which might bring it back.
+ */
+public final class FullAccounts {
+    private static final int WINDOW = 1;
+
+    private final LoopContext context;
+    private final BindingRules rules;
+
+    /** A slot, and the window in which it becomes full. */
+    private final Deferred filling;
+
+    public FullAccounts(LoopContext context, BindingRules rules) {
+        this.context = context;
+        this.rules = rules;
+        filling = new Deferred(context.rows("filling-accounts", WINDOW + 1), WINDOW);
+    }
+
+    /** For the entry. Tells whether this window's retractions have removed any full account. */
+    public boolean noteGone(LoopPhase phase) {
+        Checked checked = phase.memo(Checked.class, Checked::new);
+        TableView accounts = phase.table(Forest.ACCOUNTS);
+        if (!checked.cut.equals(Retractions.applied(phase)) && Nodes.countAccounts(accounts) < accounts.size()) {
+            TableView full = phase.table(Binding.FULL);
+            for (int row = 0; row < full.size(); row++) {
+                int slot = (int) full.get(row, 0);
+                if (full.get(row, Binding.SINCE) != Binding.NEVER && Nodes.of(accounts, slot) == KeyedRows.ABSENT) {
+                    gone(phase).insert(slot);
+                }
+            }
+        }
+        checked.cut = Retractions.applied(phase);
+        return hasGone(phase);
+    }
+
+    public boolean hasGone(LoopPhase phase) {
+        return gone(phase).size() > 0;
+    }
+
+    /** Comes once the window has had its last link. Those that are still gone start afresh. */
+    public void forgetGone(Finish finish) {
+        TableView gone = gone(finish);
+        for (int row = 0; row < gone.size(); row++) {
+            int slot = (int) gone.get(row, 0);
+            if (Nodes.of(finish.table(Forest.ACCOUNTS), slot) == KeyedRows.ABSENT) {
+                set(finish, slot, Binding.NEVER);
+                new NeighbourBounds(finish, rules).set(slot, 0);
+            }
+        }
+    }
+
+    /** Stores those that become full in the pass's own window, or in one that shares it. */
+    public void store(Finish finish, long window) {
+        Rows own = filling.take(window);
+        for (int row = 0; row < own.size(); row++) {
+            set(finish, (int) own.get(row, 0), window * context.windowMillis());
+        }
+    }
+
+    void add(int slot, long window) {
+        filling.rows().add(slot, window);
+    }
+
+    private static void set(Finish finish, int slot, long since) {
+        Table full = finish.table(Binding.FULL);
+        full.set(full.insert(slot), Binding.SINCE, since);
+    }
+
+    private static Table gone(LoopPhase phase) {
+        return phase.windowTable("gone-full-accounts", 1);
+    }
+
+    /** The retractions after which the full accounts were last gone through. */
+    private static final class Checked {
+        Cut cut = Cut.NONE;
+    }
+}

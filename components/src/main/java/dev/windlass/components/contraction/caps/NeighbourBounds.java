@@ -1,0 +1,71 @@
+package dev.windlass.components.contraction.caps;
+
+import dev.windlass.api.LoopPhase;
+import dev.windlass.api.RowPacking;
+import dev.windlass.api.Table;
+import dev.windlass.api.TableSpec;
+
+/**
+ * For each account of a partition that has a cap and is not full, a number that its neighbours do not exceed. Each takes just the bits of
+ * the largest cap plus one, so at least four share a row of 8 bytes. It is valid for one call of a loop.
+ */
+final class NeighbourBounds {
+    static final TableSpec TABLE =
+            new TableSpec("neighbour-bounds", 3).packedBy(_ -> new OneValue()).numbered();
+
+    private static final int BOUNDS = 1;
+
+    private final Table rows;
+    private final int bits;
+    private final int perRow;
+    private final long mask;
+
+    NeighbourBounds(LoopPhase phase, BindingRules rules) {
+        rows = phase.table(TABLE);
+        bits = Integer.SIZE - Integer.numberOfLeadingZeros(rules.largestCap() + 1);
+        perRow = (Long.SIZE - 1) / bits;
+        mask = (1L << bits) - 1;
+    }
+
+    int get(int slot) {
+        int row = slot / perRow;
+        return row < rows.size() ? (int) (rows.get(row, BOUNDS) >>> shiftOf(slot) & mask) : 0;
+    }
+
+    void set(int slot, int bound) {
+        if (bound > mask) {
+            throw new IllegalArgumentException("A bound of " + bound + " is beyond every cap");
+        }
+        int row = slot / perRow;
+        while (rows.size() <= row) {
+            rows.insert(rows.size());
+        }
+        long before = rows.get(row, BOUNDS);
+        long after = (before & ~(mask << shiftOf(slot))) | (long) bound << shiftOf(slot);
+        if (after != before) {
+            rows.set(row, BOUNDS, after);
+        }
+    }
+
+    private int shiftOf(int slot) {
+        return slot % perRow * bits;
+    }
+
+    /** Only a packed table can do without keys, so this one has a second value that is always 0. */
+    private static final class OneValue implements RowPacking {
+        @Override
+        public long pack(long first, long second) {
+            return first >= 0 && second == 0 ? first : NO_FIT;
+        }
+
+        @Override
+        public long first(long packed) {
+            return packed;
+        }
+
+        @Override
+        public long second(long packed) {
+            return 0;
+        }
+    }
+}

@@ -1,0 +1,118 @@
+package dev.windlass.components.contraction.caps;
+
+import dev.windlass.api.Rows;
+import dev.windlass.api.SetsView;
+import dev.windlass.api.Superstep;
+import dev.windlass.components.common.RowOrder;
+import dev.windlass.components.contraction.store.Binding;
+import dev.windlass.components.contraction.store.HeapCosts;
+import dev.windlass.components.contraction.store.LinkStore;
+
+/** Lists the neighbours that one partition's {@link LinkStore} has of some accounts, each up to one more than its cap. */
+final class StoredNeighbours {
+    /** An account's key in this partition's store, and its cap. */
+    static final int WANTED_WIDTH = 2;
+
+    private static final int CAP = 1;
+
+    /** An account mostly has few links beside those that count. */
+    private static final int SPARE_ENTRIES = 32;
+
+    private static final int MOST_ENTRIES_AT_ONCE = 1 << 16;
+
+    interface Listener {
+        /** Is told once of each neighbour. */
+        void neighbour(long account, long neighbour);
+
+        /** Another partition has some of the account's links too. */
+        void elsewhere(long account, int cap, int partition);
+    }
+
+    private final Superstep step;
+    private final int partition;
+    private final Listener listener;
+    private final Binding binding;
+    private final SetsView links;
+
+    // The account at hand.
+    private long account;
+    private int cap;
+    private int found;
+    private long lastValue;
+
+    private StoredNeighbours(Superstep step, int partition, Listener listener) {
+        this.step = step;
+        this.partition = partition;
+        this.listener = listener;
+        binding = Binding.of(step);
+        links = step.sets(LinkStore.LINKS);
+    }
+
+    /** Each key comes once among those that are wanted. */
+    static void list(Superstep step, int partition, Rows wanted, Listener listener) {
+        if (!wanted.isEmpty()) {
+            new StoredNeighbours(step, partition, listener).listAll(wanted);
+        }
+    }
+
+    private void listAll(Rows wanted) {
+        int[] order = RowOrder.by(wanted, 0, CAP);
+        int atOnce = HeapCosts.entriesPerRead(step, MOST_ENTRIES_AT_ONCE);
+        for (int from = 0, to = 0; from < order.length; from = to) {
+            Rows ranges = new Rows(SetsView.WIDTH);
+            for (long most = 0; to < order.length && most < atOnce; to++) {
+                long limit = Math.min(atOnce, wanted.get(order[to], CAP) + SPARE_ENTRIES);
+                ranges.add(wanted.get(order[to], 0), Long.MIN_VALUE, Long.MAX_VALUE, limit);
+                most += limit;
+            }
+            Rows entries = links.readEach(ranges);
+            for (int range = 0, first = 0, end = 0; range < ranges.size(); range++, first = end) {
+                long key = ranges.get(range, SetsView.KEY);
+                while (end < entries.size() && entries.get(end, SetsView.KEY) == key) {
+                    end++;
+                }
+                begin(key, (int) wanted.get(order[from + range], CAP));
+                take(entries, first, end);
+                if (end - first == ranges.get(range, SetsView.LIMIT)) {
+                    readOn(SetsView.Position.after(entries, end - 1), atOnce);
+                }
+            }
+        }
+    }
+
+    private void begin(long key, int itsCap) {
+        account = LinkStore.accountOf(key, partition);
+        cap = itsCap;
+        found = 0;
+        lastValue = Long.MIN_VALUE;
+    }
+
+    private void readOn(SetsView.Position start, int atOnce) {
+        SetsView.Position from = start;
+        while (found <= cap) {
+            Rows entries = links.read(from, start.key(), atOnce);
+            take(entries, 0, entries.size());
+            if (entries.size() < atOnce) {
+                return;
+            }
+            from = SetsView.Position.after(entries, atOnce - 1);
+        }
+    }
+
+    /** The kinds of one neighbour are side by side. */
+    private void take(Rows entries, int from, int to) {
+        for (int row = from; row < to && found <= cap; row++) {
+            long value = entries.get(row, SetsView.VALUE);
+            if (entries.get(row, SetsView.FIRST_TIME) == SetsView.REMOVED) {
+                continue;
+            }
+            if (LinkStore.isMark(value)) {
+                listener.elsewhere(account, cap, LinkStore.partitionIn(value));
+            } else if (value != lastValue && value != LinkStore.valueOf(account) && binding.mayBind(entries, row)) {
+                listener.neighbour(account, LinkStore.neighbourIn(value));
+                lastValue = value;
+                found++;
+            }
+        }
+    }
+}
