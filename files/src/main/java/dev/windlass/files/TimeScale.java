@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -64,10 +65,24 @@ public enum TimeScale {
     }
 
     /** Returns the scale on which a number is a likely date of a link. Any other number needs a stated unit. */
-    public static Optional<TimeScale> ofLikelyTime(long number) {
+    static Optional<TimeScale> ofLikelyTime(long number) {
         return Stream.of(S, MS, US, NS)
                 .filter(scale -> isLikely(number * scale.roughMillis))
                 .findFirst();
+    }
+
+    /** Returns what to do about a number that is given as milliseconds, if a file's reader would take it for something else. */
+    public static Optional<String> adviceOnUnlikelyMillis(long number) {
+        Optional<TimeScale> unit = ofLikelyTime(number);
+        if (unit.isPresent()) {
+            return unit.filter(scale -> scale != MS)
+                    .map(scale -> "Give --time-unit %s, or ms if that is meant"
+                            .formatted(scale.name().toLowerCase(Locale.ROOT)));
+        }
+        String digits = Long.toString(number);
+        return Dates.looksLikeDigitsOfDate(digits) || Dates.couldBeDigitsOfDate(digits)
+                ? Optional.of("Write a date as in 2026-03-01T00:00:00Z, or give --time-unit ms if that is meant")
+                : Optional.empty();
     }
 
     /** Returns a count from 1970 in milliseconds, rounded down, or throws an {@link IllegalArgumentException}. */

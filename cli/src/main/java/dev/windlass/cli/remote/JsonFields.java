@@ -29,9 +29,13 @@ final class JsonFields {
     private record Place(int field, Map<String, Place> inner) {}
 
     private final Map<String, Place> root = new HashMap<>();
+    private final List<String> names;
+    private final ConnectSchemas schemas;
 
     /** Takes each as a field's name, or if it starts with a slash, as a JSON Pointer through objects. None may overlap another. */
     JsonFields(List<String> names) {
+        this.names = List.copyOf(names);
+        schemas = new ConnectSchemas(names);
         for (int field = 0; field < names.size(); field++) {
             String name = names.get(field);
             JsonPointer path = name.startsWith("/")
@@ -66,7 +70,10 @@ final class JsonFields {
         byte[] json = withoutSchemaId(bytes);
         int start = Encoding.textStart(json);
         List<String> deletions = new ArrayList<>();
-        Json.readObject(json, start, json.length - start, (name, value) -> read(root, name, value, reader, deletions));
+        var values = schemas.valuesOf(json);
+        Reader bySchema = (field, value) -> reader.read(field, values.apply(names.get(field), value));
+        Json.readObject(
+                json, start, json.length - start, (name, value) -> read(root, name, value, bySchema, deletions));
         return deletions.isEmpty() ? Optional.empty() : Optional.of(deletions.getFirst());
     }
 

@@ -166,9 +166,9 @@ public final class KafkaCommand extends RemoteCommand {
         if (time < 0 || time > System.currentTimeMillis()) {
             throw new IllegalArgumentException(rule + ", not " + text);
         }
-        if (TimeScale.ofLikelyTime(time).filter(unit -> unit != TimeScale.MS).isPresent() && !text.contains(":")) {
+        if (TimeScale.adviceOnUnlikelyMillis(time).isPresent() && !text.contains(":")) {
             throw new IllegalArgumentException(
-                    rule + ", in milliseconds or RFC 3339, and " + text + " looks like seconds");
+                    rule + ", in milliseconds or RFC 3339, and " + text + " looks like seconds or a date");
         }
         return time;
     }

@@ -11,7 +11,6 @@ import dev.windlass.text.Prefixes;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -154,7 +153,8 @@ final class RecordFields {
         LinkFields fields = new LinkFields(src, dst, timeField, kindField(), this::timeOf);
         requireEnds(prefixes, List.of(src, dst));
         List<NamedField> named = kind == null || rareFields ? List.of() : List.of(new NamedField("--kind", kind));
-        return new RecordLink(fields, idsOf(src), idsOf(dst), requiresTime, named);
+        return new RecordLink(
+                fields, new ConnectSchemas(List.of(src, dst, timeField)), idsOf(src), idsOf(dst), requiresTime, named);
     }
 
     private String kindField() {
@@ -171,11 +171,12 @@ final class RecordFields {
             return millis;
         }
         // A replay that counts milliseconds from 0 has such numbers too, so the unit is not guessed.
-        Optional<TimeScale> likely = TimeScale.ofLikelyTime(millis).filter(scale -> scale != TimeScale.MS);
-        if (likely.isPresent() && (value.currentToken().isNumeric() || isWholeNumber(value))) {
-            throw new IllegalArgumentException(
-                    "%s is %d, which as milliseconds since 1970 is no likely date. Give --time-unit %s, or ms if that is meant"
-                            .formatted(name, millis, likely.get().name().toLowerCase(Locale.ROOT)));
+        if (value.currentToken().isNumeric() || isWholeNumber(value)) {
+            Optional<String> advice = TimeScale.adviceOnUnlikelyMillis(millis);
+            if (advice.isPresent()) {
+                throw new IllegalArgumentException("%s is %d, which as milliseconds since 1970 is no likely date. %s"
+                        .formatted(name, millis, advice.orElseThrow()));
+            }
         }
         return millis;
     }

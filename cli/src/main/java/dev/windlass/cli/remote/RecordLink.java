@@ -10,11 +10,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a record's one link with the code that reads a line over HTTP, so that the two can never differ in what they accept. */
 record RecordLink(
-        LinkFields fields, FieldIds sources, FieldIds targets, boolean requiresTime, List<NamedField> namedFields)
+        LinkFields fields,
+        ConnectSchemas schemas,
+        FieldIds sources,
+        FieldIds targets,
+        boolean requiresTime,
+        List<NamedField> namedFields)
         implements LinkParser {
     @Override
     public List<Link> parse(byte[] value, @Nullable Long timestamp) {
-        var link = JsonLinks.readOne(JsonFields.withoutSchemaId(value), fields, requiresTime ? null : timestamp);
+        byte[] json = JsonFields.withoutSchemaId(value);
+        var link = JsonLinks.readOne(json, fields, schemas.valuesOf(json), requiresTime ? null : timestamp);
         for (NamedField field : namedFields) {
             if (!field.isSeen()) {
                 var _ = new JsonFields(List.of(field.name())).readWithNulls(value, (_, _) -> field.noteSeen());

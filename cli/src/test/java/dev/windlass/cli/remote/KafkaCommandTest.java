@@ -18,6 +18,7 @@ import dev.windlass.service.links.LinkBodies;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
@@ -409,6 +410,68 @@ class KafkaCommandTest {
     @ValueSource(strings = {"[2001:db8::1]", "[old] ann", "Structure"})
     void aKeyThatOnlyBeginsLikeOneIsAnAccount(String key) {
         assertThat(contentOf(key, "{}", "--tag=t")).isEqualTo(new TagChange(key, true));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"20260301", "'20260301'", "1032026000", "202603011230", "20260301123000", "31012026"})
+    void aDateInDigitsIsNotTakenForMilliseconds(String time) {
+        String record = "{'src': 1, 'dst': 2, 'time': " + time + "}";
+
+        assertThatIllegalArgumentException().isThrownBy(() -> parse(record)).withMessageContaining("--time-unit");
+        assertThat(parse(record, "--time-unit=MS").time()).isEqualTo(Long.parseLong(time.replace("'", "")));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            org.apache.kafka.connect.data.Decimal | 0 | 'Emc='                         | 4711
+            org.apache.kafka.connect.data.Decimal | 2 | 'BzA8'                         | 4711
+            org.apache.kafka.connect.data.Decimal | 2 | 4711.00                        | 4711
+            org.apache.kafka.connect.data.Decimal | 0 | '/w=='                         | -1
+            org.apache.kafka.connect.data.Decimal | 0 | 'AQAAAAAAAAAA'                 | 18446744073709551616
+            io.debezium.data.VariableScaleDecimal | 9 | {'scale': 2, 'value': 'BzA8'}  | 4711
+            some.Text                             | 0 | 'Emc='                         | Emc=
+            """)
+    void aRecordsSchemaSaysWhatIsADecimalOrADate(String type, int scale, String value, String id) {
+        String schema = connectSchema(type, scale);
+        String payload = "'payload': {'after': {'id': %s, 'card': 'Emc=', 'day': 20513}}".formatted(value);
+        String time = "--time=/payload/after/day";
+        Link link = new Link(id, "Emc=", 20_513 * 86_400_000L, null);
+
+        for (String record : List.of("{" + schema + ", " + payload + "}", "{" + payload + ", " + schema + "}")) {
+            assertThat(parse(record, "--src=/payload/after/id", "--dst=/payload/after/card", time))
+                    .isEqualTo(link);
+            assertThat(contentOf(null, record, "--link=/payload/after/id,/payload/after/card", time))
+                    .isEqualTo(new RecordParser.Links(List.of(link)));
+            assertThat(contentOf(null, record, "--tag=t", "--account=/payload/after/id"))
+                    .isEqualTo(new TagChange(id, true));
+        }
+    }
+
+    @Test
+    void eachRecordIsReadByItsOwnSchema() {
+        LinkParser parser = parser("--src=/payload/after/id", "--dst=/payload/after/card");
+        BiFunction<String, Integer, String> idBy = (type, scale) -> {
+            String record = "{" + connectSchema(type, scale) + ", 'payload': {'after': {'id': 'BzA8', 'card': 1}}}";
+            return parser.parse(json(record).getBytes(UTF_8), TIMESTAMP)
+                    .getFirst()
+                    .src();
+        };
+        String decimal = "org.apache.kafka.connect.data.Decimal";
+
+        assertThat(List.of(
+                        idBy.apply(decimal, 0), idBy.apply(decimal, 0), idBy.apply("text", 0), idBy.apply(decimal, 2)))
+                .containsExactly("471100", "471100", "BzA8", "4711");
+        assertThatIllegalArgumentException().isThrownBy(() -> idBy.apply(decimal, 3));
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> idBy.apply(decimal, -1_000_000_000))
+                .withMessageContaining("its schema");
+    }
+
+    private static String connectSchema(String typeOfId, int scale) {
+        return """
+                'schema': {'type': 'struct', 'fields': [{'field': 'after', 'type': 'struct', 'fields': [
+                {'field': 'id', 'name': '%s', 'parameters': {'scale': '%d'}}, {'field': 'card', 'type': 'string'},
+                {'field': 'day', 'type': 'int32', 'name': 'io.debezium.time.Date'}]}]}""".formatted(typeOfId, scale);
     }
 
     private static LinkParser parser(String... options) {

@@ -9,6 +9,7 @@ import dev.windlass.server.input.JsonValues;
 import dev.windlass.service.links.LinkFields.Nested;
 import dev.windlass.service.links.LinkFields.Part;
 import dev.windlass.text.Deletions;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -18,19 +19,21 @@ public final class JsonLinks {
     private static final String STANDARD_KIND = LinkFields.STANDARD.nameOf(Part.KIND);
 
     private final LinkFields fields;
+    private final BiFunction<String, JsonParser, JsonParser> values;
     private @Nullable AccountId src;
     private @Nullable AccountId dst;
     private @Nullable Long time;
     private String kind = "";
     private boolean plain = true;
 
-    private JsonLinks(LinkFields fields) {
+    private JsonLinks(LinkFields fields, BiFunction<String, JsonParser, JsonParser> values) {
+        this.values = values;
         this.fields = fields;
     }
 
     /** Adds the link of a body's line, or throws an {@link IllegalArgumentException}. */
     static void addLine(byte[] body, int start, int end, Batch batch) {
-        JsonLinks line = read(body, start, end, LinkFields.STANDARD);
+        JsonLinks line = read(body, start, end, LinkFields.STANDARD, (_, value) -> value);
         Link.FORMAT.write(line.link(null), batch.rows());
         if (!line.plain) {
             batch.noteNotPlain();
@@ -40,15 +43,21 @@ public final class JsonLinks {
     /**
      * Reads a text that holds one link, on any number of lines.
      *
+     * @param values takes a part's name and the parser on its value, and gives the parser from which to read it
      * @param defaultTime the time of a link that has none
      * @throws IllegalArgumentException if it is not a valid link, with a message that a user can be shown
      */
-    public static Link readOne(byte[] text, LinkFields fields, @Nullable Long defaultTime) {
-        return read(text, Encoding.textStart(text), text.length, fields).link(defaultTime);
+    public static Link readOne(
+            byte[] text,
+            LinkFields fields,
+            BiFunction<String, JsonParser, JsonParser> values,
+            @Nullable Long defaultTime) {
+        return read(text, Encoding.textStart(text), text.length, fields, values).link(defaultTime);
     }
 
-    private static JsonLinks read(byte[] text, int start, int end, LinkFields fields) {
-        JsonLinks parts = new JsonLinks(fields);
+    private static JsonLinks read(
+            byte[] text, int start, int end, LinkFields fields, BiFunction<String, JsonParser, JsonParser> values) {
+        JsonLinks parts = new JsonLinks(fields, values);
         Json.readObject(text, start, end - start, (name, value) -> parts.readField(fields.root(), name, value));
         return parts;
     }
@@ -60,7 +69,7 @@ public final class JsonLinks {
             Deletions.refuse(Deletions.refusalOf(name, value));
         }
         switch (field) {
-            case Part part -> readPart(part, value);
+            case Part part -> readPart(part, values.apply(fields.nameOf(part), value));
             case Nested inner -> readObject(inner, value);
             case null -> plain = false;
         }
