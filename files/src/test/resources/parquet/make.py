@@ -69,3 +69,4 @@ write(
     {"src": range(100), "dst": range(1, 101), "payload": [str(n) + "x" * 50_000 for n in range(100)]},
     compression="zstd",
 )
+write("raw-bytes", {"src": ["ann", "bob"], "dst": [bytes.fromhex("00ff10a1"), bytes.fromhex("c3280fa2")]})

@@ -82,6 +82,9 @@ class EveryOptionIT {
     private static final Map<String, List<String>> TRIALS = """
             --src=none
             --dst=none
+            --link=x,y
+            --where=x=1
+            --hex=missing
             --time=missing
             --time-of-day=missing
             --op=missing

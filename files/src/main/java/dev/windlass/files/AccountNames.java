@@ -96,9 +96,13 @@ final class AccountNames {
         return kind.matches(PARTIES + "|sender|receiver|payer|payee");
     }
 
+    static boolean isOfThings(String kind) {
+        return kind.matches("(" + THINGS + "|terminal|session).*|ip(address)?");
+    }
+
     /** Tells whether two kinds cannot be the same, as a device is neither a customer nor a card. */
     static boolean arePlainlyTwo(String kind, String other) {
-        Predicate<String> thing = name -> name.matches("(" + THINGS + "|terminal|session).*|ip(address)?");
+        Predicate<String> thing = AccountNames::isOfThings;
         return Stream.of(kind, other).anyMatch(thing)
                 && Stream.of(kind, other).allMatch(thing.or(AccountNames::isOfParties));
     }

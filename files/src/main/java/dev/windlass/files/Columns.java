@@ -7,12 +7,14 @@ import dev.windlass.files.LinkFile.Timing;
 import dev.windlass.files.Sample.Line;
 import dev.windlass.text.CommandFailure;
 import dev.windlass.text.Excerpts;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +28,11 @@ final class Columns {
     private static final int MOST_SHOWN = 30;
 
     private final List<String> names;
+
+    /** The columns that the file's folders give. The file's own come first for any role. */
+    private final List<String> folderNames;
+
+    private final boolean isInAFolder;
     private final Sample body;
     private final FileOptions options;
     private final Timing timing;
@@ -34,9 +41,16 @@ final class Columns {
 
     private final Set<Role> byOption = EnumSet.noneOf(Role.class);
 
+    /** The columns of accounts that are chosen apart from {@link Role#SRC} and {@link Role#DST}, as {@code --link} does. */
+    private final List<Integer> listed = new ArrayList<>();
+
+    private @Nullable LinkRules rules;
+
     private Columns(Layout layout, Timing timing) {
         this.timing = timing;
         names = layout.names();
+        folderNames = layout.part().names();
+        isInAFolder = layout.part().folder() != null;
         body = layout.body();
         options = layout.options();
         available = names.isEmpty()
@@ -57,6 +71,7 @@ final class Columns {
                 Role.OP.columnsIn(layout.names()).stream()
                         .filter(op -> !own.contains(layout.names().get(op)))
                         .toList());
+        columns.takeOnly(Role.TIME, columns.inFolders(Role.TIME.word()::equalsIgnoreCase));
         columns.requireTime();
         return columns;
     }
@@ -80,6 +95,7 @@ final class Columns {
         if (names.isEmpty()) {
             columns.takeOnly(Role.TIME, columns.free(columns::holdsUnixTimes));
         }
+        columns.takeTimeOfFolders();
         columns.requireTime();
         columns.joinTimeParts(layout);
         for (List<Integer> named :
@@ -97,9 +113,13 @@ final class Columns {
     /** Finds the columns of links. */
     Columns(Layout layout, Timing timing, boolean weighted) {
         this(layout, timing);
+        rules = options.linkRules();
+        if (rules != null) {
+            rules.fields().forEach(field -> list("--link", field, layout));
+        }
         takeGiven(Role.SRC, options.src);
         takeGiven(Role.DST, options.dst);
-        takeGiven(Role.KIND, options.kind);
+        takeGiven(Role.KIND, rules == null ? options.kind : FileOptions.NO_COLUMN);
         if (!weighted) {
             options.refuseWeights();
         }
@@ -110,7 +130,10 @@ final class Columns {
         if (names.isEmpty() && needsTime && free(this::holdsNumbers).size() == 1) {
             takeOnly(Role.TIME, free(this::holdsNumbers));
         }
-        new AccountColumns(this, layout, timing).choose();
+        if (rules == null) {
+            Stream.of(Role.SRC, Role.DST).forEach(end -> takeOnly(end, inFolders(end.word()::equalsIgnoreCase)));
+            new AccountColumns(this, layout, timing).choose();
+        }
         if (names.isEmpty()) {
             // Under an unknown name, by contrast, a large number is as likely a card or an amount as a time.
             takeOnly(Role.TIME, free(this::holdsUnixTimes));
@@ -120,6 +143,7 @@ final class Columns {
                 takeOnly(Role.TIME, free(column -> column < body.usualWidth() && holdsNumbers(column)));
             }
         }
+        takeTimeOfFolders();
         if (of(Role.TIME) != NONE) {
             joinTimeParts(layout);
         } else if (timing.isForAJob() && options.time == null && clocks.stream().anyMatch(this::isNamedAsTime)) {
@@ -128,17 +152,65 @@ final class Columns {
         if (names.isEmpty()) {
             takeOnly(Role.KIND, free(column -> column == FOURTH && of(Role.TIME) == THIRD && !holdsNumbers(column)));
         }
+        takeOnly(
+                Role.KIND,
+                Role.KIND.columnsIn(folderNames).stream().map(Row::extra).toList());
         if (!chosen.containsKey(Role.WEIGHT) && !free(this::holdsNumbers).isEmpty()) {
             throw failure("cannot tell which column holds the weights. Name it with --weight, or add --weight none");
         }
         requireTime();
     }
 
+    private void list(String option, String given, Layout layout) {
+        int column = findOptional(option, given);
+        if (column != NONE && chosen.containsValue(column)) {
+            throw failure("%s names %s, which is already taken".formatted(option, describe(column)));
+        }
+        if (layout.nested().contains(column)) {
+            throw new CommandFailure(
+                    describe(column) + " is nested. Convert the file so that each account has a column of its own");
+        }
+        listed.add(column);
+    }
+
+    /** A table is often partitioned by the day of its times, so a folder gives the time only if the file has none. */
+    private void takeTimeOfFolders() {
+        List<Integer> dates = inFolders(_ -> true).stream()
+                .filter(column -> !isNeverTheTime(column)
+                        && (holdsDates(column) || (isNamedAsTime(column) && body.mostly(column, Sample::hasDigit))))
+                .toList();
+        takeOnly(Role.TIME, dates);
+    }
+
+    private List<Integer> inFolders(Predicate<String> name) {
+        return IntStream.range(0, folderNames.size())
+                .filter(index -> name.test(folderNames.get(index)))
+                .mapToObj(Row::extra)
+                .toList();
+    }
+
+    /** Returns all columns that have a name, with those of the folders. */
+    List<Integer> named() {
+        return Stream.concat(IntStream.range(0, names.size()).boxed(), inFolders(_ -> true).stream())
+                .toList();
+    }
+
+    /** Returns the links of each row, or null if it has one. */
+    @Nullable
+    LinkRules rules() {
+        return rules;
+    }
+
+    /** Returns the columns of accounts: the src and the dst, or else one for each field of the rules. */
+    List<Integer> ends() {
+        return listed.isEmpty() ? List.of(of(Role.SRC), of(Role.DST)) : listed;
+    }
+
     /** Columns that are named for another role are none of its candidates. */
     private void takeTime() {
         List<Integer> clocks = freeClocks();
         List<String> timeNames = IntStream.range(0, names.size())
-                .mapToObj(column -> clocks.contains(column) || chosen.containsValue(column) ? "" : names.get(column))
+                .mapToObj(column -> clocks.contains(column) || !isFree(column) ? "" : names.get(column))
                 .toList();
         takeOnly(Role.TIME, Role.TIME.columnsIn(timeNames));
         Stream.of(Role.KIND, Role.WEIGHT, Role.OP).forEach(role -> takeOnly(role, role.columnsIn(names)));
@@ -195,7 +267,9 @@ final class Columns {
 
     /** Returns the columns that have a role. */
     Set<Integer> used() {
-        return chosen.values().stream().filter(column -> column != NONE).collect(toSet());
+        return Stream.concat(chosen.values().stream(), listed.stream())
+                .filter(column -> column != NONE)
+                .collect(toSet());
     }
 
     /** Returns the name of a role's column, which is empty if it has none. */
@@ -204,19 +278,24 @@ final class Columns {
     }
 
     String nameOf(int column) {
+        if (Row.isExtra(column)) {
+            return folderNames.get(Row.extra(column));
+        }
         return column == NONE || names.isEmpty() ? "" : names.get(column);
     }
 
     /** Returns the most values that a row may have. With more, a separator inside a value has shifted the rest. */
     int width() {
-        int used = chosen.values().stream().mapToInt(column -> column + 1).max().orElse(0);
+        int used = used().stream().mapToInt(column -> column + 1).max().orElse(0);
         return Math.max(Math.max(used, names.size()), body.usualWidth());
     }
 
     /** Tells whether the columns are called as in the HTTP interface, which defines what they hold. */
     boolean haveOwnNames() {
-        return Stream.of(Role.SRC, Role.DST, Role.TIME)
-                .allMatch(role -> !chosen.containsKey(role) || nameOf(role).equalsIgnoreCase(role.word()));
+        return listed.isEmpty()
+                && Stream.of(Role.SRC, Role.DST, Role.TIME)
+                        .allMatch(role ->
+                                !chosen.containsKey(role) || nameOf(role).equalsIgnoreCase(role.word()));
     }
 
     String describe(Role role) {
@@ -224,6 +303,9 @@ final class Columns {
     }
 
     String describe(int column) {
+        if (Row.isExtra(column)) {
+            return Excerpts.quote(nameOf(column)) + " of the folder's name";
+        }
         return names.isEmpty() ? "column " + (column + 1) : Excerpts.quote(names.get(column));
     }
 
@@ -244,21 +326,51 @@ final class Columns {
             chosen.put(role, NONE);
             return;
         }
-        List<Integer> alike =
-                given.matches("[0-9]{1,9}") ? List.of(Integer.parseInt(given) - 1) : Role.columnsNamed(given, names);
-        int column = alike.size() == 1 ? alike.getFirst() : names.indexOf(given);
-        if (column < 0 || column >= available) {
-            throw failure("%s %s is not a column".formatted(option, Excerpts.quote(given)));
-        }
-        if (chosen.containsValue(column)) {
+        int column = require(option, given);
+        if (!isFree(column)) {
             throw failure("%s names %s, which is already taken".formatted(option, describe(column)));
         }
         chosen.put(role, column);
     }
 
+    /** Returns the column that an option names, or throws a {@link CommandFailure}. */
+    int require(String option, String given) {
+        int column = find(given);
+        if (column == NONE) {
+            throw failure("%s %s is not a column".formatted(option, Excerpts.quote(given)));
+        }
+        return column;
+    }
+
+    /** Like {@link #require}, but a file of a folder may be from before its table got the column. That is then {@link #NONE}. */
+    int findOptional(String option, String given) {
+        return isInAFolder
+                        && !names.isEmpty()
+                        && Role.columnsNamed(given, names).isEmpty()
+                ? find(given)
+                : require(option, given);
+    }
+
+    private int find(String given) {
+        if (given.matches("[0-9]{1,9}")) {
+            int column = Integer.parseInt(given) - 1;
+            return column < available
+                    ? column
+                    : column - available < folderNames.size() ? Row.extra(column - available) : NONE;
+        }
+        List<String> all = Stream.concat(names.stream(), folderNames.stream()).toList();
+        List<Integer> alike = Role.columnsNamed(given, all);
+        int place = alike.size() == 1 ? alike.getFirst() : all.indexOf(given);
+        return place < names.size() ? place : Row.extra(place - names.size());
+    }
+
+    boolean isFree(int column) {
+        return !chosen.containsValue(column) && !listed.contains(column);
+    }
+
     /** Gives a role that has no column yet the one candidate, and refuses a choice that changes the result. */
     void takeOnly(Role role, List<Integer> candidates) {
-        List<Integer> left = free(candidates::contains);
+        List<Integer> left = freeWithFolders(candidates::contains);
         if (chosen.containsKey(role) || left.isEmpty()) {
             return;
         }
@@ -292,14 +404,23 @@ final class Columns {
 
     List<Integer> free(IntPredicate test) {
         return IntStream.range(0, available)
-                .filter(column -> !chosen.containsValue(column) && test.test(column))
+                .filter(column -> isFree(column) && test.test(column))
                 .boxed()
+                .toList();
+    }
+
+    List<Integer> freeWithFolders(IntPredicate test) {
+        return Stream.concat(
+                        free(test).stream(),
+                        inFolders(_ -> true).stream().filter(column -> isFree(column) && test.test(column)))
                 .toList();
     }
 
     /** Adds what there is to choose from. */
     CommandFailure failure(String problem) {
-        List<String> shown = names.isEmpty() ? body.rows().getFirst().cells() : names;
+        List<String> shown = names.isEmpty()
+                ? body.rows().getFirst().cells()
+                : named().stream().map(this::nameOf).toList();
         String cells = shown.stream().limit(MOST_SHOWN).map(Excerpts::quote).collect(joining(", "));
         return new CommandFailure(problem + (names.isEmpty() ? ". The first row is " : ". The columns are ") + cells);
     }

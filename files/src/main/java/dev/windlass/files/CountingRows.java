@@ -40,12 +40,12 @@ final class CountingRows {
     }
 
     /**
-     * @param rows the file's links and refusals
+     * @param rows the file's rows that hold values
      * @param lastLine that of the last link
      */
     synchronized void check(long rows, long lastLine) {
         long others = rows - 1;
-        if (others < LEAST_LINKS) {
+        if (others < LEAST_LINKS || ends.contains(Columns.NONE)) {
             return;
         }
         Line last = wordy;

@@ -26,7 +26,7 @@ final class DeletedRows {
     DeletedRows(Layout layout, Columns columns, List<String> own) {
         this.columns = columns;
         ignoresMarks = FileOptions.NO_COLUMN.equals(layout.options().op);
-        for (int column = 0; column < layout.names().size() && !ignoresMarks; column++) {
+        for (int column : ignoresMarks ? List.<Integer>of() : columns.named()) {
             Mark mark = Deletions.markOf(columns.nameOf(column));
             if (mark != null && !own.contains(columns.nameOf(column))) {
                 marks.put(column, List.of(mark));

@@ -25,6 +25,7 @@ final class DoubtfulIds {
     static void check(Row row, int column, FileOptions options) {
         Doubt doubt = about(row, column).orElse(null);
         if (doubt == null) {
+            IdCells.refuseList(row, column, options);
             return;
         }
         String id = row.text(column);

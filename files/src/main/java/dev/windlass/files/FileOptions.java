@@ -1,12 +1,15 @@
 package dev.windlass.files;
 
 import dev.windlass.text.CommandFailure;
+import dev.windlass.text.Excerpts;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +29,20 @@ public final class FileOptions {
     @Nullable
     String dst;
 
+    @Option(
+            names = "--link",
+            paramLabel = "C,C[,KIND]",
+            description =
+                    "A link between two columns, of this kind, in place of --src, --dst and --kind. Repeat it for several from each row.")
+    List<String> links = new ArrayList<>();
+
+    @Option(
+            names = "--where",
+            paramLabel = "'C OP VALUE'",
+            converter = Condition.Parser.class,
+            description = "Skip the rows for which this does not hold, with =, !=, <, <=, > or >=. It may be repeated.")
+    List<Condition> conditions = new ArrayList<>();
+
     @Option(names = "--time", paramLabel = "C", description = "The column of the time, or 'none'.")
     @Nullable
     String time;
@@ -34,7 +51,10 @@ public final class FileOptions {
     @Nullable
     String timeOfDay;
 
-    @Option(names = "--op", paramLabel = "C", description = "A column that marks deletions, or 'none' to ignore all.")
+    @Option(
+            names = "--op",
+            paramLabel = "C",
+            description = "A column that marks deletions, or 'none' to ignore all, and marks of non-matches.")
     @Nullable
     String op;
 
@@ -113,6 +133,48 @@ public final class FileOptions {
     @Option(names = "--encoding", paramLabel = "E", description = "Default: that of a byte order mark, or UTF-8.")
     Charset encoding = StandardCharsets.UTF_8;
 
+    @Option(
+            names = "--hex",
+            paramLabel = "C",
+            description = "The name of a binary column of Parquet, to read as hexadecimal.")
+    List<String> hexColumns = new ArrayList<>();
+
+    /** Returns the links that each row has, or null if it has the one of {@code --src} and {@code --dst}. */
+    @Nullable
+    LinkRules linkRules() {
+        if (links.isEmpty()) {
+            return null;
+        }
+        if (src != null || dst != null || namesAColumn(kind)) {
+            throw new CommandFailure("--link takes the place of --src, --dst and --kind");
+        }
+        refuse(
+                "--src-prefix or --dst-prefix",
+                !(srcPrefix + dstPrefix).isEmpty(),
+                "--link. Give --id-prefix COLUMN=PREFIX");
+        return CommandFailure.onBadInput(() -> LinkRules.parse(links));
+    }
+
+    /** Returns the columns that may be empty, or absent from a part of a table, each with the option that names it. */
+    Map<String, String> optionalColumns() {
+        Map<String, String> columns = new LinkedHashMap<>();
+        LinkRules rules = linkRules();
+        if (rules != null) {
+            rules.fields().forEach(field -> columns.put(field, "--link"));
+        }
+        conditions.forEach(condition -> columns.put(condition.column(), "--where"));
+        return columns;
+    }
+
+    void requireHexAmong(List<String> untyped) {
+        for (String column : hexColumns) {
+            if (Role.columnsNamed(column, untyped).isEmpty()) {
+                throw new CommandFailure(
+                        "--hex " + Excerpts.quote(column) + " names no binary column of a Parquet file");
+            }
+        }
+    }
+
     void refuseOptionsOfText() {
         String reason = "Parquet, which is no text";
         refuse("--skip-lines", skipLines != 0, reason);
@@ -129,6 +191,7 @@ public final class FileOptions {
         String reason = "this job, whose records are no links";
         refuse("--src", src != null, reason);
         refuse("--dst", dst != null, reason);
+        refuse("--link", !links.isEmpty(), reason);
         refuse("--kind", namesAColumn(kind), reason);
         refuse("--weight", namesAColumn(weight), reason);
         refuse("--src-prefix", !srcPrefix.isEmpty(), reason);

@@ -131,7 +131,8 @@ record Header(FileOptions options, List<String> required, Set<List<String>> know
         if (known.contains(cells)) {
             return true;
         }
-        boolean given = Stream.of(options.src, options.dst, options.time)
+        boolean given = Stream.concat(
+                        Stream.of(options.src, options.dst, options.time), options.optionalColumns().keySet().stream())
                 .filter(column -> column != null && !column.equals(FileOptions.NO_COLUMN))
                 .anyMatch(name -> !Role.columnsNamed(name, cells).isEmpty());
         return cells.size() >= 2 && cells.stream().noneMatch(Header::isValue) && (given || Role.namesBothEnds(cells));

@@ -1,5 +1,6 @@
 package dev.windlass.files;
 
+import dev.windlass.files.folders.Part;
 import dev.windlass.text.CommandFailure;
 import dev.windlass.text.Excerpts;
 import dev.windlass.text.Placeholders;
@@ -12,9 +13,11 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -65,15 +68,25 @@ final class IdKinds {
     private final Map<String, String> prefixByName = new HashMap<>();
     private final Set<String> usedKeys = new HashSet<>();
     private final Map<String, IdTypes> typesByName = new HashMap<>();
-    private String oneKindAdvice = "";
+    private String oneKindAdvice = "--id-prefix COLUMN= for each";
 
     IdKinds(FileOptions options, boolean severalFiles) {
         this.options = options;
         this.severalFiles = severalFiles;
     }
 
-    /** Returns the src and the dst of a file. */
-    List<End> endsOf(String file, Layout layout, Columns columns) {
+    /**
+     * Returns one for each of a file's {@link Columns#ends}.
+     *
+     * @param taken those of its first rows that are read
+     */
+    List<End> endsOf(String file, Layout layout, Sample taken, Columns columns) {
+        LinkRules rules = columns.rules();
+        if (rules != null) {
+            return IntStream.range(0, rules.fields().size())
+                    .mapToObj(field -> endOf(field, rules, layout, taken, columns))
+                    .toList();
+        }
         Kind src = kindOf(Role.SRC, options.srcPrefix, file, layout, columns);
         Kind dst = kindOf(Role.DST, options.dstPrefix, file, layout, columns);
         boolean oneKind = !src.prefix.isEmpty() || saysOneKind(src, dst, columns);
@@ -82,7 +95,7 @@ final class IdKinds {
         }
         boolean compared = severalFiles || differ(src, dst);
         oneKindAdvice = "--src %d --dst %d".formatted(columns.of(Role.SRC) + 1, columns.of(Role.DST) + 1);
-        if (differ(src, dst) && layout.body().shared(columns.of(Role.SRC), columns.of(Role.DST)) > 0) {
+        if (differ(src, dst) && taken.shared(columns.of(Role.SRC), columns.of(Role.DST)) > 0) {
             throw overlap(columns.describe(Role.SRC), columns.describe(Role.DST));
         }
         return Stream.of(Map.entry(Role.SRC, src), Map.entry(Role.DST, dst))
@@ -94,9 +107,41 @@ final class IdKinds {
                             columns.of(end.getKey()),
                             kind.kind.prefix,
                             compared ? kind.seen : null,
-                            typesOf(end.getKey(), file, layout.body(), columns));
+                            areChosenByNumber()
+                                    ? List.of()
+                                    : typesOf(
+                                            columns.of(end.getKey()),
+                                            columns.of(end.getKey() == Role.SRC ? Role.DST : Role.SRC),
+                                            layout.part(),
+                                            taken,
+                                            columns));
                 })
                 .toList();
+    }
+
+    /** A column may be in several links, and has one kind in all: payer is of the kind of payee, also beside a card. */
+    private End endOf(int field, LinkRules rules, Layout layout, Sample taken, Columns columns) {
+        Part part = layout.part();
+        int column = columns.ends().get(field);
+        String name = column == Columns.NONE ? rules.fields().get(field) : columns.nameOf(column);
+        Optional<String> prefix = statedPrefix(part, name, column);
+        if (column == Columns.NONE) {
+            return new End(column, "", null, List.of());
+        }
+        requireSamePrefixInParts(part.file(), layout, column, prefix.isPresent());
+        Optional<Integer> twin = columns.ends().stream()
+                .filter(other ->
+                        other != column && other != Columns.NONE && Role.areOneKind(name, columns.nameOf(other)))
+                .findFirst();
+        // As with --src and --dst, naming columns says that they are one kind, unless their names say otherwise.
+        String named = AccountNames.kindUnder(name, twin.isPresent());
+        Kind kind = new Kind(prefix.orElse(""), prefix.isEmpty() && AccountNames.isOfThings(named) ? named : "");
+        Found known = found.computeIfAbsent(kind, _ -> new Found(kind, columns.describe(column), new SeenIds()));
+        return new End(
+                column,
+                kind.prefix,
+                kind.prefix.isEmpty() ? known.seen : null,
+                typesOf(column, twin.orElse(Columns.NONE), part, taken, columns));
     }
 
     /** Giving both columns says so, unless their names say otherwise and may have been given only to choose them. */
@@ -114,13 +159,12 @@ final class IdKinds {
     }
 
     /** A table that links things of any type, or the records of several datasets, says in more columns what each id is. */
-    private List<TypeColumn> typesOf(Role end, String file, Sample body, Columns columns) {
-        if (areChosenByNumber()
-                || statedPrefix(file, columns.nameOf(end), columns.of(end)).isPresent()) {
+    private List<TypeColumn> typesOf(int end, int otherEnd, Part part, Sample body, Columns columns) {
+        if (statedPrefix(part, columns.nameOf(end), end).isPresent()) {
             return List.of();
         }
         String own = columns.nameOf(end);
-        String other = columns.nameOf(end == Role.SRC ? Role.DST : Role.SRC);
+        String other = columns.nameOf(otherEnd);
         Map<String, Integer> opposite = columnsAbout(other, own, columns);
         Map<String, Integer> types = new TreeMap<>();
         columnsAbout(own, other, columns).forEach((topic, column) -> {
@@ -129,23 +173,26 @@ final class IdKinds {
                 types.put(topic, column);
             }
         });
-        columns.free(column -> AccountNames.isOfTheTypeOf(columns.nameOf(column), own) && !types.containsValue(column))
+        columns.freeWithFolders(column ->
+                        AccountNames.isOfTheTypeOf(columns.nameOf(column), own) && !types.containsValue(column))
                 .forEach(column -> types.put("type", column));
         return types.entrySet().stream()
                 .map(type -> new TypeColumn(
                         type.getValue(),
                         typesByName.computeIfAbsent(type.getKey(), _ -> new IdTypes()),
-                        (" has two types, so %s may tell of two kinds of id. If it does, add --src-prefix and"
-                                        + " --dst-prefix where each end has one type, or else convert the file so that each id starts with"
+                        (" has two types, so %s may tell of two kinds of id. If it does, add %s where each end has one type, or else convert the file so that each id starts with"
                                         + " its type. If they are one kind, add %s")
-                                .formatted(columns.describe(type.getValue()), oneKindAdvice)))
+                                .formatted(
+                                        columns.describe(type.getValue()),
+                                        options.links.isEmpty() ? "--src-prefix and --dst-prefix" : "--id-prefix",
+                                        oneKindAdvice)))
                 .toList();
     }
 
     /** Returns the free columns that are named for one end's side, by what else their names say. */
     private static Map<String, Integer> columnsAbout(String end, String otherEnd, Columns columns) {
         Map<String, Integer> about = new HashMap<>();
-        for (int column : columns.free(_ -> true)) {
+        for (int column : columns.freeWithFolders(_ -> true)) {
             AccountNames.topicOf(columns.nameOf(column), end, otherEnd).ifPresent(topic -> about.put(topic, column));
         }
         return about;
@@ -160,7 +207,7 @@ final class IdKinds {
     }
 
     private Kind kindOf(Role end, String prefix, String file, Layout layout, Columns columns) {
-        Optional<String> stated = statedPrefix(file, columns.nameOf(end), columns.of(end));
+        Optional<String> stated = statedPrefix(layout.part(), columns.nameOf(end), columns.of(end));
         requireSamePrefixInParts(file, layout, columns.of(end), stated.isPresent());
         if (stated.isPresent()) {
             return new Kind(stated.orElseThrow(), "");
@@ -185,6 +232,9 @@ final class IdKinds {
     /** Cutting a file leaves the header in the first part alone, and a prefix that goes by a name would miss the others. Those are read last. */
     private void requireSamePrefixInParts(String file, Layout layout, int column, boolean hasPrefix) {
         List<Integer> place = List.of(layout.length(), column);
+        if (Row.isExtra(column)) {
+            return;
+        }
         if (!layout.names().isEmpty()) {
             keysFor("", layout.names().get(column)).forEach(key -> namedPrefixes.put(place, key));
         } else if (!hasPrefix && namedPrefixes.containsKey(place)) {
@@ -204,9 +254,14 @@ final class IdKinds {
     }
 
     /** What is said of one file's column wins over what is said of all files'. */
-    private Optional<String> statedPrefix(String file, String name, int column) {
-        List<String> keys = Stream.of(file + ":", Path.of(file).getFileName() + ":", "")
-                .flatMap(start -> Stream.concat(keysFor(start, name), keysFor(start, Integer.toString(column + 1))))
+    private Optional<String> statedPrefix(Part part, String name, int column) {
+        Stream<String> files = Stream.of(part.file(), part.folder())
+                .filter(Objects::nonNull)
+                .flatMap(file -> Stream.of(file + ":", Path.of(file).getFileName() + ":"));
+        List<String> keys = Stream.concat(files, Stream.of(""))
+                .flatMap(start -> Stream.concat(
+                        keysFor(start, name),
+                        column < 0 ? Stream.empty() : keysFor(start, Integer.toString(column + 1))))
                 .toList();
         usedKeys.addAll(keys);
         return keys.stream()
@@ -253,7 +308,7 @@ final class IdKinds {
     private CommandFailure overlap(String one, String other) {
         return new CommandFailure(
                 one + " and " + other + " may be two kinds of id, and they overlap. If they are, keep them apart with "
-                        + (severalFiles
+                        + (severalFiles || !options.links.isEmpty()
                                 ? "--id-prefix COLUMN=PREFIX, as in --id-prefix card_id=card: or --id-prefix cards.csv:2=card:."
                                         + " If they are one kind, give both the same prefix, which may be empty"
                                 : "--src-prefix and --dst-prefix, as in --src-prefix user:. If they are one kind, add "

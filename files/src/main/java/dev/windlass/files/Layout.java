@@ -1,6 +1,9 @@
 package dev.windlass.files;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.windlass.files.Sample.Line;
+import dev.windlass.files.folders.Part;
 import dev.windlass.text.CommandFailure;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * @param length the number of cells in a whole row, with any empty ones at its end
  * @param body the sample's rows below that
  * @param nested the columns that hold lists or records, which cannot be read
+ * @param untyped the columns of bytes that are not said to be text
+ * @param part the file, with the columns that it does not hold itself. Each is an {@linkplain Row#extra extra} of every row.
  */
 record Layout(
         String format,
@@ -30,14 +35,23 @@ record Layout(
         int length,
         Sample body,
         Set<Integer> nested,
+        Set<Integer> untyped,
+        Part part,
         FileOptions options) {
     private static final int TOP_LINES = 100;
+    private static final String JSON_LINES = "JSON lines";
 
     /** How Pajek, VNA, GDF, GML, DOT, DL and XML files start, and those with a section of vertices. */
     private static final String GRAPH_FILE = "(?i)(\\*(vertices|network|node)\\s|nodedef>|creator \"|dl n ?=|<\\?xml).*"
             + "|(strict |di)*graph( .*)? ?[\\[{]|\\[?(nodes|vertices)[\\]:]?";
 
-    private Layout(Separator separator, List<String> names, long headerLine, Sample body, FileOptions options) {
+    Layout {
+        part = part.without(name -> !Role.columnsNamed(name, names).isEmpty());
+        body = body.withExtras(part.values());
+    }
+
+    private Layout(
+            Separator separator, List<String> names, long headerLine, Sample body, Part part, FileOptions options) {
         this(
                 separator.word() + "-separated",
                 separator,
@@ -47,16 +61,35 @@ record Layout(
                 body.usualLength(),
                 body,
                 Set.of(),
+                Set.of(),
+                part,
                 options);
     }
 
     /** For a format that names its columns itself. */
-    static Layout ofNamed(String format, List<String> names, Sample body, Set<Integer> nested, FileOptions options) {
+    static Layout ofNamed(
+            String format,
+            List<String> names,
+            Sample body,
+            Set<Integer> nested,
+            Set<Integer> untyped,
+            Part part,
+            FileOptions options) {
         return new Layout(
-                format, null, names, new LaterHeaders(names, options), 0, names.size(), body, nested, options);
+                format,
+                null,
+                names,
+                new LaterHeaders(names, options),
+                0,
+                names.size(),
+                body,
+                nested,
+                untyped,
+                part,
+                options);
     }
 
-    static Layout detect(Lines start, Header finder) {
+    static Layout detect(Lines start, Part part, Header finder) {
         FileOptions options = finder.options();
         List<String> top = start.text()
                 .lines()
@@ -67,7 +100,7 @@ record Layout(
         String first = top.isEmpty() ? "" : top.getFirst();
         // An id may start with a brace too, as Windows writes a GUID.
         if (options.separator == null && first.matches("(?s)\\{\\s*[\"'}].*")) {
-            return json(start, options);
+            return json(start, part, options);
         }
         if (options.separator == null && first.matches("(?s)[\\[({][^\\])}]*(,.*)?|\\[\\s*[{\\[].*")) {
             throw new CommandFailure("it starts with a list in brackets, not with a row or a JSON object on one line."
@@ -87,10 +120,10 @@ record Layout(
             throw new CommandFailure("it is a graph file, which lists vertices as well as links. Convert it, or add"
                     + " --skip-lines N if the links are rows below line N");
         }
-        return delimited(start, finder);
+        return delimited(start, part, finder);
     }
 
-    private static Layout json(Lines start, FileOptions options) {
+    private static Layout json(Lines start, Part part, FileOptions options) {
         JsonRows rows = new JsonRows(start, List.of());
         Sample sample = Sample.of(rows);
         if (sample.rows().isEmpty()) {
@@ -98,19 +131,21 @@ record Layout(
         }
         List<String> names = new ArrayList<>(rows.names());
         // These are optional, so they may first appear after the sample.
-        Stream.of(options.kind, options.weight)
-                .filter(key -> key != null && !key.equals(FileOptions.NO_COLUMN) && Role.isAnyCalled(key))
-                .filter(key -> Role.columnsNamed(key, names).isEmpty())
+        Stream<String> optional = Stream.of(options.kind, options.weight)
+                .filter(key -> key != null && !key.equals(FileOptions.NO_COLUMN) && Role.isAnyCalled(key));
+        Stream.concat(optional, options.optionalColumns().keySet().stream().filter(key -> !Sample.isNumber(key)))
+                .filter(key -> Role.columnsNamed(key, names).isEmpty()
+                        && Role.columnsNamed(key, part.names()).isEmpty())
                 .forEach(names::add);
         for (Role role : List.of(Role.KIND, Role.OP)) {
-            if (role.columnsIn(names).isEmpty()) {
+            if (role.columnsIn(names).isEmpty() && role.columnsIn(part.names()).isEmpty()) {
                 names.add(role.word());
             }
         }
-        return ofNamed("JSON lines", names, sample, Set.of(), options);
+        return ofNamed(JSON_LINES, names, sample, Set.of(), Set.of(), part, options);
     }
 
-    private static Layout delimited(Lines start, Header finder) {
+    private static Layout delimited(Lines start, Part part, Header finder) {
         FileOptions options = finder.options();
         Separator separator = options.separator != null ? options.separator : Separator.detect(start, finder);
         Sample sample = separator.sampleOf(start, options);
@@ -124,7 +159,7 @@ record Layout(
         int row = finder.find(table);
         if (row == Header.NONE) {
             long lastTitle = title.map(Line::number).orElse(0L);
-            return new Layout(separator, namesInComment(table, separator, finder), lastTitle, table, options);
+            return new Layout(separator, namesInComment(table, separator, finder), lastTitle, table, part, options);
         }
         Line header = table.rows().get(row);
         Sample body = table.below(header);
@@ -144,6 +179,8 @@ record Layout(
                 header.length(),
                 body,
                 Set.of(),
+                Set.of(),
+                part,
                 options);
     }
 
@@ -171,6 +208,17 @@ record Layout(
         return named && cells.size() == sample.usualWidth() ? cells : List.of();
     }
 
+    /** Tells whether a column is a key of JSON lines that none of the first rows has. */
+    boolean mayLack(int column) {
+        return format.equals(JSON_LINES) && body.rows().stream().noneMatch(row -> column < row.length());
+    }
+
+    void addFolderColumns(Row row) {
+        for (Part.Column column : part.columns()) {
+            row.addExtra(column.value().getBytes(UTF_8), Columns.NONE);
+        }
+    }
+
     RowSource rows(Lines lines) {
         return separator == null ? new JsonRows(lines, names) : separator.rows(lines, options);
     }
@@ -186,7 +234,7 @@ record Layout(
             throw new IllegalArgumentException(row.fault);
         }
         return !row.isComment
-                && row.width() > 0
+                && (row.width() > 0 || (separator == null && row.cells() > 0))
                 && row.line() > headerLine
                 && (separator == null || !laterHeaders.isRepeat(row));
     }

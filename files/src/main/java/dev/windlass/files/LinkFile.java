@@ -1,5 +1,7 @@
 package dev.windlass.files;
 
+import dev.windlass.files.folders.Part;
+import dev.windlass.files.folders.Parts;
 import dev.windlass.text.CommandFailure;
 import java.time.Duration;
 import java.util.List;
@@ -8,7 +10,7 @@ import java.util.List;
 public final class LinkFile {
     /** How commands describe their file parameter. */
     public static final String DESCRIPTION =
-            "Parquet, or separated values or JSON lines that may be gzipped. - is standard input.";
+            "Parquet, or separated values or JSON lines that may be gzipped, or a folder of those. - is standard input.";
 
     /** What times mean to a command. In a file that has none, every link has the time 0. */
     public enum Timing {
@@ -32,20 +34,24 @@ public final class LinkFile {
      * Returns the files' links in the order of their windows, in the layout of {@link FileLinks}. The tally gets every row
      * that is not among them.
      *
-     * @param files each is a path, or - for standard input
+     * @param files each is the path of a file or a folder, or - for standard input
      * @throws CommandFailure if a file cannot be read to its end, or could be read in two ways
      */
     public static SortedRows read(
             List<String> files, FileOptions options, Timing timing, Duration window, Tally tally) {
-        IdKinds kinds = new IdKinds(options, files.size() > 1);
+        Selection selection = new Selection(options);
+        List<Part> parts = Parts.of(files, tally::say);
+        IdKinds kinds = new IdKinds(options, parts.size() > 1);
         DateForms dates = new DateForms();
         Tables tables = new Tables(new Header(options, List.of()), FileLinks.WIDTH, tally, (file, layout) -> {
             Columns columns = new Columns(layout, timing, /* weighted= */ false);
             TimeColumn time = new TimeColumn(columns, layout, timing, Duration.ZERO);
             dates.add(file, layout, columns, time);
-            return new LinkReader(layout, columns, time, kinds.endsOf(file, layout, columns))
-                    .toLinks(tally.startOfFile());
+            return new LinkReader(file, layout, columns, time, kinds, selection).toLinks(tally.startOfFile());
         });
-        return tables.sort(files, window, kinds::check);
+        return tables.sort(parts, window, () -> {
+            selection.finish(tally);
+            kinds.check();
+        });
     }
 }

@@ -1,9 +1,13 @@
 package dev.windlass.files;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toSet;
+
 import dev.windlass.api.Keys;
 import dev.windlass.api.Rows;
 import dev.windlass.components.link.LinkEnd;
 import dev.windlass.components.link.LinkRows;
+import dev.windlass.files.IdKinds.End;
 import dev.windlass.text.Excerpts;
 import dev.windlass.text.InputColumns;
 import java.math.BigDecimal;
@@ -11,45 +15,63 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.StringJoiner;
-import java.util.function.BiConsumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Turns rows into links. For any thread. */
+/** Turns rows into links: one each, or those of {@code --link}. For any thread. */
 final class LinkReader {
+    /** Writes one of a row's links. {@code kind} is the cell that holds its kind. */
+    private interface Writer {
+        void write(Row row, End src, End dst, int kind, long millis, Rows out);
+    }
+
     private final FileOptions options;
-    private final IdKinds.End src;
-    private final IdKinds.End dst;
-    private final CountingRows counting;
-    private final TimeColumn time;
-    private final String description;
     private final Columns columns;
+    private final TimeColumn time;
+
+    /** The src and the dst, or one for each field of the rules. */
+    private final List<End> ends;
+
+    private final Set<Integer> ids;
+    private final @Nullable LinkRules rules;
+    private final Selection.OfFile selection;
+    private final CountingRows counting;
     private final TableWidth width;
     private final DeletedRows deleted;
+    private final NonMatches nonMatches;
     private final LateKeys lateKeys;
 
-    LinkReader(Layout layout, Columns columns, TimeColumn time, List<IdKinds.End> ends) {
+    LinkReader(String file, Layout layout, Columns columns, TimeColumn time, IdKinds kinds, Selection all) {
+        this.columns = columns;
         this.time = time;
         options = layout.options();
-        src = ends.getFirst();
-        dst = ends.getLast();
+        rules = columns.rules();
+        selection = all.of(layout, columns);
+        Sample taken = selection.filter.sample();
+        ends = kinds.endsOf(file, layout, taken, columns);
+        ids = ends.stream()
+                .map(End::column)
+                .filter(column -> column != Columns.NONE)
+                .collect(toSet());
         counting = new CountingRows(layout, columns);
-        DoubtfulIds.checkSample(layout.body(), List.of(src.column(), dst.column()), options);
-        this.columns = columns;
-        width = new TableWidth(columns.width(), layout, columns, Set.of(src.column(), dst.column()));
+        if (rules == null) {
+            DoubtfulIds.checkSample(taken, columns.ends(), options);
+        } else {
+            // Each is of its own kind, so a 0 among cards is no less odd for a customer 1.
+            ids.forEach(column -> DoubtfulIds.checkSample(taken, List.of(column), options));
+        }
+        ids.forEach(column -> IdCells.checkSample(layout, taken, columns, column));
+        width = new TableWidth(columns.width(), layout, columns, ids);
         deleted = new DeletedRows(layout, columns, List.of());
+        nonMatches = new NonMatches(layout, columns, ids, selection.filter.columns());
         lateKeys = new LateKeys(layout, columns);
-        StringJoiner parts = new StringJoiner(", ");
-        Stream.of(Role.SRC, Role.DST, Role.KIND, Role.WEIGHT, Role.TIME_OF_DAY)
-                .filter(role -> columns.of(role) != Columns.NONE)
-                .forEach(role -> parts.add(columns.describe(role)));
-        description = parts.add(time.description).toString();
     }
 
     /** Writes links in the layout of {@link FileLinks}. */
     Section.Reader toLinks(long startOfFile) {
         return reader(
-                /* writesFileLinks= */ true, (row, out) -> {
-                    add(row, out);
+                /* writesFileLinks= */ true, (row, src, dst, kind, millis, out) -> {
+                    addLink(row, src, dst, kind, millis, out);
                     FileLinks.setPlace(
                             out,
                             out.size() - 1,
@@ -59,35 +81,35 @@ final class LinkReader {
                 });
     }
 
-    private boolean isVouchedFor(Row row, IdKinds.End end) {
+    private boolean isVouchedFor(Row row, End end) {
         return options.literalIds.areGiven() && DoubtfulIds.refusesRow(row, end.column());
     }
 
     /** Writes links as the records of a job. */
     Section.Reader toRecordsOf(InputColumns job) {
         return reader(
-                /* writesFileLinks= */ false, (row, out) -> {
-                    Rows link = new Rows(FileLinks.WIDTH, 1);
-                    add(row, link);
-                    job.addTexts(out, LinkRows.time(link, 0), name -> switch (name) {
+                /* writesFileLinks= */ false, (row, src, dst, kind, millis, out) -> {
+                    addLink(row, src, dst, kind, millis, new Rows(FileLinks.WIDTH, 1));
+                    job.addTexts(out, millis, name -> switch (name) {
                         case "src" -> src.prefix() + row.text(src.column());
                         case "dst" -> dst.prefix() + row.text(dst.column());
-                        case "kind" -> row.text(columns.of(Role.KIND));
+                        case "kind" -> row.text(kind);
                         default -> plainWeight(row.text(columns.of(Role.WEIGHT)));
                     });
                 });
     }
 
-    private Section.Reader reader(boolean writesFileLinks, BiConsumer<Row, Rows> add) {
+    private Section.Reader reader(boolean writesFileLinks, Writer writer) {
         Set<Integer> used = new HashSet<>(columns.used());
         used.addAll(deleted.columns());
-        used.addAll(src.typeColumns());
-        used.addAll(dst.typeColumns());
+        used.addAll(nonMatches.columns());
+        used.addAll(selection.filter.columns());
+        ends.forEach(end -> used.addAll(end.typeColumns()));
         return new Section.Reader(
-                description,
+                description(),
                 used,
-                Set.of(src.column(), dst.column()),
-                add,
+                ids,
+                (row, out) -> add(row, out, writer),
                 (rows, lastLine) -> {
                     counting.check(rows, lastLine);
                     lateKeys.checkAtEnd();
@@ -95,16 +117,74 @@ final class LinkReader {
                 writesFileLinks);
     }
 
-    private void add(Row row, Rows out) {
+    private String description() {
+        StringJoiner parts = new StringJoiner(", ");
+        if (rules != null) {
+            for (LinkRules.Rule rule : rules.rules()) {
+                parts.add("%s between %s and %s"
+                        .formatted(
+                                rule.kind().isEmpty() ? "links" : Excerpts.quote(rule.kind()),
+                                describe(rules, rule.src()),
+                                describe(rules, rule.dst())));
+            }
+        }
+        Stream.of(Role.SRC, Role.DST, Role.KIND, Role.WEIGHT, Role.TIME_OF_DAY)
+                .filter(role -> columns.of(role) != Columns.NONE)
+                .forEach(role -> parts.add(columns.describe(role)));
+        return parts.add(time.description).toString();
+    }
+
+    private String describe(LinkRules all, int field) {
+        int column = ends.get(field).column();
+        return column == Columns.NONE
+                ? Excerpts.quote(all.fields().get(field)) + " (absent)"
+                : columns.describe(column);
+    }
+
+    /** A row that gives no link and no refusal counts as skipped. */
+    private void add(Row row, Rows out, Writer writer) {
         width.require(row);
-        deleted.refuse(row);
         lateKeys.check(row);
+        if (!selection.takes(row) || (rules != null && !rules.giveAny(field -> hasValue(row, field)))) {
+            return;
+        }
+        deleted.refuse(row);
+        nonMatches.check(row);
         long millis = time.read(row);
+        if (rules == null) {
+            writer.write(row, ends.getFirst(), ends.getLast(), columns.of(Role.KIND), millis, out);
+            return;
+        }
+        row.refusedLinks.addAll(rules.make(field -> hasValue(row, field), rule -> {
+            int before = out.size();
+            try {
+                int kind = row.addExtra(rule.kind().getBytes(UTF_8), Columns.NONE);
+                writer.write(row, ends.get(rule.src()), ends.get(rule.dst()), kind, millis, out);
+            } catch (IllegalArgumentException e) {
+                out.truncate(before);
+                throw new IllegalArgumentException(
+                        "between %s and %s, %s"
+                                .formatted(describe(rules, rule.src()), describe(rules, rule.dst()), e.getMessage()),
+                        e);
+            }
+        }));
+    }
+
+    private boolean hasValue(Row row, int field) {
+        int column = ends.get(field).column();
+        return row.length(column) > 0 && !isSaidToBeMissing(row, column);
+    }
+
+    private boolean isSaidToBeMissing(Row row, int column) {
+        return !options.missingIds.isEmpty() && options.missingIds.contains(row.text(column));
+    }
+
+    private void addLink(Row row, End src, End dst, int kind, long millis, Rows out) {
         int link = out.size();
-        addLink(row, src.column(), dst.column(), millis, out);
+        addCells(row, src.column(), dst.column(), kind, millis, out);
         checkId(row, src.column(), LinkEnd.SRC, out);
         checkId(row, dst.column(), LinkEnd.DST, out);
-        row.requireDecoded(columns.of(Role.KIND));
+        row.requireDecoded(kind);
         src.requireOneType(row);
         dst.requireOneType(row);
         remember(row, src, LinkEnd.SRC, out);
@@ -112,13 +192,12 @@ final class LinkReader {
         // Only now, so that a prefix cannot hide an empty id or a placeholder.
         if (!src.prefix().isEmpty() || !dst.prefix().isEmpty()) {
             out.truncate(link);
-            int from = row.addPrefixed(src.prefix(), src.column());
-            addLink(row, from, row.addPrefixed(dst.prefix(), dst.column()), millis, out);
+            int from = row.addExtra(src.prefix().getBytes(UTF_8), src.column());
+            addCells(row, from, row.addExtra(dst.prefix().getBytes(UTF_8), dst.column()), kind, millis, out);
         }
     }
 
-    private void addLink(Row row, int from, int to, long millis, Rows out) {
-        int kind = columns.of(Role.KIND);
+    private static void addCells(Row row, int from, int to, int kind, long millis, Rows out) {
         LinkRows.add(
                 out,
                 row.bytes(),
@@ -132,7 +211,7 @@ final class LinkReader {
     }
 
     private void checkId(Row row, int column, LinkEnd end, Rows links) {
-        if (!options.missingIds.isEmpty() && options.missingIds.contains(row.text(column))) {
+        if (isSaidToBeMissing(row, column)) {
             throw new IllegalArgumentException(Excerpts.quote(row.text(column)) + " is a placeholder");
         }
         if (end.textLength(links, links.size() - 1) > 0) {
@@ -142,7 +221,7 @@ final class LinkReader {
         }
     }
 
-    private static void remember(Row row, IdKinds.End kind, LinkEnd end, Rows links) {
+    private static void remember(Row row, End kind, LinkEnd end, Rows links) {
         SeenIds seen = kind.seen();
         if (seen == null) {
             return;

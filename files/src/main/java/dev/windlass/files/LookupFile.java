@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.windlass.api.Rows;
 import dev.windlass.components.link.AccountId;
+import dev.windlass.files.folders.Parts;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -16,12 +18,9 @@ public final class LookupFile implements AutoCloseable {
     private static final int LINE = 1;
     private static final int WIDTH = 2;
 
-    /** All rows are in one window, which keeps their order. */
-    private static final Duration FOREVER = Duration.ofMillis(Long.MAX_VALUE);
-
     private final SortedRows rows;
 
-    /** {@code line} is that of a text, or the number of a row of Parquet. */
+    /** {@code line} is that of a text, or the number of a row of Parquet. The files of a folder are counted through. */
     public record Entry(long line, String account, long time) {}
 
     private LookupFile(SortedRows rows) {
@@ -37,9 +36,13 @@ public final class LookupFile implements AutoCloseable {
     public static LookupFile read(
             String file, FileOptions options, @Nullable String column, String prefix, Tally tally) {
         options.src = column;
-        Tables tables =
-                new Tables(new Header(options, List.of()), WIDTH, tally, (_, layout) -> readerOf(layout, prefix));
-        return new LookupFile(tables.sort(List.of(file), FOREVER, () -> {}));
+        Selection selection = new Selection(options);
+        Tables tables = new Tables(
+                new Header(options, List.of()),
+                WIDTH,
+                tally,
+                (_, layout) -> readerOf(layout, prefix, selection, tally.rowsRead()));
+        return new LookupFile(tables.inOrder(Parts.of(List.of(file), tally::say), () -> selection.finish(tally)));
     }
 
     public long size() {
@@ -63,21 +66,28 @@ public final class LookupFile implements AutoCloseable {
         rows.close();
     }
 
-    private static Section.Reader readerOf(Layout layout, String prefix) {
+    private static Section.Reader readerOf(Layout layout, String prefix, Selection selection, long rowsBefore) {
         Columns columns = Columns.ofAccountAndTime(layout);
         int account = columns.of(Role.SRC);
         TimeColumn time = new TimeColumn(columns, layout, LinkFile.Timing.REQUIRED, Duration.ZERO);
         TableWidth width = new TableWidth(columns.width(), layout, columns, Set.of(account));
         String description = "account in " + columns.describe(account) + ", " + time.description;
-        return new Section.Reader(description, columns.used(), Set.of(account), (row, out) -> {
+        Selection.OfFile selected = selection.of(layout, columns);
+        IdCells.checkSample(layout, selected.filter.sample(), columns, account);
+        Set<Integer> used = new HashSet<>(columns.used());
+        used.addAll(selected.filter.columns());
+        return new Section.Reader(description, used, Set.of(account), (row, out) -> {
             width.require(row);
+            if (!selected.takes(row)) {
+                return;
+            }
             long millis = time.read(row);
             if (!AccountId.parse(row.text(account)).isInteger()) {
                 row.requireDecoded(account);
                 DoubtfulIds.check(row, account, layout.options());
             }
             byte[] id = AccountId.parse(prefix + row.text(account)).toString().getBytes(UTF_8);
-            out.add(millis, row.line());
+            out.add(millis, rowsBefore + row.line());
             out.appendBytes(id, 0, id.length);
         });
     }

@@ -80,7 +80,7 @@ final class NumericTimes {
         }
     }
 
-    private boolean isOutOfScale(double magnitude) {
+    boolean isOutOfScale(double magnitude) {
         return sized && !scale.couldCount(magnitude);
     }
 

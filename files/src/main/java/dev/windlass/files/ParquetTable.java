@@ -3,6 +3,7 @@ package dev.windlass.files;
 import static java.util.stream.Collectors.toSet;
 
 import dev.windlass.api.Rows;
+import dev.windlass.files.folders.Part;
 import dev.windlass.files.parquet.ParquetFile;
 import dev.windlass.text.CommandFailure;
 import dev.windlass.text.Futures;
@@ -34,8 +35,11 @@ final class ParquetTable implements Table {
     private ParquetFile.@Nullable Scan scan;
     private long rowsRead;
 
-    ParquetTable(Path path, FileOptions options) throws IOException {
-        file = new ParquetFile(path);
+    ParquetTable(Part part, FileOptions options) throws IOException {
+        file = new ParquetFile(
+                Path.of(part.file()),
+                name -> options.hexColumns.stream()
+                        .anyMatch(given -> Role.plain(given).equals(Role.plain(name))));
         List<String> plain = file.names();
         if (plain.isEmpty()) {
             file.close();
@@ -52,7 +56,9 @@ final class ParquetTable implements Table {
         Sample sample = Sample.of(new BatchRows(new ParquetFile.Batch(rows, firstValues), 0));
         Set<Integer> nested =
                 IntStream.range(plain.size(), names.size()).boxed().collect(toSet());
-        layout = Layout.ofNamed("Parquet", names, sample, nested, options);
+        Set<Integer> untyped =
+                IntStream.range(0, plain.size()).filter(file::isUntyped).boxed().collect(toSet());
+        layout = Layout.ofNamed("Parquet", names, sample, nested, untyped, part, options);
     }
 
     /** A column that is not read may hold anything. If one that cannot be sampled is read, its fault shows then. */
@@ -93,7 +99,9 @@ final class ParquetTable implements Table {
         if (scan == null) {
             Set<Integer> plain = new HashSet<>(reader.columns());
             plain.removeAll(layout.nested());
-            scan = file.scan(plain, BATCH_ROWS);
+            plain.removeIf(Row::isExtra);
+            // Some column must count the rows.
+            scan = file.scan(plain.isEmpty() ? Set.of(0) : plain, BATCH_ROWS);
         }
         for (ParquetFile.Batch batch; pending.size() < TextTable.AHEAD && (batch = scan.next()) != null; ) {
             RowSource rows = new BatchRows(batch, rowsRead);
@@ -121,7 +129,7 @@ final class ParquetTable implements Table {
     private static final class BatchRows implements RowSource {
         private final ParquetFile.Batch batch;
         private final long rowsAbove;
-        private final Row row = new Row();
+        private final Row row = new Row("If its column is binary, add --hex COLUMN");
         private int taken;
 
         BatchRows(ParquetFile.Batch batch, long rowsAbove) {
@@ -138,9 +146,6 @@ final class ParquetTable implements Table {
             for (IntFunction<String> column : batch.columns()) {
                 char[] chars = column.apply(taken).toCharArray();
                 row.addCell(chars, 0, chars.length);
-            }
-            if (row.width() == 0) {
-                row.fault = "the values that are read are all null";
             }
             taken++;
             return row;

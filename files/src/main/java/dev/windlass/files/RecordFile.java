@@ -4,11 +4,15 @@ import static java.util.stream.Collectors.toSet;
 
 import dev.windlass.api.Rows;
 import dev.windlass.files.LinkFile.Timing;
+import dev.windlass.files.folders.Part;
+import dev.windlass.files.folders.Parts;
 import dev.windlass.text.InputColumns;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -43,14 +47,22 @@ public record RecordFile(
             options.refuseOptionsOfLinks();
         }
         Header header = new Header(options, links ? List.of() : ownColumns());
-        IdKinds kinds = new IdKinds(options, files.size() > 1);
+        Selection selection = new Selection(options);
+        List<Part> parts = Parts.of(files, tally::say);
+        IdKinds kinds = new IdKinds(options, parts.size() > 1);
         DateForms dates = new DateForms();
         Tables tables = new Tables(
                 header,
                 input.width(),
                 tally,
-                (file, layout) -> links ? linkReader(file, layout, kinds, dates) : tableReader(file, layout, dates));
-        try (SortedRows records = tables.sort(files, windowLength(), kinds::check)) {
+                (file, layout) -> links
+                        ? linkReader(file, layout, kinds, dates, selection)
+                        : tableReader(file, layout, dates, selection));
+        Runnable atEnd = () -> {
+            selection.finish(tally);
+            kinds.check();
+        };
+        try (SortedRows records = tables.sort(parts, windowLength(), atEnd)) {
             BiConsumer<Long, List<Rows>> consumer = consumerOfAll.apply(records);
             while (records.hasNext()) {
                 long number = records.nextWindow();
@@ -72,11 +84,10 @@ public record RecordFile(
         return input.names().subList(1, input.names().size());
     }
 
-    private Section.Reader linkReader(String file, Layout layout, IdKinds kinds, DateForms dates) {
+    private Section.Reader linkReader(String file, Layout layout, IdKinds kinds, DateForms dates, Selection selection) {
         Timing timing = window != null || readsTimes() ? Timing.EXPECTED : Timing.OPTIONAL;
         Columns columns = new Columns(layout, timing, input.names().contains("weight"));
-        return new LinkReader(
-                        layout, columns, timesIn(file, columns, layout, dates), kinds.endsOf(file, layout, columns))
+        return new LinkReader(file, layout, columns, timesIn(file, columns, layout, dates), kinds, selection)
                 .toRecordsOf(input);
     }
 
@@ -92,29 +103,35 @@ public record RecordFile(
         return times;
     }
 
-    private Section.Reader tableReader(String file, Layout layout, DateForms dates) {
-        List<String> header = layout.names();
+    private Section.Reader tableReader(String file, Layout layout, DateForms dates, Selection selection) {
         List<String> needed = ownColumns();
         Columns columns = Columns.ofTime(layout, needed);
-        if (!header.containsAll(needed)) {
+        Map<String, Integer> header = new HashMap<>();
+        columns.named().forEach(column -> header.putIfAbsent(columns.nameOf(column), column));
+        if (!header.keySet().containsAll(needed)) {
             throw columns.failure("the job needs a header with the columns " + needed);
         }
         TimeColumn time = timesIn(file, columns, layout, dates);
-        Set<Integer> own = needed.stream().map(header::indexOf).collect(toSet());
+        Set<Integer> own = needed.stream().map(header::get).collect(toSet());
         Set<Integer> used = new HashSet<>(columns.used());
         used.addAll(own);
         DeletedRows deleted = new DeletedRows(layout, columns, needed);
         used.addAll(deleted.columns());
+        Selection.OfFile rows = selection.of(layout, columns);
+        used.addAll(rows.filter.columns());
         if (own.stream().anyMatch(layout.nested()::contains)) {
             throw columns.failure(
                     "one of the job's columns is nested. Convert the file so that each has a single value");
         }
-        TableWidth width = new TableWidth(header.size(), layout, columns, own);
+        TableWidth width = new TableWidth(layout.names().size(), layout, columns, own);
         return new Section.Reader(time.description, used, own, (row, out) -> {
             width.require(row);
-            needed.forEach(name -> row.requireDecoded(header.indexOf(name)));
+            if (!rows.takes(row)) {
+                return;
+            }
+            own.forEach(row::requireDecoded);
             deleted.refuse(row);
-            input.addTexts(out, time.read(row), name -> row.text(header.indexOf(name)));
+            input.addTexts(out, time.read(row), name -> row.text(header.getOrDefault(name, Columns.NONE)));
         });
     }
 }

@@ -34,11 +34,31 @@ final class Row {
     /** The keys of a JSON object that are none of the cells, though they are named as for a {@link Role}. */
     final List<String> lateKeys = new ArrayList<>();
 
+    /** Why some of the row's links were refused, if it has several. */
+    final List<String> refusedLinks = new ArrayList<>();
+
+    private final String adviceOnBadText;
     private long line;
     private byte[] bytes = new byte[256];
     private int[] starts = new int[16];
     private int cells;
     private int width;
+    private int extras;
+
+    Row() {
+        this("Name the file's encoding, as in --encoding windows-1252");
+    }
+
+    Row(String adviceOnBadText) {
+        this.adviceOnBadText = adviceOnBadText;
+    }
+
+    static Row of(Sample.Line line) {
+        Row row = new Row();
+        row.begin(line.number());
+        line.cells().forEach(cell -> row.addCell(cell.toCharArray(), 0, cell.length()));
+        return row;
+    }
 
     void begin(long lineNumber) {
         line = lineNumber;
@@ -48,6 +68,8 @@ final class Row {
         fault = null;
         deletion = null;
         lateKeys.clear();
+        refusedLinks.clear();
+        extras = 0;
         cells = 0;
         width = 0;
     }
@@ -107,19 +129,42 @@ final class Row {
         }
     }
 
-    /** Adds a copy of a cell with a text before it, and returns the copy's number. */
-    int addPrefixed(String prefix, int cell) {
-        char[] chars = (prefix + text(cell)).toCharArray();
-        addCell(chars, 0, chars.length);
-        return cells - 1;
+    /**
+     * Adds a value that the line does not have, once all cells are in: some bytes, followed by those of a cell if that is not
+     * {@link Columns#NONE}. It changes neither the number of cells nor the width.
+     *
+     * @return its number as a cell, which is {@link #extra} of the number of those before it
+     */
+    int addExtra(byte[] start, int cell) {
+        int last = cells + extras;
+        int end = starts[last] + start.length + length(cell);
+        if (last + 2 > starts.length) {
+            starts = Arrays.copyOf(starts, 2 * starts.length);
+        }
+        if (end > bytes.length) {
+            bytes = Arrays.copyOf(bytes, 2 * end);
+        }
+        System.arraycopy(start, 0, bytes, starts[last], start.length);
+        System.arraycopy(bytes, offset(cell), bytes, starts[last] + start.length, length(cell));
+        starts[last + 1] = end;
+        return extra(extras++);
+    }
+
+    /** Extra values count down from below {@link Columns#NONE}, so no line of any length has their numbers. It is its own inverse. */
+    static int extra(int index) {
+        return Columns.NONE - 1 - index;
+    }
+
+    static boolean isExtra(int cell) {
+        return cell < Columns.NONE;
     }
 
     /** Refuses a cell with U+FFFD, which stands for bytes that could not be decoded and would make two ids one. */
     void requireDecoded(int cell) {
         for (int at = offset(cell), end = at + length(cell); at < end; at++) {
             if (bytes[at] == (byte) 0xef && text(cell).contains("\ufffd")) {
-                throw new IllegalArgumentException(Excerpts.quote(text(cell))
-                        + " is not valid UTF-8. Name the file's encoding, as in --encoding windows-1252");
+                throw new IllegalArgumentException(
+                        Excerpts.quote(text(cell)) + " is not valid UTF-8. " + adviceOnBadText);
             }
         }
     }
@@ -163,11 +208,20 @@ final class Row {
     }
 
     int offset(int cell) {
-        return cell >= 0 && cell < cells ? starts[cell] : 0;
+        int place = placeOf(cell);
+        return place < 0 ? 0 : starts[place];
     }
 
     int length(int cell) {
-        return cell >= 0 && cell < cells ? starts[cell + 1] - starts[cell] : 0;
+        int place = placeOf(cell);
+        return place < 0 ? 0 : starts[place + 1] - starts[place];
+    }
+
+    private int placeOf(int cell) {
+        if (isExtra(cell)) {
+            return extra(cell) < extras ? cells + extra(cell) : -1;
+        }
+        return cell < cells ? cell : -1;
     }
 
     String text(int cell) {

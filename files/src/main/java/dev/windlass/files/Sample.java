@@ -20,9 +20,10 @@ import org.jspecify.annotations.Nullable;
  * @param rows those that hold values
  * @param comments the text of the comments above the first row
  * @param failure what cut the sample short, if anything did
+ * @param extras the values that all rows have by the names of their folders
  */
 record Sample(
-        List<Line> rows, List<String> comments, @Nullable CommandFailure failure) {
+        List<Line> rows, List<String> comments, @Nullable CommandFailure failure, List<String> extras) {
     static final int MAX_ROWS = 2_000;
     private static final Pattern NUMBER = Pattern.compile("[-+]?[0-9]+([.,][0-9]+)?([eE][-+]?[0-9]{1,2})?");
 
@@ -62,9 +63,9 @@ record Sample(
             }
         } catch (CommandFailure brokenQuote) {
             // Usually the wrong separator, or the sample's own end. Reading the file meets a real one again.
-            return new Sample(rows, comments, brokenQuote);
+            return new Sample(rows, comments, brokenQuote, List.of());
         }
-        return new Sample(rows, comments, null);
+        return new Sample(rows, comments, null, List.of());
     }
 
     static boolean isNumber(String value) {
@@ -77,8 +78,15 @@ record Sample(
 
     /** Returns the rows below one, without its copies from files that were joined. */
     Sample below(Line top) {
-        Predicate<Line> kept = row -> row.number > top.number && !row.cells.equals(top.cells);
-        return new Sample(rows.stream().filter(kept).toList(), comments, failure);
+        return where(row -> row.number > top.number && !row.cells.equals(top.cells));
+    }
+
+    Sample where(Predicate<Line> kept) {
+        return new Sample(rows.stream().filter(kept).toList(), comments, failure, extras);
+    }
+
+    Sample withExtras(List<String> values) {
+        return new Sample(rows, comments, failure, values);
     }
 
     /** Returns the most values in a row of the usual length. */
@@ -108,7 +116,7 @@ record Sample(
     /** Returns a column's values, other than the empty ones and placeholders. */
     List<String> values(int column) {
         return rows.stream()
-                .map(row -> row.cell(column))
+                .map(row -> Row.isExtra(column) ? extras.get(Row.extra(column)) : row.cell(column))
                 .filter(value -> !Placeholders.include(value))
                 .toList();
     }

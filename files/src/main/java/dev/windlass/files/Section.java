@@ -8,7 +8,7 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Some lines of a file, each row of which has become exactly one of three things: a record, a refusal or a skipped row. */
+/** Some lines of a file, each row of which has become records, refusals or both, or else is skipped. */
 final class Section {
     /**
      * Turns rows into records, on any thread.
@@ -16,7 +16,7 @@ final class Section {
      * @param description what was decided about the columns, so that no decision is silent
      * @param columns those that it looks at
      * @param ids those of them that every row needs, and that may hold any text
-     * @param add throws {@link IllegalArgumentException} to refuse the row, or {@link CommandFailure} to stop the file
+     * @param add throws {@link IllegalArgumentException} to refuse the row, or {@link CommandFailure} to stop the file. A row to which it adds nothing is skipped.
      */
     record Reader(
             String description,
@@ -42,6 +42,11 @@ final class Section {
 
     final Rows records;
     final List<Refusal> refusals = new ArrayList<>();
+    long rows;
+
+    /** The rows that are not blank, a comment or a header. */
+    long valueRows;
+
     long skipped;
     long lastRecordLine;
 
@@ -63,8 +68,8 @@ final class Section {
         }
     }
 
-    Section read(RowSource rows, Layout layout, Reader reader, @Nullable HiddenRows hidden) {
-        for (Row row = rows.next(); row != null; row = rows.next()) {
+    Section read(RowSource source, Layout layout, Reader reader, @Nullable HiddenRows hidden) {
+        for (Row row = source.next(); row != null; row = source.next()) {
             read(row, layout, reader, hidden);
         }
         return this;
@@ -72,18 +77,27 @@ final class Section {
 
     private void read(Row row, Layout layout, Reader reader, @Nullable HiddenRows hidden) {
         int before = records.size();
+        rows++;
         try {
             if (hidden != null) {
                 hidden.check(row);
             }
-            if (layout.holdsValues(row)) {
-                reader.add().accept(row, records);
+            if (!layout.holdsValues(row)) {
+                skipped++;
+                return;
+            }
+            layout.addFolderColumns(row);
+            reader.add().accept(row, records);
+            row.refusedLinks.forEach(detail -> refusals.add(new Refusal(row.line(), detail)));
+            if (records.size() > before) {
                 lastRecordLine = row.line();
-            } else {
+            } else if (row.refusedLinks.isEmpty()) {
                 skipped++;
             }
+            valueRows++;
         } catch (IllegalArgumentException e) {
             records.truncate(before);
+            valueRows++;
             refusals.add(new Refusal(row.line(), e.getMessage() + layout.adviceOn(row)));
         }
     }

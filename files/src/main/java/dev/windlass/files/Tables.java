@@ -1,5 +1,6 @@
 package dev.windlass.files;
 
+import dev.windlass.files.folders.Part;
 import dev.windlass.files.parquet.ParquetFile;
 import dev.windlass.text.CommandFailure;
 import java.io.FileNotFoundException;
@@ -30,7 +31,7 @@ final class Tables {
     private static final int HOPELESS_ROWS = 100;
 
     /** @param pipe the table if it cannot be opened again */
-    private record Waiting(String file, @Nullable Table pipe) {}
+    private record Waiting(Part part, @Nullable Table pipe) {}
 
     private final Header header;
     private final int width;
@@ -43,7 +44,10 @@ final class Tables {
     private record Headed(String file, @Nullable Separator separator, Set<Integer> columns) {}
 
     private final SkippedLines skipped;
+    private final Set<String> announced = new HashSet<>();
+    private final List<String> untypedNames = new ArrayList<>();
     private boolean hasReadText;
+    private boolean keepsFilesApart = true;
 
     /**
      * @param width the number of a record's fields, of which the first is its time
@@ -59,28 +63,31 @@ final class Tables {
     }
 
     /** Returns the records in the order of their windows, unless {@code atEnd} stops the command once all are read. */
-    SortedRows sort(List<String> files, Duration window, Runnable atEnd) {
+    SortedRows sort(List<Part> parts, Duration window, Runnable atEnd) {
         if (window.toMillis() < 1) {
             throw new CommandFailure("a window lasts at least 1ms");
         }
-        refuseRepeats(files);
+        refuseRepeats(parts.stream().map(Part::file).toList());
         SortedRows sorted = new SortedRows(width, window.toMillis(), SortedRows.RUN_BYTES);
         List<Waiting> waiting = new ArrayList<>();
-        boolean several = files.size() > 1;
+        boolean several = parts.size() > 1;
         try {
-            for (String file : files.stream().sorted().toList()) {
-                naming(file, () -> {
-                    Table table = open(file);
+            for (Part part : parts) {
+                naming(part.file(), () -> {
+                    Table table = open(part);
                     if (several && !table.hasHeader(finder())) {
-                        waiting.add(new Waiting(file, closedUnlessAPipe(file, table)));
+                        waiting.add(new Waiting(part, closedUnlessAPipe(part.file(), table)));
                     } else {
-                        read(file, table, several, sorted);
+                        read(part, table, several, sorted);
                     }
                 });
             }
             for (Waiting next : waiting) {
-                naming(next.file, () -> read(next.file, next.pipe != null ? next.pipe : open(next.file), true, sorted));
+                naming(
+                        next.part.file(),
+                        () -> read(next.part, next.pipe != null ? next.pipe : open(next.part), true, sorted));
             }
+            header.options().requireHexAmong(untypedNames);
             if (!hasReadText) {
                 header.options().refuseOptionsOfText();
             }
@@ -92,6 +99,12 @@ final class Tables {
             waiting.forEach(next -> IOUtils.closeQuietly(next.pipe));
             throw e;
         }
+    }
+
+    /** Like {@link #sort}, for records that keep the order of their files and lines. */
+    SortedRows inOrder(List<Part> parts, Runnable atEnd) {
+        keepsFilesApart = false;
+        return sort(parts, Duration.ofMillis(Long.MAX_VALUE), atEnd);
     }
 
     /** Patterns that overlap name a file twice, and its rows would then count twice. */
@@ -126,12 +139,13 @@ final class Tables {
         return header.knowing(headed.keySet());
     }
 
-    private Table open(String file) throws IOException {
+    private Table open(Part part) throws IOException {
+        String file = part.file();
         if (!file.equals(TextInput.STANDARD_INPUT) && ParquetFile.isAt(Path.of(file))) {
-            return new ParquetTable(Path.of(file), header.options());
+            return new ParquetTable(part, header.options());
         }
         hasReadText = true;
-        return new TextTable(file, header.options());
+        return new TextTable(part, header.options());
     }
 
     private static @Nullable Table closedUnlessAPipe(String file, Table table) throws IOException {
@@ -142,7 +156,8 @@ final class Tables {
         return null;
     }
 
-    private void read(String file, Table table, boolean isOneOfSeveral, SortedRows sorted) throws IOException {
+    private void read(Part part, Table table, boolean isOneOfSeveral, SortedRows sorted) throws IOException {
+        String file = part.file();
         try (table) {
             tally.startFile(nameOf(file), table instanceof ParquetTable ? "row" : "line", isOneOfSeveral);
             skipped.note(nameOf(file), table.lastSkipped());
@@ -150,7 +165,7 @@ final class Tables {
                 if (Files.isRegularFile(Path.of(file)) && Files.size(Path.of(file)) > 0) {
                     refuseIfHeaderWasSkipped();
                 }
-                tally.say("Reading " + nameOf(file) + ": it is empty");
+                announce(part, "it is empty");
                 return;
             }
             Layout layout = table.layout(finder());
@@ -163,8 +178,17 @@ final class Tables {
             } else if (!layout.body().rows().isEmpty()) {
                 headed.putIfAbsent(layout.names(), new Headed(nameOf(file), layout.separator(), reader.columns()));
             }
-            tally.say("Reading " + nameOf(file) + ": " + layout.describe() + ", " + reader.description());
+            layout.untyped().forEach(column -> untypedNames.add(layout.names().get(column)));
+            announce(part, layout.describe() + ", " + reader.description());
             copy(table, reader, sorted);
+        }
+    }
+
+    /** A folder may have thousands of files, so one is named only if it is read in a new way. */
+    private void announce(Part part, String how) {
+        if (part.folder() == null || announced.add(part.folder() + ": " + how)) {
+            tally.say(
+                    "Reading " + nameOf(part.file()) + (part.folder() == null ? "" : " and any like it") + ": " + how);
         }
     }
 
@@ -200,7 +224,9 @@ final class Tables {
                         "it has no header, and could be more of " + other.file
                                 + ", which has a column that marks deletions. Give --op as a number or as none, or rewrite it with a header");
             }
-            if ((options.src == null || options.dst == null) && !other.columns.equals(reader.columns())) {
+            if (options.links.isEmpty()
+                    && (options.src == null || options.dst == null)
+                    && !other.columns.equals(reader.columns())) {
                 throw new CommandFailure("it has no header, and could be more of %s, which is read by other columns."
                                 .formatted(other.file)
                         + " Give --src, --dst and --time as numbers, or rewrite it with a header");
@@ -209,9 +235,12 @@ final class Tables {
     }
 
     private void copy(Table table, Section.Reader reader, SortedRows sorted) throws IOException {
-        sorted.startFile();
+        if (keepsFilesApart) {
+            sorted.startFile();
+        }
         long records = 0;
         long refused = 0;
+        long rows = 0;
         long lastLine = 0;
         // An export that is sorted with its nulls first repeats one refusal, and then goes on well.
         Set<String> firstReasons = new HashSet<>();
@@ -219,6 +248,7 @@ final class Tables {
             var read = section.records;
             sorted.add(read, row -> reader.writesFileLinks() && FileLinks.isVouchedFor(read, row));
             records += section.records.size();
+            rows += section.valueRows;
             refused += section.refusals.size();
             lastLine = Math.max(lastLine, section.lastRecordLine);
             tally.count(section, table.shareRead());
@@ -234,7 +264,7 @@ final class Tables {
             tally.say("Stopped at the end");
             throw hopeless();
         }
-        reader.atEnd().check(records + refused, lastLine);
+        reader.atEnd().check(rows, lastLine);
     }
 
     private static CommandFailure hopeless() {

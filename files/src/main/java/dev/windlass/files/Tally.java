@@ -29,10 +29,12 @@ public final class Tally {
     private static final class File {
         final String name;
         final String wordForRow;
+        final long rowsBefore;
         long records;
         long late;
 
-        File(String name, String wordForRow) {
+        File(String name, String wordForRow, long rowsBefore) {
+            this.rowsBefore = rowsBefore;
             this.name = name;
             this.wordForRow = wordForRow;
         }
@@ -44,6 +46,7 @@ public final class Tally {
     private boolean severalFiles;
     private final Map<String, Long> deniedByEntry = new TreeMap<>();
     private long rows;
+    private boolean hasReadValues;
     private long accepted;
     private long skipped;
     private long lastProgressNanos = System.nanoTime();
@@ -59,7 +62,15 @@ public final class Tally {
 
     void startFile(String name, String wordForRow, boolean isOneOfSeveral) {
         severalFiles = isOneOfSeveral;
-        files.add(new File(name, wordForRow));
+        files.add(new File(name, wordForRow, rows));
+    }
+
+    long rowsRead() {
+        return rows;
+    }
+
+    boolean hasReadValues() {
+        return hasReadValues;
     }
 
     boolean hasSeveralFiles() {
@@ -73,7 +84,8 @@ public final class Tally {
 
     void count(Section section, String shareRead) {
         files.getLast().records += section.records.size();
-        rows += section.records.size() + section.refusals.size() + section.skipped;
+        rows += section.rows;
+        hasReadValues |= section.valueRows > 0;
         skipped += section.skipped;
         progress(() -> "Read " + rows + " rows" + shareRead);
     }
@@ -93,6 +105,15 @@ public final class Tally {
             rangeFirst = place;
         }
         rangeLast = place;
+    }
+
+    /** Like {@link #refuse}, for a row that is known by its number among the rows of all files. */
+    public void refuseRow(long number, String reason, String detail) {
+        int file = files.size() - 1;
+        while (file > 0 && files.get(file).rowsBefore >= number) {
+            file--;
+        }
+        refuse(file * PLACES_PER_FILE + number - files.get(file).rowsBefore, reason, detail);
     }
 
     /** Counts links that an entry of the deny-list has denied. Somebody has asked for that, so their lines are not reported. */
@@ -152,7 +173,7 @@ public final class Tally {
         return refusedByReason.getOrDefault(reason, 0L);
     }
 
-    /** Returns the totals, which add up once every link has its verdict. */
+    /** Returns the totals, which add up once every link has its verdict, unless a row has several. */
     public String summary() {
         flushRange();
         String reasons = refusedByReason.entrySet().stream()

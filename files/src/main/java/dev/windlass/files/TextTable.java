@@ -2,6 +2,7 @@ package dev.windlass.files;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.windlass.files.folders.Part;
 import dev.windlass.text.CommandFailure;
 import dev.windlass.text.Futures;
 import java.io.IOException;
@@ -29,6 +30,7 @@ final class TextTable implements Table {
 
     private record Pending(CompletableFuture<Lines> lines, CompletableFuture<Section> section) {}
 
+    private final Part part;
     private final TextInput input;
     private final Lines start;
     private final ThreadFactory threads = Thread.ofPlatform().daemon().factory();
@@ -39,8 +41,9 @@ final class TextTable implements Table {
     private @Nullable HiddenRows hidden;
     private Section.@Nullable Unfinished unfinished;
 
-    TextTable(String file, FileOptions options) throws IOException {
-        input = new TextInput(file, options);
+    TextTable(Part part, FileOptions options) throws IOException {
+        this.part = part;
+        input = new TextInput(part.file(), options);
         start = input.start();
     }
 
@@ -57,7 +60,7 @@ final class TextTable implements Table {
     @Override
     public boolean hasHeader(Header finder) {
         try {
-            Layout alone = Layout.detect(start, finder);
+            Layout alone = Layout.detect(start, part, finder);
             layout = alone.names().isEmpty() ? null : alone;
         } catch (CommandFailure unclear) {
             // Another file's header may settle it. If none does, it is thrown again.
@@ -69,7 +72,7 @@ final class TextTable implements Table {
     @Override
     public Layout layout(Header finder) {
         if (layout == null) {
-            layout = Layout.detect(start, finder);
+            layout = Layout.detect(start, part, finder);
         }
         return layout;
     }

@@ -1,5 +1,7 @@
 package dev.windlass.files;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.windlass.files.LinkFile.Timing;
 import dev.windlass.text.CommandFailure;
 import dev.windlass.text.Excerpts;
@@ -33,6 +35,7 @@ final class TimeColumn {
     private final Dates dates;
     private final ZoneId zone;
     private final boolean numbersAreDates;
+    private final boolean holdsNumbers;
     private final boolean unitIsKnown;
 
     /** Whether the first times are all 0, which shows no unit. */
@@ -92,6 +95,7 @@ final class TimeColumn {
         clockDigits = longest + longest % 2;
         boolean numeric = !numbersAreDates && layout.body().mostly(column, Sample::isNumber);
         String asDates = "dates, %s unless they say otherwise".formatted(zone.equals(ZoneOffset.UTC) ? "UTC" : zone);
+        holdsNumbers = numeric;
         String form = numeric ? scale.map(unit -> unit.words).orElse("numbers of no known unit") : asDates;
         // Failing at every row would cost many times more than reading it.
         ignored = column == Columns.NONE
@@ -157,6 +161,32 @@ final class TimeColumn {
             }
             return 0;
         }
+    }
+
+    /**
+     * Reads a time that rows are compared with: a date, or a number. That is in the column's unit if it can be, and otherwise a
+     * date in digits or a Unix time.
+     *
+     * @throws IllegalArgumentException if it is neither
+     */
+    long parseLimit(String text) {
+        if (!Sample.isNumber(text)) {
+            byte[] utf8 = text.getBytes(UTF_8);
+            long millis = IsoTimes.parse(utf8, 0, utf8.length, zone);
+            return millis != IsoTimes.NOT_ISO ? millis : Times.parseWithinJdkLimits(text, dates::parse);
+        }
+        if (holdsNumbers && !numbers.isOutOfScale(TimeScale.magnitude(text))) {
+            return numbers.parse(text);
+        }
+        if (numbersAreDates
+                ? !TimeScale.looksLikeUnixTime(text) || Dates.couldBeDigitsOfDate(text)
+                : Dates.looksLikeDigitsOfDate(text)) {
+            return dates.parseDigits(text);
+        }
+        return TimeScale.ofSizes(List.of(text))
+                .orElseThrow(() -> new IllegalArgumentException(
+                        Excerpts.quote(text) + " is no time such as 2026-01-31 or 2026-01-31T12:00:00Z"))
+                .toMillis(text);
     }
 
     private long parse(Row row) {

@@ -2,6 +2,7 @@ package dev.windlass.files;
 
 import dev.windlass.text.CommandFailure;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.commons.lang3.StringUtils;
@@ -63,7 +64,7 @@ final class TimeParts {
         if (local && options.zone == null) {
             if (options.time == null) {
                 refuseAny(
-                        columns.free(this::holdsZonedTimes),
+                        free(this::holdsZonedTimes),
                         "the time with its zone, which %s lacks. Choose one with --time"
                                 .formatted(columns.describe(time)));
             }
@@ -71,11 +72,19 @@ final class TimeParts {
                     Stream.concat(
                                     Stream.of(time, columns.of(Role.TIME_OF_DAY))
                                             .filter(column -> ZoneSigns.areInName(columns.nameOf(column))),
-                                    columns.free(this::holdsZones).stream())
+                                    free(this::holdsZones).stream())
                             .toList(),
                     "the zone of the times. Convert the file so that each time has its offset, or add --zone Z if all"
                             + " are in one zone, such as UTC");
         }
+    }
+
+    /** Folders such as hour=13 only repeat a time that has its own clock. */
+    private List<Integer> free(IntPredicate test) {
+        boolean lacksClock = body.mostly(
+                time,
+                value -> Dates.looksLikeAnyDate(value) && Dates.clockOf(value).isEmpty());
+        return lacksClock || Row.isExtra(time) ? columns.freeWithFolders(test) : columns.free(test);
     }
 
     /** No option names these, so choosing the time's columns must not drop them. */
@@ -86,7 +95,7 @@ final class TimeParts {
                 : body.mostly(timeOfDay, value -> isOfHalfADay(Dates.withColons(Dates.withoutStandInDate(value))));
         if (halfDays || options.time == null) {
             refuseAny(
-                    columns.free(column -> body.mostly(column, value -> value.matches("(?i)[AP]\\.?M\\.?"))),
+                    free(column -> body.mostly(column, value -> value.matches("(?i)[AP]\\.?M\\.?"))),
                     "AM or PM for the time. Convert the file so that they stand together"
                             + (halfDays ? "" : ", or choose with --time"));
         }
@@ -112,9 +121,8 @@ final class TimeParts {
     }
 
     private List<Integer> sixtieths(Pattern name) {
-        return columns.free(
-                column -> name.matcher(Role.plain(columns.nameOf(column))).matches()
-                        && body.mostly(column, value -> value.matches("[0-5]?[0-9]")));
+        return free(column -> name.matcher(Role.plain(columns.nameOf(column))).matches()
+                && body.mostly(column, value -> value.matches("[0-5]?[0-9]")));
     }
 
     /** Many of these read as a clock too, so it is not enough to refuse the rows of those that do not. */
@@ -130,9 +138,8 @@ final class TimeParts {
     }
 
     private void findTimeOfDay() {
-        boolean dateChosenAlone =
-                options.time != null && columns.free(this::holdsDays).isEmpty();
-        List<Integer> clocks = columns.free(this::couldHoldTimesOfDay);
+        boolean dateChosenAlone = options.time != null && free(this::holdsDays).isEmpty();
+        List<Integer> clocks = free(this::couldHoldTimesOfDay);
         if (clocks.isEmpty() || dateChosenAlone) {
             return;
         }
@@ -245,8 +252,7 @@ final class TimeParts {
     private void refuseOtherTimes() {
         boolean onlyDays = body.mostly(time, Dates::looksLikeWholeDay) && columns.of(Role.TIME_OF_DAY) == Columns.NONE;
         boolean noDays = body.mostly(time, TimeParts::lacksItsDay);
-        List<Integer> fuller =
-                columns.free(column -> (noDays && holdsDays(column)) || (onlyDays && holdsMoments(column)));
+        List<Integer> fuller = free(column -> (noDays && holdsDays(column)) || (onlyDays && holdsMoments(column)));
         if (!fuller.isEmpty()) {
             throw new CommandFailure("the time could be in %s or %s. Choose one with --time%s"
                     .formatted(

@@ -7,6 +7,7 @@ import dev.windlass.components.link.AccountId;
 import dev.windlass.components.link.AccountIds;
 import dev.windlass.components.read.Labels;
 import dev.windlass.files.export.LabelsParquet;
+import dev.windlass.files.folders.Part;
 import dev.windlass.text.CommandFailure;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -81,9 +82,23 @@ class ParquetTest {
     }
 
     @Test
+    void rawBytesAreReadAsHexadecimalOnceTheUserSaysSo() throws IOException {
+        assertStops(sample("raw-bytes"), "Add --hex 'dst'");
+        assertThat(Reading.of(sample("raw-bytes"), "--hex=dst").pairs()).isEqualTo("ann-00ff10a1 bob-c3280fa2");
+        assertThatThrownBy(() -> Reading.of(sample("raw-bytes"), "--hex=dst", "--hex=src"))
+                .hasMessageContaining("'src' names no binary column");
+    }
+
+    @Test
+    void aRowOfNullsHasNoLinkOfSeveral() throws IOException {
+        assertThat(Reading.of(sample("nulls"), "--link=src,dst").told())
+                .contains("1 accepted, 1 refused (1 invalid), 2 skipped");
+    }
+
+    @Test
     void aColumnOfDocumentsIsNotSampled() throws IOException {
         try (ParquetTable table =
-                new ParquetTable(Path.of("src/test/resources/parquet/documents.parquet"), new FileOptions())) {
+                new ParquetTable(Part.alone("src/test/resources/parquet/documents.parquet"), new FileOptions())) {
             Sample first =
                     table.layout(new Header(new FileOptions(), List.of())).body();
 

@@ -17,7 +17,7 @@ record FieldIds(String field, String prefix, LiteralIds literal) {
     }
 
     /** A placeholder that the cluster can see is left to the cluster, which may have been told to take it. */
-    Optional<String> refusalOfEnd(String value) {
+    private Optional<String> refusalOfEnd(String value) {
         return doubtAbout(value)
                 .filter(doubt ->
                         !doubt.isPlaceholder() || !Doubt.about(prefix + value).equals(Optional.of(doubt)))

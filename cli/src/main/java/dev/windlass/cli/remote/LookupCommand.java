@@ -66,6 +66,7 @@ public final class LookupCommand extends CsvCommand {
             Stream.of(
                             "--src",
                             "--dst",
+                            "--link",
                             "--kind",
                             "--weight",
                             "--op",
@@ -147,9 +148,9 @@ public final class LookupCommand extends CsvCommand {
                     answer.size());
             tally.accept(1);
         } else if (status == HttpURLConnection.HTTP_GONE) {
-            tally.refuse(entry.line(), "expired", "the last window before its time is not kept");
+            tally.refuseRow(entry.line(), "expired", "the last window before its time is not kept");
         } else {
-            tally.refuse(entry.line(), "unpublished", "the last window before its time is not published");
+            tally.refuseRow(entry.line(), "unpublished", "the last window before its time is not published");
         }
     }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.hardwood.HardwoodContext;
 import dev.hardwood.InputFile;
+import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.reader.ColumnReader;
 import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.schema.ColumnSchema;
@@ -19,6 +20,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.apache.commons.io.IOUtils;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +37,7 @@ public final class ParquetFile implements Closeable {
      */
     public record Batch(int rows, List<IntFunction<String>> columns) {}
 
-    private interface Step<T> {
+    interface Step<T> {
         T run() throws IOException;
     }
 
@@ -48,7 +50,15 @@ public final class ParquetFile implements Closeable {
     private final ParquetFileReader file;
     private final List<ColumnSchema> columns;
 
+    private final Predicate<String> asHex;
+
     public ParquetFile(Path path) throws IOException {
+        this(path, _ -> false);
+    }
+
+    /** @param asHex tells by its name whether a column of {@linkplain #isUntyped untyped bytes} is read as hexadecimal */
+    public ParquetFile(Path path, Predicate<String> asHex) throws IOException {
+        this.asHex = asHex;
         try {
             file = explained(() -> ParquetFileReader.open(InputFile.of(path), context));
         } catch (IOException e) {
@@ -94,6 +104,12 @@ public final class ParquetFile implements Closeable {
                 .toList();
     }
 
+    /** Tells whether a column has bytes of varying length that are not said to be text. Older programs write text so too. */
+    public boolean isUntyped(int column) {
+        return columns.get(column).type() == PhysicalType.BYTE_ARRAY
+                && columns.get(column).logicalType() == null;
+    }
+
     /** Tells whether a column holds documents, whose first rows alone may not fit in memory. */
     public boolean isBulky(int column) {
         return file.getFileMetaData().rowGroups().stream()
@@ -105,7 +121,7 @@ public final class ParquetFile implements Closeable {
 
     /** Starts at the first row, and decodes only some columns, which are counted from 0 among the {@link #names}. */
     public Scan scan(Set<Integer> wanted, int batchRows) throws IOException {
-        Scan scan = new Scan();
+        Scan scan = new Scan(asHex);
         for (int column : wanted) {
             // By number, since a name may be empty or be there twice.
             scan.readers.put(
@@ -125,7 +141,7 @@ public final class ParquetFile implements Closeable {
     }
 
     /** The library throws many kinds of exception at a damaged file, or at one that needs what it lacks. */
-    private static <T> T explained(Step<T> step) throws IOException {
+    static <T> T explained(Step<T> step) throws IOException {
         try {
             return step.run();
         } catch (IOException | RuntimeException e) {
@@ -143,7 +159,11 @@ public final class ParquetFile implements Closeable {
 
         private record Rest(IntFunction<String> values, int from, int to) {}
 
-        private Scan() {}
+        private final Predicate<String> asHex;
+
+        private Scan(Predicate<String> asHex) {
+            this.asHex = asHex;
+        }
 
         /** Returns null at the end. */
         public @Nullable Batch next() throws IOException {
@@ -152,7 +172,12 @@ public final class ParquetFile implements Closeable {
                 if (!rests.containsKey(column.getKey()) && explained(reader::nextBatch)) {
                     rests.put(
                             column.getKey(),
-                            new Rest(explained(() -> Values.asText(reader)), 0, reader.getRecordCount()));
+                            new Rest(
+                                    explained(() -> Values.asText(
+                                            reader,
+                                            asHex.test(reader.getColumnSchema().name()))),
+                                    0,
+                                    reader.getRecordCount()));
                 }
             }
             if (rests.isEmpty()) {

@@ -32,13 +32,13 @@ final class Values {
     private Values() {}
 
     /** Returns the reader's current batch. The library never reuses its arrays, so the result outlasts the batch. */
-    static IntFunction<String> asText(ColumnReader reader) {
+    static IntFunction<String> asText(ColumnReader reader, boolean asHex) {
         Validity validity = reader.getLeafValidity();
-        IntFunction<String> present = present(reader);
+        IntFunction<String> present = present(reader, asHex);
         return row -> validity.isNull(row) ? "" : present.apply(row);
     }
 
-    private static IntFunction<String> present(ColumnReader reader) {
+    private static IntFunction<String> present(ColumnReader reader, boolean asHex) {
         ColumnSchema column = reader.getColumnSchema();
         return switch (column.type()) {
             case BOOLEAN -> {
@@ -66,7 +66,7 @@ final class Values {
                 byte[] bytes = reader.getBinaryValues();
                 int[] starts = reader.getBinaryStarts();
                 int[] ends = reader.getBinaryEnds();
-                yield row -> binary(bytes, starts[row], ends[row], column);
+                yield row -> binary(bytes, starts[row], ends[row], column, asHex);
             }
         };
     }
@@ -87,7 +87,7 @@ final class Values {
         };
     }
 
-    private static String binary(byte[] bytes, int start, int end, ColumnSchema column) {
+    private static String binary(byte[] bytes, int start, int end, ColumnSchema column, boolean asHex) {
         ByteBuffer value = ByteBuffer.wrap(bytes, start, end - start);
         if (column.type() == PhysicalType.INT96) {
             // Spark's and Hive's timestamp: nanoseconds into the day, and then a Julian day.
@@ -104,7 +104,7 @@ final class Values {
                 StringUtils.stripEnd(new String(bytes, start, end - start, UTF_8), padding(column));
             // Older programs write text with no type, but never at a fixed length.
             case null, default ->
-                column.type() == PhysicalType.BYTE_ARRAY
+                column.type() == PhysicalType.BYTE_ARRAY && !asHex
                         ? new String(bytes, start, end - start, UTF_8)
                         : HexFormat.of().formatHex(bytes, start, end);
         };

@@ -1,0 +1,75 @@
+package dev.windlass.files;
+
+import dev.windlass.text.CommandFailure;
+import dev.windlass.text.Doubt;
+import dev.windlass.text.Excerpts;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.apache.commons.lang3.StringUtils;
+
+/** Stops a file whose column of accounts has something else in its cells than one id as text: a list of ids, or raw bytes. */
+final class IdCells {
+    /** As JSON, Python, NumPy, Spark and PostgreSQL print them. An IPv6 address, a GUID and a JSON object are none. */
+    private static final Pattern IN_BRACKETS = Pattern.compile(
+            "(?s)\\[\\s*(['\"].*|[-0-9\\s]+|[^\\]]*,.*)\\]|\\{(?!\\s*(\"[^\"]*\"|'[^']*')\\s*:)([^}]*,.*|'.*')\\}");
+
+    private static final Pattern BETWEEN_ITEMS = Pattern.compile("\\s*[,;|]\\s*");
+
+    /** Names of people and of firms have commas too. */
+    private static final Pattern ITEM = Pattern.compile("(?=.*[0-9@])\\S{2,}");
+
+    private static final Pattern NAME_OF_A_LIST =
+            Pattern.compile(".*(ids|list|devices|cards|emails|phones|ips|accounts|users|addresses)");
+    private static final Pattern NO_TEXT = Pattern.compile("[\\x00-\\x08\\x0e-\\x1f\ufffd]");
+
+    private IdCells() {}
+
+    /** Looks at an id of any row. */
+    static void refuseList(Row row, int column, FileOptions options) {
+        byte first = row.bytes()[row.offset(column)];
+        if ((first == '[' || first == '{')
+                && IN_BRACKETS.matcher(row.text(column)).matches()
+                && !options.takesLiterally(row.text(column))) {
+            throw listIn(row.line(), row.text(column));
+        }
+    }
+
+    static void checkSample(Layout layout, Sample body, Columns columns, int column) {
+        if (layout.untyped().contains(column) && body.mostly(column, NO_TEXT.asPredicate())) {
+            throw new CommandFailure(
+                    "%1$s is a binary column, whose bytes are no text. Add --hex %1$s to read its ids as hexadecimal"
+                            .formatted(columns.describe(column)));
+        }
+        Set<String> values = new HashSet<>(body.values(column));
+        boolean isNamedAsList =
+                NAME_OF_A_LIST.matcher(Role.plain(columns.nameOf(column))).matches();
+        for (Sample.Line line : body.rows()) {
+            String value = line.cell(column);
+            if (!layout.options().takesLiterally(value)
+                    && values.contains(value)
+                    && (IN_BRACKETS.matcher(value).matches() || isBareList(value, isNamedAsList, values))) {
+                throw listIn(line.number(), value);
+            }
+        }
+    }
+
+    /** A key of several parts, such as eu7|4711, looks the same. But none of its parts is a whole value of its column. */
+    private static boolean isBareList(String value, boolean isNamedAsList, Set<String> column) {
+        if (StringUtils.containsNone(value, ",;|")) {
+            return false;
+        }
+        List<String> items = List.of(BETWEEN_ITEMS.split(value));
+        return items.size() > 1
+                && Doubt.about(value).isEmpty()
+                && items.stream().allMatch(ITEM.asMatchPredicate())
+                && (isNamedAsList || items.stream().anyMatch(column::contains));
+    }
+
+    private static CommandFailure listIn(long line, String value) {
+        return new CommandFailure(
+                "line %d: %s looks like a list of ids. Write a row for each, as a data frame's explode does, or add --literal-ids if it is one id"
+                        .formatted(line, Excerpts.quote(value)));
+    }
+}

@@ -1,0 +1,124 @@
+package dev.windlass.files;
+
+import dev.windlass.text.CommandFailure;
+import dev.windlass.text.Excerpts;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+
+/**
+ * Stops a table of compared pairs at a row that says its two are not the same. Such a row would join them. Where to draw the line is for
+ * the user to say, with {@code --where}. For any thread.
+ */
+final class NonMatches {
+    private static final String JUDGE =
+            "(is|are|isa|aretwo|clerical|manual|human|true|gold|final|predicted|pred|review|reviewed)*";
+    private static final String SAMENESS =
+            "(match|matched|matches|same(entity|person|user|customer|account|as|cluster)?|link|linked|related|connected)";
+    private static final String MEASURE = "(score|prob|proba|probability|confidence|similarity|sim|likelihood)";
+    private static final String RULING =
+            "(label|flag|status|result|decision|verdict|outcome|class|type|prediction|judgement|judgment)";
+
+    /** Names that are about the pair in any table. One such as cvv_match is about something else. */
+    private static final Pattern ABOUT_SAMENESS =
+            Pattern.compile(JUDGE + SAMENESS + "(" + RULING + "|" + MEASURE + "|weight)?|groundtruth");
+
+    /** A link's own type, weight or score says nothing about whether it is one. */
+    private static final Pattern ABOUT_A_LINK = Pattern.compile("link(type|weight|score|class|label)?");
+
+    /** Names that are about the pair if its ends are two records. A payment's label says whether it was fraud. */
+    private static final Pattern ABOUT_RECORDS = Pattern.compile(JUDGE + "((dup|dupe|duplicate|duplicated|equal)"
+            + RULING + "?|" + MEASURE + "|label|class|prediction|decision|verdict|y|target)|gold|truth");
+
+    private static final Pattern ANY_RULING =
+            Pattern.compile(JUDGE + "(" + RULING + "|kind|relation|relationship|review|resolution)");
+    private static final Pattern NEGATED = Pattern.compile(
+            "(?i)(no|non|not|un|mis|false)[-_ ]?(a |the )?(match|same|dup|link|related).*|different|distinct");
+    private static final Pattern NO =
+            Pattern.compile("(?i)false|f|no|n|neg|negative|reject|rejected|false[-_ ]?positive");
+    private static final Pattern OF_A_RECORD = Pattern.compile(
+            "(l|r|left|right)(table)?_?id|.*(_[lr]|_?(left|right))|(left|right)_.*|(\\w*id|record|rec)_?[12ab]",
+            Pattern.CASE_INSENSITIVE);
+
+    /** @param remedy the condition that takes the matches, after the column's name */
+    private record Verdict(Predicate<String> saysNo, String remedy) {}
+
+    private final Map<Integer, Verdict> verdicts = new TreeMap<>();
+    private final Columns columns;
+
+    NonMatches(Layout layout, Columns columns, Set<Integer> ends, Set<Integer> filtered) {
+        this.columns = columns;
+        boolean comparesRecords =
+                ends.size() == 2 && ends.stream().map(columns::nameOf).allMatch(OF_A_RECORD.asMatchPredicate());
+        for (int column : columns.named()) {
+            if (ends.contains(column) || column == columns.of(Role.WEIGHT) || column == columns.of(Role.TIME)) {
+                continue;
+            }
+            String name = Role.plain(columns.nameOf(column));
+            if ((ABOUT_SAMENESS.matcher(name).matches()
+                            && !ABOUT_A_LINK.matcher(name).matches())
+                    || (comparesRecords && ABOUT_RECORDS.matcher(name).matches())) {
+                verdicts.put(column, verdictIn(name, layout.body().values(column)));
+            } else if (ANY_RULING.matcher(name).matches()
+                    || ABOUT_A_LINK.matcher(name).matches()) {
+                verdicts.put(column, new Verdict(NonMatches::isNegated, "= VALUE"));
+            }
+        }
+        if (FileOptions.NO_COLUMN.equals(layout.options().op)
+                || filtered.stream().anyMatch(column -> verdicts.containsKey(column) && !isPlainRuling(column))) {
+            verdicts.clear();
+        }
+        verdicts.keySet().removeAll(filtered);
+    }
+
+    /** A condition on a status may be about anything. One on a score or a verdict has drawn the line for all such columns. */
+    private boolean isPlainRuling(int column) {
+        String name = Role.plain(columns.nameOf(column));
+        return ANY_RULING.matcher(name).matches()
+                && !ABOUT_RECORDS.matcher(name).matches();
+    }
+
+    /** A weight is the logarithm of the odds. Any other number is a flag, a share or a percentage, and says no below its half. */
+    private static Verdict verdictIn(String name, List<String> first) {
+        boolean isPercentage = name.matches(".*" + MEASURE) && first.stream().anyMatch(value -> numberIn(value) > 1);
+        double half = name.endsWith("weight") ? 0 : isPercentage ? 50 : 0.5;
+        String remedy = first.stream().anyMatch(Sample::isNumber)
+                ? ">= " + (isPercentage ? "50" : half == 0 ? "0" : "0.5")
+                : "= VALUE";
+        if (first.stream().anyMatch(value -> value.equalsIgnoreCase("false"))) {
+            remedy = "= true";
+        }
+        return new Verdict(value -> numberIn(value) < half || NO.matcher(value).matches() || isNegated(value), remedy);
+    }
+
+    /** Returns NaN for any other text. */
+    private static double numberIn(String value) {
+        return Sample.isNumber(value) ? Double.parseDouble(value.replace(',', '.')) : Double.NaN;
+    }
+
+    private static boolean isNegated(String value) {
+        return NEGATED.matcher(value).matches();
+    }
+
+    Set<Integer> columns() {
+        return verdicts.keySet();
+    }
+
+    void check(Row row) {
+        verdicts.forEach((column, verdict) -> {
+            if (row.length(column) > 0 && verdict.saysNo.test(row.text(column).strip())) {
+                throw new CommandFailure(
+                        "line %d has %s in %s, which may say that its two accounts are no match. Choose the rows that are links, as with --where '%s %s', or add --op none if all are"
+                                .formatted(
+                                        row.line(),
+                                        Excerpts.quote(row.text(column)),
+                                        columns.describe(column),
+                                        columns.nameOf(column),
+                                        verdict.remedy));
+            }
+        });
+    }
+}

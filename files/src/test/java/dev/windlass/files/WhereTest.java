@@ -1,0 +1,117 @@
+package dev.windlass.files;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.windlass.text.CommandFailure;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class WhereTest {
+    private static final String TABLE = """
+            src,dst,time,amount,state,paid
+            1,2,2024-03-01T00:30:00+01:00,9.50,ok,True
+            3,4,2024-03-01T12:00:00Z,10,OK,False
+            5,6,2024-03-02T00:00:00Z,,a = b,
+            7,8,2024-03-03T00:00:00Z,n/a,007,TRUE
+            9007199254740993,9,2024-03-04T00:00:00Z,1e3,7,false
+            """;
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            amount < 10                   | 1-2
+            amount<=10.0                  | 1-2 3-4
+            amount > 10                   | 9007199254740993-9
+            amount != 10                  | 1-2 5-6 7-8 9007199254740993-9
+            4 == 9.5                      | 1-2
+            src > 9007199254740992        | 9007199254740993-9
+            state = ok                    | 1-2
+            state >= a                    | 1-2 5-6
+            state = a = b                 | 5-6
+            state = 7                     | 7-8 9007199254740993-9
+            state = '007'                 | 7-8
+            paid = true                   | 1-2 7-8
+            paid <> false                 | 1-2 5-6 7-8
+            paid > ""                     | 1-2 3-4 7-8 9007199254740993-9
+            time < 2024-03-01             | 1-2
+            time = 2024-03-01 12:00       | 3-4
+            time <= 1709294400000         | 1-2 3-4
+            time <= 1709294400            | 1-2 3-4
+            time < 20240302               | 1-2 3-4
+            """)
+    void valuesCompareAsNumbersTimesOrTexts(String condition, String pairs) throws IOException {
+        assertThat(Reading.of(TABLE, "--where", condition).pairs()).isEqualTo(pairs);
+        assertThat(Reading.timed(TABLE, "--where", condition).pairs()).isEqualTo(pairs);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"1709294400", "1709294400000", "2024-03-01T12:00:00Z"})
+    void aColumnOfSecondsComparesWithAnySpellingOfATime(String limit) throws IOException {
+        String text = "src,dst,time\n1,2,1709294399\n3,4,1709294400\n";
+
+        assertThat(Reading.of(text, "--where", "time >= " + limit).pairs()).isEqualTo("3-4");
+    }
+
+    @Test
+    void allMustHoldBeforeAnyPrefixAndTheOthersAreSkipped() throws IOException {
+        Reading reading = Reading.timed(TABLE, "--where=src < 5", "--where=dst > 2", "--src-prefix=a:");
+
+        assertThat(reading.pairs()).isEqualTo("a:3-4");
+        assertThat(reading.told()).contains("6 rows read: 1 accepted, 0 refused, 5 skipped");
+    }
+
+    @Test
+    void aSkippedRowIsNotJudged() throws IOException {
+        String text = "src,dst,time,is_deleted,good\n100,200,5,0,y\n" + "-1,7.0,never,1,n\n".repeat(9);
+
+        assertThat(Reading.timed(text, "--where=good = y").told()).contains("1 accepted, 0 refused");
+    }
+
+    @Test
+    void aShiftedRowIsRefusedAndNotSkipped() throws IOException {
+        assertThat(Reading.of("src,dst,state\n1,2,ok\n3,4,ok\n5,5,6,ok\n", "--where=state = ok")
+                        .told())
+                .contains("2 accepted, 1 refused");
+    }
+
+    @Test
+    void decimalCommasAreNumbersWhereCommasSeparateNothing() throws IOException {
+        assertThat(Reading.of("src;dst;share\n1;2;0,95\n3;4;0,5\n", "--where=share > 0.9")
+                        .pairs())
+                .isEqualTo("1-2");
+    }
+
+    @Test
+    void aConditionThatMayBeAMistakeIsReported() throws IOException {
+        assertThat(Reading.of(TABLE, "--where=amount > 0").told())
+                .contains("cannot be compared with 1 values, such as 'n/a'");
+        assertThat(Reading.of(TABLE, "--where=state = fine").told()).contains("No row meets --where 'state = fine'");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            amont > 1                 | 'amont' is not a column
+            time > yesterday          | about the time
+            amount                    | not of the form
+            amount !=                 | has no value
+            amount => 5               | more than one comparison
+            state = ok and amount > 1 | more than one comparison
+            """)
+    void aBadConditionStops(String condition, String cause) {
+        assertThatThrownBy(() -> Reading.of(TABLE, "--where", condition)).hasMessageContaining(cause);
+    }
+
+    @Test
+    void aKeyOfJsonLinesMayFirstComeLateButMustCome() throws IOException {
+        String text =
+                "{\"src\": 1, \"dst\": 2}\n".repeat(Sample.MAX_ROWS + 5) + "{\"src\": 3, \"dst\": 4, \"risk\": 7}\n";
+
+        assertThat(Reading.of(text, "--where=risk > 5").pairs()).isEqualTo("3-4");
+        assertThatThrownBy(() -> Reading.of(text, "--where=rsik != 5"))
+                .isInstanceOf(CommandFailure.class)
+                .hasMessageContaining("'rsik' is not a column of any row");
+    }
+}
