@@ -3,6 +3,7 @@ package dev.windlass.kafka;
 import dev.windlass.client.BackupClient;
 import dev.windlass.client.Status;
 import dev.windlass.client.Turn;
+import dev.windlass.client.WindlassClient;
 import dev.windlass.client.WindlassException;
 import dev.windlass.kafka.Takeover.Halt;
 import java.net.HttpURLConnection;
@@ -35,14 +36,27 @@ final class Beginning {
     private final Rereading records;
 
     Beginning(Takeover.Means means, Status cluster, TopicPartition partition, Rereading records) {
-        if (mayBeRestoring(cluster, means.client().backups())) {
-            throw new TimeoutException("The cluster takes no links, and its restore may not have ended");
-        }
         this.means = means;
         this.cluster = cluster;
         this.partition = partition;
         this.records = records;
         keys = means.keys();
+    }
+
+    /**
+     * Returns a status that tells for good whether the cluster comes from a backup. One that awaits or runs a restore does not let a
+     * source list its group, and one that lists a group refuses a restore.
+     */
+    static Status afterAnyRestore(Status cluster, WindlassClient client, Runnable listGroup) {
+        if (!cluster.isOnManualClock() || !Objects.equals(cluster.firstOpenWindow(), 0L)) {
+            return cluster;
+        }
+        listGroup.run();
+        Status now = client.status();
+        if (!Closer.isSure(now) || (now.restored() && Objects.equals(now.firstOpenWindow(), 0L))) {
+            throw new TimeoutException("The cluster does not tell yet whether it has been restored");
+        }
+        return now;
     }
 
     /** A cluster that is short of room is not ready either, but only its sources can close the windows that fill it. */
@@ -106,9 +120,7 @@ final class Beginning {
                 long time = saved.number() > 0 ? lackedFrom : endOfBackup();
                 requireConsentToSkip(firstLinkFrom(time, logStart, offset), offset);
             }
-            if (place.isPresent()) {
-                requireConsentToDeletion(hasAllBefore, logStart);
-            }
+            requireConsentToDeletion(place.isPresent() ? hasAllBefore : 0, logStart);
             // Offsets expire and names change, so a group that has none need not be new.
             boolean needsPlace = (!readsLinks || means.settings().restamps()) && offset < records.logEnd();
             if (isByTool || saved.number() > 0 || needsPlace) {
@@ -142,16 +154,11 @@ final class Beginning {
     /** The first cluster went on after the backup's window. Until the backup was taken, it is known how far its links reached. */
     private List<Floors.BackedUp> ceilingsFrom(long offset) throws InterruptedException {
         List<Floors.BackedUp> ceilings = new ArrayList<>();
-        for (String word : keys.backedUp(keys.prefix() + partition.partition() + "-later-reach")
-                .memo()
-                .split(";", -1)) {
-            String[] windowAndPlace = word.split("=", 2);
-            if (windowAndPlace.length == 2 && !windowAndPlace[1].equals(Place.UNKNOWN)) {
-                Place place = Place.parse(windowAndPlace[1]);
-                if (place.position().offset() > offset && isInLog(place)) {
-                    ceilings.add(new Floors.BackedUp(
-                            place.position(), cluster.startOf(Long.parseLong(windowAndPlace[0]) + 1)));
-                }
+        String reaches = keys.backedUp(keys.prefix() + partition.partition() + "-later-reach")
+                .memo();
+        for (Place.OfWindow reach : Place.byWindow(reaches)) {
+            if (reach.place().position().offset() > offset && isInLog(reach.place())) {
+                ceilings.add(reach.asBound(cluster));
             }
         }
         return ceilings;

@@ -93,7 +93,7 @@ final class Closer {
         keys = new Keys(client, commits, /* tag= */ null);
         storedHold = new StoredHold(keys, watermark);
         convoy = new Convoy(keys, client, /* mayMissGroups= */ !settings.believesOffsets());
-        changeDates = new ChangeDates(client.backups(), clock);
+        changeDates = new ChangeDates(clock);
     }
 
     /** A node that is starting or cut off answers too, but leaves out what only the coordinator knows. */
@@ -190,7 +190,6 @@ final class Closer {
             if (!sendsLinks) {
                 lookIntervalNanos = MAX_COUNTED_INTERVAL.toNanos();
                 topics.requireSameTopic(commits);
-                changeDates.learn(cluster);
                 return true;
             }
             storedHold.recall();

@@ -11,6 +11,7 @@ import dev.windlass.client.Verdict.Rejection;
 import dev.windlass.client.WindlassException;
 import dev.windlass.kafka.DeadLetters.Letter;
 import dev.windlass.kafka.RecordParser.TagChange;
+import dev.windlass.kafka.RestoredRetractions.Doubt;
 import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -38,10 +39,14 @@ record Delivery(
         ClusterClock clock,
         boolean isLive,
         boolean restamps,
+        RestoredRetractions retractions,
         long heldTime) {
 
     private static final int KEY_REUSED = 422;
     private static final Set<String> SHOWING_TIME = Set.of("late", Letter.PARTIAL);
+
+    /** The cluster has accepted links of a record that gets one of these letters here. */
+    private static final Set<String> ACCEPTED_IN_PART = Set.of(Letter.PARTIAL, Letter.UNCONFIRMED);
 
     /** A timestamp further before its link, such as 0 or one in seconds, does not tell when the record was written. */
     private static final long MAX_CLOCK_LEAD_MILLIS = Duration.ofDays(1).toMillis();
@@ -125,15 +130,21 @@ record Delivery(
                 own.add(rejections.removeFirst());
             }
             boolean wasSent = ends[place] > (place == 0 ? 0 : ends[place - 1]);
-            if (!own.isEmpty() || (wasSent && entries.get(place).fault() != null)) {
-                letters.add(letterFor(entries.get(place), own, ends[place]));
+            Entry entry = entries.get(place);
+            long time = Math.max(entry.time(), Math.max(lastStamp, reply.restampedTo()));
+            if (!own.isEmpty() || (wasSent && entry.fault() != null)) {
+                letters.add(letterFor(entry, own, ends[place], time));
                 // Late links count, or the few from fast clocks among them would seem to come in a row.
                 times[place] = SHOWING_TIME.contains(letters.getLast().reason()) ? times[place] : Times.UNKNOWN;
+            } else if (wasSent && isRestamping) {
+                retractions
+                        .doubtAbout(entry, time, () -> entry.sentLinks(parser), cluster)
+                        .ifPresent(doubt -> letters.add(letterFor(entry, doubt)));
             }
         }
         letters.sort(Comparator.comparingLong(letter -> letter.record().offset()));
         long rejected = letters.stream()
-                .filter(letter -> !letter.reason().equals(Letter.PARTIAL))
+                .filter(letter -> !ACCEPTED_IN_PART.contains(letter.reason()))
                 .filter(letter -> isLive || !letter.reason().equals("late"))
                 .count();
         return new Judgement(
@@ -152,14 +163,15 @@ record Delivery(
         for (Entry entry : entries) {
             boolean hasLetter =
                     next < letters.size() && letters.get(next).record().equals(entry.record());
-            boolean counts = !hasLetter || letters.get(next++).reason().equals(Letter.PARTIAL);
+            boolean counts =
+                    !hasLetter || ACCEPTED_IN_PART.contains(letters.get(next++).reason());
             latest = counts ? Math.max(latest, entry.time()) : latest;
         }
         return latest;
     }
 
     /** A record gets one letter, however many of its links are rejected. */
-    private Letter letterFor(Entry entry, List<Rejection> rejected, int end) {
+    private Letter letterFor(Entry entry, List<Rejection> rejected, int end, long time) {
         if (rejected.size() == entry.linkCount()) {
             return new Letter(
                     entry.record(),
@@ -172,10 +184,26 @@ record Delivery(
         String detail = Stream.concat(byCluster, Stream.ofNullable(entry.fault()))
                 .collect(joining("; ", "Its other links count, but ", ""));
         List<Link> links = entry.sentLinks(parser);
-        Stream<Link> accepted = IntStream.range(0, links.size())
+        List<Link> accepted = IntStream.range(0, links.size())
                 .filter(place -> rejected.stream().noneMatch(link -> link.index() == first + place))
-                .mapToObj(links::get);
-        return new Letter(entry.record(), Letter.PARTIAL, detail, CountedLinks.with(entry.record(), accepted));
+                .mapToObj(links::get)
+                .toList();
+        Optional<Doubt> doubt = retractions.doubtAbout(entry, time, () -> accepted, cluster);
+        return new Letter(
+                entry.record(),
+                Letter.PARTIAL,
+                detail + doubt.map(found -> "; " + found.detail()).orElse(""),
+                CountedLinks.with(entry.record(), doubt.map(Doubt::counting).orElse(accepted).stream()));
+    }
+
+    private static Letter letterFor(Entry entry, Doubt doubt) {
+        return doubt.counting().isEmpty()
+                ? new Letter(entry.record(), Letter.UNCONFIRMED, doubt.detail())
+                : new Letter(
+                        entry.record(),
+                        Letter.UNCONFIRMED,
+                        doubt.detail(),
+                        CountedLinks.with(entry.record(), doubt.counting().stream()));
     }
 
     /** Returns nothing if the cluster has judged other links in this turn, or has read the same ones by other rules. */

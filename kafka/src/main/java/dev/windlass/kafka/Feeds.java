@@ -25,7 +25,6 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RetriableException;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -69,9 +68,6 @@ final class Feeds implements ConsumerRebalanceListener {
     private final Map<TopicPartition, Halt> halted = new LinkedHashMap<>();
 
     private long firstHaltNanos;
-
-    /** Null until a partition has been opened, which shows that no restore is under way. */
-    private @Nullable RestoredRetractions retractions;
 
     /** What has gone wrong with partitions since {@link #takeProblems}. */
     private final List<String> problems = new ArrayList<>();
@@ -241,11 +237,8 @@ final class Feeds implements ConsumerRebalanceListener {
             if (start.hasLostRecords()) {
                 losses.incrementAndGet();
             }
-            if (retractions == null) {
-                retractions = RestoredRetractions.of(means.client(), means.closer(), means.settings());
-            }
             consumer.seek(partition, start.bookmark().offset());
-            Feed feed = new Feed(partition, start, means.settings().grace(), retractions, bytesPerFeed);
+            Feed feed = new Feed(partition, start, means.settings().grace(), means.retractions(), bytesPerFeed);
             if (means.closer().cluster().restored()) {
                 feed.firmTime().replayFrom(means.closer().openFrom());
             }

@@ -27,7 +27,7 @@ final class FieldSearch {
     /** A parser may excuse a partition's first records, but a topic can have many partitions. */
     private static final int RECORDS_WITHOUT_PROOF = 1_000;
 
-    private static final String KEY = "fields";
+    static final String KEY = "fields";
 
     /** Their digests fit a memo. A parser has up to 128. */
     private static final int MAX_REMEMBERED = 200;
@@ -137,7 +137,7 @@ final class FieldSearch {
         }
     }
 
-    private static String digestOf(NamedField field) {
+    static String digestOf(NamedField field) {
         return HexFormat.of()
                 .toHexDigits(
                         UUID.nameUUIDFromBytes(field.name().getBytes(UTF_8)).getLeastSignificantBits());

@@ -107,7 +107,12 @@ public final class KafkaSource {
     }
 
     /** What a source must have heard from the cluster and from Kafka before it reads. */
-    private record Start(Status cluster, Commits commits, Map<TopicPartition, Long> offsets, int partitions) {}
+    private record Start(
+            Status cluster,
+            Commits commits,
+            Map<TopicPartition, Long> offsets,
+            int partitions,
+            RestoredRetractions retractions) {}
 
     private Optional<Start> tryToStart(Topics topics) throws InterruptedException {
         try {
@@ -120,12 +125,20 @@ public final class KafkaSource {
                 Commits commits = topics.prepare(clusterId);
                 int partitions = topics.partitionsOf(commits).size();
                 Keys keys = new Keys(client, commits, parser.tag());
-                fields.requireFields(keys, cluster.restored(), partitions);
+                Status settled = Beginning.afterAnyRestore(cluster, client, () -> {
+                    if (parser.tag() == null) {
+                        // Or the cluster would take the group for a sender without a name.
+                        new GroupWriter(settings, client, commits, cluster).markAt(0, cluster);
+                    }
+                    new Readers(keys, settings.live()).enter(0);
+                });
+                fields.requireFields(keys, settled.restored(), partitions);
                 Start start = new Start(
-                        cluster,
+                        settled,
                         commits,
-                        topics.groupOffsets().start(commits, () -> Beginning.isPast(keys, cluster)),
-                        partitions);
+                        topics.groupOffsets().start(commits, () -> Beginning.isPast(keys, settled)),
+                        partitions,
+                        RestoredRetractions.of(client, keys, settled, settings));
                 client.stayWith(clusterId);
                 return Optional.of(start);
             }
@@ -157,6 +170,7 @@ public final class KafkaSource {
                     topics,
                     commits,
                     parser,
+                    start.retractions(),
                     settings);
             Feeds feeds = new Feeds(means, start.offsets(), feedBytes);
             runningFeeds = feeds;

@@ -15,6 +15,7 @@ import java.util.UUID;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,13 +25,17 @@ import org.slf4j.LoggerFactory;
  *
  * <p>For that, the partition's keys {@code parts-0} and on list the {@linkplain RecordParser#parts parts} that it has been read with, as
  * {@code 7/DIGEST/...}. Each one's turn is one more than the offset at which that began. Another key says that the group has seen all fields of a list.
+ * In a restored cluster, the lists of the backup come before these.
  */
-record MissedLinks(Takeover.Means means, Memos memos, Rereading records) {
+record MissedLinks(Takeover.Means means, TopicPartition partition, Memos memos, Rereading records) {
     private static final Logger LOG = LoggerFactory.getLogger(MissedLinks.class);
     private static final String KEY = "parts-";
 
+    /** A list of parts, and the offset from which it was used. */
+    private record Reading(long from, String parts, boolean isProven, boolean isOfBackup) {}
+
     /** Offsets that were read with one list, and the lists that have followed it. */
-    private record Stretch(long from, long until, String parts, String laterParts) {}
+    private record Stretch(Reading reading, long until, String laterParts) {}
 
     /** Notes that all of a parser's fields have been in a record, so that it has missed nothing. */
     static void ruleOut(RecordParser parser, Keys keys) {
@@ -45,37 +50,95 @@ record MissedLinks(Takeover.Means means, Memos memos, Rereading records) {
             return;
         }
         String own = partsOf(means.parser());
-        List<Turn> lists = Stream.iterate(0, index -> index + 1)
+        List<Reading> here = Stream.iterate(0, index -> index + 1)
                 .map(index -> memos.get(KEY + index))
                 .takeWhile(list -> list.number() > 0)
+                .map(list ->
+                        new Reading(list.number() - 1, list.memo(), /* isProven= */ false, /* isOfBackup= */ false))
                 .toList();
-        if (!lists.isEmpty() && lists.getLast().memo().equals(own)) {
+        if (!here.isEmpty() && here.getLast().parts().equals(own)) {
             return;
         }
-        long until = Math.min(read.offset(), NamedField.OFFSETS_WITHOUT_PROOF);
-        StringBuilder later = new StringBuilder();
-        for (Turn list : lists.reversed()) {
-            long from = list.number() - 1;
-            if (from < until
-                    && means.keys().get(keyOfProof(list.memo(), means.keys())).number() == 0) {
-                writeLetters(read, new Stretch(from, until, list.memo(), later.toString()));
+        List<Reading> readings = new ArrayList<>();
+        long readUntil = read.offset();
+        if (means.closer().cluster().restored()) {
+            String place = backedUp(Integer.toString(partition.partition())).memo();
+            Turn lists = backedUp("parts");
+            if (lists.number() == 0 && !place.isEmpty() && here.isEmpty()) {
+                requireSameFieldsAsBackup();
             }
-            until = Math.min(until, from);
-            later.append(list.memo());
+            readings.addAll(readingsIn(lists.memo()));
+            if (!place.isEmpty() && !place.equals(Place.UNKNOWN)) {
+                readUntil = Math.max(readUntil, Place.parse(place).position().offset());
+            }
         }
-        memos.offer(KEY + lists.size(), new Turn(read.offset() + 1, own));
+        readings.addAll(here);
+        if (!readings.isEmpty() && readings.getLast().parts().equals(own)) {
+            return;
+        }
+        long until = Math.min(readUntil, NamedField.OFFSETS_WITHOUT_PROOF);
+        StringBuilder later = new StringBuilder();
+        for (Reading reading : readings.reversed()) {
+            if (reading.from() < until && !isProven(reading)) {
+                writeLetters(read, new Stretch(reading, until, later.toString()));
+            }
+            until = Math.min(until, reading.from());
+            later.append(reading.parts());
+        }
+        memos.offer(KEY + here.size(), new Turn(readUntil + 1, own));
+    }
+
+    private boolean isProven(Reading reading) {
+        return reading.isProven()
+                || means.keys().get(keyOfProof(reading.parts(), means.keys())).number() > 0;
+    }
+
+    private Turn backedUp(String name) {
+        return means.keys().backedUp(means.keys().prefix() + name);
+    }
+
+    /** Takes this partition's lists from a backup's {@code PARTITION:TURN:PROVEN:LIST;...}. */
+    private List<Reading> readingsIn(String memo) {
+        return Stream.of(memo.split(";", -1))
+                .map(word -> word.split(":", 4))
+                .filter(fields -> fields[0].equals(Integer.toString(partition.partition())))
+                .map(fields -> new Reading(
+                        Long.parseLong(fields[1]) - 1,
+                        fields[3],
+                        Boolean.parseBoolean(fields[2]),
+                        /* isOfBackup= */ true))
+                .toList();
+    }
+
+    /** A backup without lists still tells which fields its group had seen. Any other may be a name that has been corrected since. */
+    private void requireSameFieldsAsBackup() {
+        if (means.settings().believesOffsets() || records.logStart() >= NamedField.OFFSETS_WITHOUT_PROOF) {
+            return;
+        }
+        String seen = backedUp(FieldSearch.KEY).memo();
+        for (NamedField field : means.parser().namedFields()) {
+            if (!seen.contains(FieldSearch.digestOf(field))) {
+                throw new Takeover.Halt(
+                        ("The cluster's backup does not tell whether %s was read with %s. If that name was mistyped then, its links are missing from the first records, and get no letters: "
+                                        + "send those links another way. Then, or if the name has not changed, start with --from offsets")
+                                .formatted(partition, field));
+            }
+        }
     }
 
     private void writeLetters(Bookmark read, Stretch stretch) throws InterruptedException {
-        long from = Math.max(stretch.from(), Math.max(read.knownFrom(), records.logStart()));
+        boolean isOfBackup = stretch.reading().isOfBackup();
+        long from = Math.max(stretch.reading().from(), Math.max(isOfBackup ? 0 : read.knownFrom(), records.logStart()));
         long until = stretch.until();
-        // The letters that these have will bring all links that have not counted.
+        // The letters that these have will bring all links that have not counted. But nobody tries those again that
+        // only say that the backup has the record.
         List<Span> rejected = LongStream.rangeClosed(
                         memos.firstPageAfter(read.rejections(), 0),
                         read.rejections().pages())
                 .mapToObj(page -> memos.page(read.rejections(), page))
                 .flatMap(List::stream)
                 .takeWhile(span -> span.from() < until)
+                .filter(span -> !(isOfBackup && span.reason().equals("late")))
                 .toList();
         Tally tally = new Tally(LOG, means.settings().deadLetterTopic());
         try (DeadLetters deadLetters = new DeadLetters(means.settings())) {
@@ -97,13 +160,14 @@ record MissedLinks(Takeover.Means means, Memos memos, Rereading records) {
         List<String> missed = new ArrayList<>();
         means.parser().parts().forEach((name, part) -> {
             List<Link> links = linksOf(record, part);
-            if (stretch.parts().contains(digestOf(name))) {
+            if (stretch.reading().parts().contains(digestOf(name))) {
                 counted.addAll(links);
             } else if (!links.isEmpty()) {
                 missed.add(digestOf(name));
             }
         });
-        return missed.isEmpty() || missed.stream().anyMatch(stretch.laterParts()::contains)
+        // One that gave no link was invalid, and has its letter.
+        return missed.isEmpty() || counted.isEmpty() || missed.stream().anyMatch(stretch.laterParts()::contains)
                 ? Optional.empty()
                 : Optional.of(new Letter(
                         record,

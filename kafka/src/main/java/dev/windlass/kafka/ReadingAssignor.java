@@ -19,12 +19,15 @@ import org.apache.kafka.common.Cluster;
 import org.apache.kafka.common.Configurable;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.config.ConfigDef;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a topic's sources with different {@linkplain RecordParser#reading readings} out of one group, where each would miss the other's
  * partitions. It is the configured assignor, and adds to each member's data what that reads, and since when. The oldest reading stays.
  */
 public final class ReadingAssignor implements ConsumerPartitionAssignor, Configurable {
+    private static final Logger LOG = LoggerFactory.getLogger(ReadingAssignor.class);
     private static final String READING = "windlass.reading";
     private static final String ASSIGNOR = "windlass.assignor";
 
@@ -45,6 +48,11 @@ public final class ReadingAssignor implements ConsumerPartitionAssignor, Configu
         Object chosen =
                 config.put(ConsumerConfig.PARTITION_ASSIGNMENT_STRATEGY_CONFIG, ReadingAssignor.class.getName());
         config.put(ASSIGNOR, Objects.requireNonNullElse(chosen, ""));
+        // Kafka gives a static member that returns its last assignment again, and asks no assignor.
+        if (config.remove(ConsumerConfig.GROUP_INSTANCE_ID_CONFIG) != null) {
+            LOG.warn(
+                    "The source ignores group.instance.id, since Kafka would let it rejoin without a check of its fields");
+        }
     }
 
     @Override

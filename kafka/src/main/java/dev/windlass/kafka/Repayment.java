@@ -118,7 +118,7 @@ record Repayment(SourceSettings settings, RecordParser parser, DeadLetters deadL
         private String detailOf(ConsumerRecord<byte[], byte[]> record, String reason) {
             return switch (reason) {
                 case Letter.UNCONFIRMED ->
-                    "The cluster has judged it, but its batch has changed since, so it may or may not have been accepted";
+                    "It may or may not count: its batch has changed since the cluster judged it, or a retraction from the cluster's backup concerns it";
                 case Letter.INVALID ->
                     Objects.requireNonNullElse(
                             Entry.of(record, parser).fault(),

@@ -2,31 +2,42 @@ package dev.windlass.kafka;
 
 import static java.util.stream.Collectors.toCollection;
 
+import dev.windlass.client.Link;
+import dev.windlass.client.Matches;
 import dev.windlass.client.Retractions.Match;
 import dev.windlass.client.Status;
 import dev.windlass.client.WindlassClient;
 import dev.windlass.client.WindlassException;
+import dev.windlass.kafka.Floors.BackedUp;
 import java.net.HttpURLConnection;
 import java.time.Duration;
-import java.util.Collections;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import org.apache.kafka.common.record.TimestampType;
 
 /**
- * Keeps restamped links out of retractions that they came after. A restored cluster goes through past windows again, with its backup's
- * retractions still ahead. A link that its original had restamped past one would now get an earlier time, and be removed.
+ * Places restamped links before or after the retractions of a backup. A restored cluster goes through past windows again, with those
+ * still ahead. A link that its original had restamped past one would now get an earlier time, and be removed. The original's verdicts
+ * are lost, so there are two steps.
  *
- * <p>The original's verdicts are lost, so the records must show that it had closed the windows up to which a retraction removes links.
- * The link was written over the grace after that, and its partition had passed that time or been idle. A timestamp alone would not
- * do, since windows wait for a producer that lags. From that record on, the partition's earlier links get that time.
- *
- * @param untils those that the original may have passed
+ * <ol>
+ *   <li>{@link #cut} moves links past a retraction if the records suggest that the original had closed its windows. The link was written
+ *       over the grace after that, and its partition had passed that time or been idle. A timestamp alone would not do, since windows
+ *       wait for a producer that lags. From that record on, the partition's earlier links get that time.
+ *   <li>{@link #doubtAbout} finds each link that a retraction concerns, whichever side it is on, unless the order is certain. It gets a letter.
+ * </ol>
  */
-record RestoredRetractions(NavigableSet<Long> untils, Duration grace, Duration idleAfter, Duration maxHold) {
+final class RestoredRetractions {
     static final RestoredRetractions NONE =
-            new RestoredRetractions(Collections.emptyNavigableSet(), Duration.ZERO, Duration.ZERO, Duration.ZERO);
+            new RestoredRetractions(List.of(), _ -> List.of(), Duration.ZERO, Duration.ZERO, Duration.ZERO);
 
     /**
      * How many records a batch takes.
@@ -35,16 +46,52 @@ record RestoredRetractions(NavigableSet<Long> untils, Duration grace, Duration i
      */
     record Cut(int records, long window) {}
 
-    /** Any restore must have ended. */
-    static RestoredRetractions of(WindlassClient client, Closer closer, SourceSettings settings) {
-        if (!settings.restamps() || !closer.cluster().restored()) {
+    /** Why a record may count otherwise than in the original, and those of its links that no retraction removes here. */
+    record Doubt(String detail, List<Link> counting) {}
+
+    private final Matches matches;
+    private final NavigableSet<Long> untils;
+    private final Duration grace;
+    private final Duration idleAfter;
+    private final Duration maxHold;
+
+    /** For a partition, places before which the original had restamped no link to a time or a later one. */
+    private final IntFunction<List<BackedUp>> stampsOf;
+
+    private final Map<Integer, List<BackedUp>> knownStamps = new ConcurrentHashMap<>();
+
+    private RestoredRetractions(
+            List<Match> matches,
+            IntFunction<List<BackedUp>> stampsOf,
+            Duration grace,
+            Duration idleAfter,
+            Duration maxHold) {
+        this.matches = new Matches(matches);
+        untils = matches.stream().map(Match::until).collect(toCollection(TreeSet::new));
+        this.stampsOf = stampsOf;
+        this.grace = grace;
+        this.idleAfter = idleAfter;
+        this.maxHold = maxHold;
+    }
+
+    /** Takes the retractions that the original may have passed, and this cluster has not. The status must be sure. */
+    static RestoredRetractions of(WindlassClient client, Keys keys, Status cluster, SourceSettings settings) {
+        if (!settings.restamps() || !cluster.restored()) {
             return NONE;
         }
-        NavigableSet<Long> untils = matchesFrom(client, closer.openFrom()).stream()
-                .map(Match::until)
-                .filter(until -> until <= closer.clock().millis())
-                .collect(toCollection(TreeSet::new));
-        return new RestoredRetractions(untils, settings.grace(), settings.idleAfter(), settings.maxHold());
+        long now = Objects.requireNonNull(cluster.clusterTime());
+        return new RestoredRetractions(
+                matchesFrom(client, openFrom(cluster)).stream()
+                        .filter(match -> match.until() <= now)
+                        .toList(),
+                partition -> Place.byWindow(keys.backedUp(keys.prefix() + partition + "-later-stamps")
+                                .memo())
+                        .stream()
+                        .map(place -> place.asBound(cluster))
+                        .toList(),
+                settings.grace(),
+                settings.idleAfter(),
+                settings.maxHold());
     }
 
     private static List<Match> matchesFrom(WindlassClient client, long time) {
@@ -59,9 +106,13 @@ record RestoredRetractions(NavigableSet<Long> untils, Duration grace, Duration i
         }
     }
 
+    private static long openFrom(Status cluster) {
+        return cluster.startOf(Objects.requireNonNullElse(cluster.firstOpenWindow(), 0L));
+    }
+
     /** Takes the entries that follow a bookmark. A batch has one milestone, so only its first record can move that. */
     Cut cut(Bookmark before, List<Entry> entries, Status cluster) {
-        long openFrom = cluster.startOf(Objects.requireNonNullElse(cluster.firstOpenWindow(), 0L));
+        long openFrom = openFrom(cluster);
         long stamp = Math.max(openFrom, cluster.startOf(before.milestones().window()));
         long window = 0;
         long lastTime = before.times().last();
@@ -70,7 +121,7 @@ record RestoredRetractions(NavigableSet<Long> untils, Duration grace, Duration i
             Entry entry = entries.get(place);
             if (entry.links() != null && entry.time() >= before.floors().of(entry)) {
                 long until = lastPassed(entry, lastTime, lastWritten, openFrom);
-                if (until > Math.max(stamp, entry.time())) {
+                if (until > Math.max(stamp, entry.time()) && !wasReadBefore(entry, until)) {
                     if (place > 0) {
                         return new Cut(place, window);
                     }
@@ -99,5 +150,58 @@ record RestoredRetractions(NavigableSet<Long> untils, Duration grace, Duration i
 
     private long untilAtOrBefore(long time) {
         return Objects.requireNonNullElse(untils.floor(time), 0L);
+    }
+
+    /**
+     * Tells whether the original may have had one of a record's links on the other side of a retraction.
+     *
+     * @param time the one that its links have here
+     * @param accepted gives those of its links that the cluster has accepted
+     */
+    Optional<Doubt> doubtAbout(Entry entry, long time, Supplier<List<Link>> accepted, Status cluster) {
+        long earliest = Math.max(entry.time(), openFrom(cluster));
+        if (untils.isEmpty() || earliest >= untils.last()) {
+            return Optional.empty();
+        }
+        List<Link> counting = new ArrayList<>();
+        List<Match> removing = new ArrayList<>();
+        List<Match> passed = new ArrayList<>();
+        for (Link link : accepted.get()) {
+            List<Match> inDoubt = matches.concerning(link)
+                    .filter(match -> earliest < match.to() && !isOrderCertain(entry, time, match))
+                    .toList();
+            inDoubt.stream()
+                    .filter(match -> match.from() <= time && time < match.to())
+                    .findFirst()
+                    .ifPresentOrElse(removing::add, () -> counting.add(link));
+            inDoubt.stream().filter(match -> time >= match.to()).forEach(passed::add);
+        }
+        if (!removing.isEmpty()) {
+            return Optional.of(new Doubt(
+                    "retraction %s removes a link of it here. If that came after the retraction, it counted in the cluster that was backed up: try it again once the retraction is applied"
+                            .formatted(removing.getFirst().retraction()),
+                    counting));
+        }
+        return passed.stream()
+                .findFirst()
+                .map(match -> new Doubt(
+                        "it counts here, since it seems to have come after retraction %s. If windows were late then, the cluster that was backed up had removed it"
+                                .formatted(match.retraction()),
+                        counting));
+    }
+
+    /** A window waits for a record that Kafka has, but for no longer than the hold. */
+    private boolean isOrderCertain(Entry entry, long time, Match match) {
+        if (time >= match.until()) {
+            return entry.timestamp() > match.until() + grace.plus(maxHold).toMillis();
+        }
+        boolean isByBroker = entry.record().timestampType() == TimestampType.LOG_APPEND_TIME;
+        return (isByBroker && entry.timestamp() < match.until()) || wasReadBefore(entry, match.until());
+    }
+
+    /** Tells whether the backup shows that the original gave a record's links no time from {@code until} on. */
+    private boolean wasReadBefore(Entry entry, long until) {
+        return knownStamps.computeIfAbsent(entry.record().partition(), stampsOf::apply).stream()
+                .anyMatch(bound -> bound.covers(entry) && bound.time() <= until);
     }
 }

@@ -49,11 +49,19 @@ final class Takeover {
             Topics topics,
             Commits commits,
             RecordParser parser,
+            RestoredRetractions retractions,
             SourceSettings settings) {
         Delivery deliveryOf(Memos memos, int partition) {
             long heldTime = closer.watermark().timeHeldBy(partition);
             return new Delivery(
-                    memos, parser, closer.cluster(), closer.clock(), closer.isLive(), settings.restamps(), heldTime);
+                    memos,
+                    parser,
+                    closer.cluster(),
+                    closer.clock(),
+                    closer.isLive(),
+                    settings.restamps(),
+                    retractions,
+                    heldTime);
         }
     }
 
@@ -284,7 +292,7 @@ final class Takeover {
                 .with(floors)
                 .with(rejections)
                 .with(times);
-        new MissedLinks(means, memos, records).makeUp(bookmark);
+        new MissedLinks(means, partition, memos, records).makeUp(bookmark);
         return new Start(log, memos, bookmark, owed, lost, hasLostRecords);
     }
 

@@ -406,6 +406,7 @@ class ChangedLogTest extends SourceFixture {
                     topics,
                     old,
                     parser,
+                    RestoredRetractions.NONE,
                     settings);
             Memos memos = new Memos(keys, 0);
             LastBatch last = new LastBatch(means, means.deliveryOf(memos, 0), partition, probe.recordsOf(partition));

@@ -99,6 +99,28 @@ class ContentsTest extends SourceFixture {
     }
 
     @Test
+    void norCanOneThatReturnsAsAStaticMember() throws Exception {
+        kafka.put("group.instance.id", "first");
+        produce(0, 0, 1, 0);
+        Running first = start(NEVER, NEVER);
+        await(() -> committedOffsets() == 1);
+        kafka.put("group.instance.id", "second");
+        Running second = start(NEVER, NEVER);
+        await(() -> second.source().stats().partitions() > 0
+                && first.source().stats().partitions() > 0);
+        second.stop();
+        tagParser = parser.ofFields(List.of("src", "device"));
+
+        Running other = start(NEVER, NEVER);
+        while (!other.task().isDone()) {
+            assertThat(other.source().stats().partitions()).isZero();
+            Thread.sleep(20);
+        }
+
+        assertThatItStops(other).hasMessageContaining("--group of its own");
+    }
+
+    @Test
     void aSourceOfTagsDoesNotGoOnFromTheOffsetsOfLinks() throws Exception {
         produce(0, 0, 1, 0);
         readUpTo(1);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.client.Link;
 import dev.windlass.knownbugs.KnownBug;
+import dev.windlass.server.backup.SavedTurns;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -119,6 +120,56 @@ class FieldSearchTest extends SourceFixture {
         }
         readUpTo(8);
         assertThat(cluster.accepted()).containsExactlyInAnyOrder("a", "b", "c", "d", "e", "f", "g");
+    }
+
+    @Test
+    void soTheyDoAfterTwoRestores() throws Exception {
+        write("{'payee': 'a', 'card': 'c'}", "{'payee': 'b'}");
+        parser = new Spokes("payee", "crad");
+        readUpTo(2);
+        restore(0, cluster.backUp(0), 0);
+        write("{'payee': 'late'}");
+        readUpTo(3);
+        restore(1, cluster.backUp(1), 3);
+
+        for (int records = 4; records <= 5; records++) {
+            parser = new Spokes("payee", "card");
+            write("{'payee': 'late'}");
+            readUpTo(records);
+        }
+
+        assertThat(deadLetters((int) letterCount()))
+                .filteredOn(letter -> letter.startsWith("partial"))
+                .singleElement()
+                .asString()
+                .contains(topic + "/0/0 ");
+    }
+
+    @Test
+    void aBackupWithoutTheListsStopsASourceWithAFieldThatItsGroupHadNotSeen() throws Exception {
+        write("{'payee': 'a', 'card': 'c'}");
+        parser = new Spokes("payee", "crad");
+        readUpTo(1);
+        var turns =
+                cluster.backUp(0).turns().stream().filter(saved -> !saved.name().endsWith("-parts"));
+        restore(0, new SavedTurns(true, turns.toList()), 1);
+        write("{'payee': 'f', 'card': 'g'}");
+
+        parser = new Spokes("payee", "card");
+        Running running = start(NEVER, NEVER);
+        sources.remove(running);
+        await(() -> running.task().isDone() || committedOffsets() == 2);
+        running.source().stop();
+
+        assertThatItStops(running).hasMessageContainingAll("'card' of --link", "--from offsets");
+        believesOffsets = true;
+        readUpTo(2);
+    }
+
+    private void restore(long window, SavedTurns backup, long resetTo) throws Exception {
+        cluster.restore(window, backup);
+        admin.deleteConsumerGroups(List.of(group)).all().get();
+        commit(resetTo, "");
     }
 
     /** Like a source of release 0.5.0, the first parser leaves no list of its fields. */

@@ -4,9 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.client.Batch;
 import dev.windlass.knownbugs.KnownBug;
-import dev.windlass.server.backup.SavedTurns;
 import java.time.Duration;
-import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 
 /** Each test asserts what should happen. */
@@ -30,21 +28,6 @@ class OpenKafkaBugsTest extends SourceFixture {
         assertThat(cluster.firstOpenWindow())
                 .as("the first open window")
                 .isLessThanOrEqualTo(2 * hour / ModelCluster.WINDOW_MILLIS);
-    }
-
-    /** The first cluster's manual clock followed the present, which its backup does not tell. */
-    @Test
-    @KnownBug(fails = "the changes in window 1")
-    void aChangeOfATagIsNotDatedBackAfterABackupOfTheManualClock() throws Exception {
-        tagParser = new ContentsTest.SignedAccounts();
-        producer.send(new ProducerRecord<>(topic, 0, 1_000L, null, "+1")).get();
-        producer.send(new ProducerRecord<>(topic, 0, 9_000L, null, "+9")).get();
-        cluster.restore(0, SavedTurns.NONE);
-
-        start(NEVER, NEVER);
-        await(() -> committedOffsets() > 0);
-
-        assertThat(cluster.accepted()).as("the changes in window 1").containsExactly("+1");
     }
 
     /** The cluster has room only for links of its first open window, whatever that window waits for. */

@@ -255,6 +255,16 @@ class RestoredClusterTest extends SourceFixture {
     }
 
     @Test
+    void aBackupWithNoPlaceMayLackAnyRecordThatKafkaHasDeleted() throws Exception {
+        produce(0, 0, 2, 1_000);
+        cluster.restore(0, SavedTurns.UNKNOWN);
+        deleteBefore(1);
+        commit(1, "");
+
+        assertThatItStopsBeforeOffset(2, "deleted offsets 0 to 0");
+    }
+
+    @Test
     void aLateResetIsNoticedThoughTheBackupHasNoPlace() throws Exception {
         produce(0, 0, 1, 0);
         produce(0, 1, 4, 1_000);
@@ -330,6 +340,7 @@ class RestoredClusterTest extends SourceFixture {
 
     private void assertThatItAsksBeforeSkipping() throws Exception {
         Running running = start(NEVER, NEVER);
+        sources.remove(running);
         await(() -> running.task().isDone() || committedOffsets() == 5);
         assertThat(running.task().isDone()).as("whether it stopped").isTrue();
         assertThatItStops(running).hasMessageContainingAll("backup lacks", "--from offsets");

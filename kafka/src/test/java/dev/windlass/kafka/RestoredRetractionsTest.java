@@ -2,7 +2,6 @@ package dev.windlass.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.windlass.knownbugs.KnownBug;
 import dev.windlass.server.backup.SavedTurns;
 import java.time.Duration;
 import java.util.List;
@@ -65,13 +64,68 @@ class RestoredRetractionsTest extends SourceFixture {
         assertThat(replay()).containsExactly("1@5000");
     }
 
-    /** The first cluster read it after window 4 had closed. */
+    /** The first cluster may have read it before window 4 closed, or after that. */
     @Test
-    @KnownBug(fails = "the link that came after the retraction")
-    void soIsOneWhoseRecordHasOnlyItsOwnTime() throws Exception {
+    void oneWhoseRecordHasOnlyItsOwnTimeGetsALetterThatBringsItBack() throws Exception {
         write(500, 500);
+        write(5_000, 5_000);
 
-        assertThat(replay()).as("the link that came after the retraction").containsExactly("1@5000");
+        assertThat(replay()).containsExactly("1@1000", "2@5000");
+        assertThat(inDoubt()).singleElement().asString().contains("/0/1 ", "removes a link of it here");
+
+        cluster.closeBefore(6);
+        var letter = letters((int) letterCount()).getLast();
+        producer.send(new ProducerRecord<>(topic, 0, letter.key(), letter.value(), letter.headers()))
+                .get();
+        written++;
+        assertThat(replay()).endsWith("1@6000");
+        assertThat(inDoubt()).hasSize(1);
+    }
+
+    @Test
+    void soDoesOneThatIsMovedPastItWhileWindowsMayHaveWaited() throws Exception {
+        write(500, 9_000);
+        write(500, 2 * NEVER.toMillis());
+
+        assertThat(replay()).containsExactly("1@5000", "2@5000");
+        assertThat(inDoubt()).singleElement().asString().contains("/0/1 ", "counts here");
+    }
+
+    @Test
+    void butNoneThatTheBackupShowsToHaveComeFirst() throws Exception {
+        cluster.retractedUntil = List.of();
+        write(1_500, 1_500);
+        write(500, 9_000);
+        replay();
+        SavedTurns backup = cluster.backUp(0);
+        write(500, 500);
+        cluster.restore(0, backup);
+        cluster.retractedUntil = List.of(5_000L);
+        resetTo(0);
+
+        assertThat(replay()).containsExactly("1@1500", "2@1000", "3@1000");
+        assertThat(inDoubt()).singleElement().asString().contains("/0/3 ");
+    }
+
+    @Test
+    void aSuccessorWritesTheLetterOfABatchWhoseVerdictWasLost() throws Exception {
+        write(500, 500);
+        cluster.losesReply = () -> !cluster.accepted().isEmpty();
+        Running first = start(IDLE_AFTER, NEVER);
+        await(() -> !cluster.accepted().isEmpty());
+        first.stop();
+        cluster.losesReply = () -> false;
+
+        assertThat(replay()).containsExactly("1@1000");
+        assertThat(inDoubt()).singleElement().asString().contains("/0/1 ");
+    }
+
+    /** Returns the origin and the detail of each letter as unconfirmed. */
+    private List<String> inDoubt() throws Exception {
+        return letters((int) letterCount()).stream()
+                .filter(letter -> header(letter, "reason").equals("unconfirmed"))
+                .map(letter -> header(letter, "origin") + " " + header(letter, "detail"))
+                .toList();
     }
 
     @Test

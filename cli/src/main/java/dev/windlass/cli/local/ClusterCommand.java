@@ -104,8 +104,12 @@ public final class ClusterCommand implements Callable<Integer> {
             cluster.setZones(zones != null ? zones : directory.readZones());
             PendingOptions pending = earlier.plus(options.named(), stored.orElse(settings), settings, copies);
             cluster.setNamedOptions(pending.options());
+            cluster.setAwaitsRestore(options.awaitsRestore());
             cluster.stopAtExit(() -> {});
             cluster.start();
+            for (SettingsCopy copy : copies) {
+                copy.noteNewRun();
+            }
             // Only now that the settings are stored, or it would defend the last run's values against newer ones.
             directory.writePendingOptions(pending);
             System.err.printf(

@@ -12,6 +12,7 @@ import dev.windlass.cluster.RareLog;
 import dev.windlass.cluster.disk.DurableFiles;
 import dev.windlass.server.node.PidFile;
 import dev.windlass.server.node.Settings;
+import dev.windlass.server.node.SettingsOptions;
 import dev.windlass.server.security.Credentials;
 import dev.windlass.text.CommandFailure;
 import java.io.IOException;
@@ -50,6 +51,7 @@ final class LocalCluster {
     private List<Node> listed = List.of();
     private int zones;
     private Set<String> namedOptions = Set.of();
+    private boolean awaitsRestore;
     private volatile LocalNodes nodes;
     private volatile boolean stopped;
 
@@ -70,6 +72,11 @@ final class LocalCluster {
     /** Has the nodes given these options even where they have their defaults. Call it before {@link #start}. */
     synchronized void setNamedOptions(Set<String> named) {
         namedOptions = named;
+    }
+
+    /** Has a new cluster refuse writes until its restore. Call it before {@link #start}. */
+    synchronized void setAwaitsRestore(boolean awaits) {
+        awaitsRestore = awaits;
     }
 
     List<URI> urls() {
@@ -278,6 +285,9 @@ final class LocalCluster {
         }
         if (zones > 0) {
             command.addAll(List.of("--zone", "zone-" + node.id() % zones));
+        }
+        if (awaitsRestore) {
+            command.add(SettingsOptions.AWAIT_RESTORE);
         }
         command.addAll(settings.arguments(namedOptions));
         return command;

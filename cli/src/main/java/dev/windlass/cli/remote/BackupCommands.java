@@ -103,13 +103,23 @@ public final class BackupCommands {
         @Parameters(paramLabel = "DIR", description = "The backup's folder.")
         private Path folder;
 
+        @Option(
+                names = "--keep-tokens",
+                description = "Restores although the cluster has its original's credentials. First revoke here any"
+                        + " first token that was revoked after the backup.")
+        private boolean keepsTokens;
+
         @Override
         void transfer(BackupClient cluster, int nodes) throws IOException, InterruptedException {
             BackupFolder files = new BackupFolder(folder);
             BackupFolder.Verified backup = verify(files, err());
             Description description = backup.description();
             byte[] json = description.toCompactJson();
-            cluster.beginRestore(backup.id(), json);
+            if (keepsTokens) {
+                cluster.beginRestoreKeepingTokens(backup.id(), json);
+            } else {
+                cluster.beginRestore(backup.id(), json);
+            }
             // A list mostly waits for syncs, which several can share.
             partitions(8 * nodes, "Restored")
                     .forEachWatchlist(description, list -> cluster.loadWatchlist(backup.id(), files.watchlist(list)));

@@ -36,7 +36,9 @@ class RestoredTokensIT {
 
         try (RunningCluster cluster =
                 RunningCluster.create(restored, 1, "--secure", "--for-backup", backup.toString())) {
-            windlass(cluster, "restore", backup);
+            assertThat(launch(cluster, "restore", backup).failure())
+                    .contains("credentials", "first-ingest", "--keep-tokens");
+            windlass(cluster, "restore", backup, "--keep-tokens");
 
             // The revocation is stored at once, and only a node's own list may lag.
             assertThat(cluster.ask(0, node -> node.get("/v1/tokens")).text())
@@ -52,12 +54,15 @@ class RestoredTokensIT {
     }
 
     private static void windlass(RunningCluster cluster, Object... arguments) throws IOException {
+        launch(cluster, arguments).output();
+    }
+
+    private static Launch launch(RunningCluster cluster, Object... arguments) throws IOException {
         Map<String, String> environment = Map.of(
                 "WINDLASS_URL", "https://127.0.0.1:" + cluster.port(),
                 "WINDLASS_CA", CREDENTIALS + "/ca.pem",
                 "WINDLASS_TOKEN", firstToken(cluster, "admin"));
-        Launch.startWith(environment, Launch.LAUNCHER, cluster.directory(), arguments)
-                .output();
+        return Launch.startWith(environment, Launch.LAUNCHER, cluster.directory(), arguments);
     }
 
     private static String firstToken(RunningCluster cluster, String role) throws IOException {

@@ -45,6 +45,7 @@ class BackupFolderTest {
             List.of("case"),
             List.of(),
             List.of(),
+            List.of(),
             IdRule.LITERAL,
             SavedTurns.NONE,
             new TreeMap<>(),
@@ -96,8 +97,8 @@ class BackupFolderTest {
 
     @Test
     void aNewerFormatIsRefusedWhateverElseItHolds() throws IOException {
-        Files.writeString(folder.root().resolve("backup.json"), "{\"format\": 7, \"other\": true}");
-        assertThat(verify().err()).contains("has format 7, and this release of Windlass reads format 6");
+        Files.writeString(folder.root().resolve("backup.json"), "{\"format\": 8, \"other\": true}");
+        assertThat(verify().err()).contains("has format 8, and this release of Windlass reads format 7");
     }
 
     @Test

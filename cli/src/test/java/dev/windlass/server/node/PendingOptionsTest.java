@@ -32,7 +32,7 @@ class PendingOptionsTest {
 
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 3})
-    void theLastValueGivenHoldsHoweverManyNodesTookAnEarlierOne(int took) {
+    void theLastValueGivenHoldsHoweverManyNodesTookAnEarlierOne(int took) throws IOException {
         run("--keep=10");
         nodes.subList(0, took).forEach(node -> node.write(lastRun));
         run("--keep=90");
@@ -42,7 +42,7 @@ class PendingOptionsTest {
     }
 
     @Test
-    void whatAllNodesWereGivenSinceWins() {
+    void whatAllNodesWereGivenSinceWins() throws IOException {
         run("--keep=10");
         nodes.forEach(node -> node.write(given("--keep=90 --grace=1s")));
 
@@ -50,7 +50,15 @@ class PendingOptionsTest {
     }
 
     @Test
-    void aDefaultThatWasNamedIsGivenToTheNodesAgain() {
+    void soDoesTheOldValueIfAllNodesWereStartedWithItSince() throws IOException {
+        run("--keep=10");
+        nodes.forEach(node -> node.write(given("--keep=50")));
+
+        assertThat(run("")).isEqualTo(given("--keep=50"));
+    }
+
+    @Test
+    void aDefaultThatWasNamedIsGivenToTheNodesAgain() throws IOException {
         run("--future-windows=8");
 
         assertThat(run("").arguments(pending.options())).containsSequence("--future-windows", "8");
@@ -63,9 +71,12 @@ class PendingOptionsTest {
                 .hasMessageContaining("the file is damaged");
     }
 
-    private Settings run(String arguments) {
+    private Settings run(String arguments) throws IOException {
         Settings before = SettingsCopy.latest(lastRun, pending, nodes);
         lastRun = options(arguments).forResuming(before, 3);
+        for (SettingsCopy node : nodes) {
+            node.noteNewRun();
+        }
         pending = PendingOptions.fromJson(
                 pending.plus(options(arguments).named(), before, lastRun, nodes).toJson(), "the file");
         return lastRun;

@@ -110,6 +110,12 @@ public final class Backups {
         return node.fibers().enter(() -> node.view().progress()).isRestoring();
     }
 
+    /** Tells whether the cluster has been set aside for a backup, as far as this node has heard. That is never undone. */
+    public boolean hasBegunRestore() {
+        Origin origin = node.fibers().enter(() -> node.view().progress()).origin();
+        return origin != null && origin.empty();
+    }
+
     /**
      * Returns the window of the backup that this cluster started from, if any. That is settled once a window is published, and until this
      * node has heard of one, it throws.

@@ -11,6 +11,7 @@ import dev.windlass.text.Durations;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.stream.Collectors;
 import tools.jackson.core.JacksonException;
@@ -28,6 +29,7 @@ import tools.jackson.databind.node.ObjectNode;
  * @param savedWatchlists the names of the others, each of which has a file
  * @param columns all that the cluster's jobs have had. None for a job without records, and before format 4
  * @param revokedTokens the hashes of revoked first tokens. In any format it may be missing, and 0.3.0 passes over it
+ * @param firstTokens the hashes of all first tokens that the cluster has known. Before format 7 it is empty, and tells nothing
  * @param ids the doubtful ids that the cluster took, which were all before format 5
  * @param topics how far Kafka sources had read, which is not known before format 6
  * @param limits the cluster's other settings by their options, such as {@code --keep}. None before format 6
@@ -47,11 +49,12 @@ public record Description(
         List<String> savedWatchlists,
         List<ColumnPlaces.Place> columns,
         List<String> revokedTokens,
+        List<String> firstTokens,
         IdRule ids,
         SavedTurns topics,
         SortedMap<String, Long> limits,
         List<String> settingWarnings) {
-    public static final int FORMAT = 6;
+    public static final int FORMAT = 7;
 
     /** The stored form has it once, and not again in the commit. */
     private static final String GRACE = "grace_millis";
@@ -59,6 +62,8 @@ public record Description(
     private static final String LIMITS = "limits";
 
     private static final String REVOKED = "revoked_tokens";
+
+    private static final String FIRST_TOKENS = "first_tokens";
 
     private static final String WARNINGS = "setting_warnings";
     private static final String TOPICS = "topics";
@@ -100,6 +105,9 @@ public record Description(
             if (tree instanceof ObjectNode fields && format < 6) {
                 fields.set(TOPICS, MAPPER.valueToTree(SavedTurns.UNKNOWN));
             }
+            if (format < 7) {
+                tree.withArrayProperty(FIRST_TOKENS);
+            }
             tree.withObjectProperty(LIMITS);
             tree.withArrayProperty(REVOKED);
             tree.withArrayProperty(WARNINGS);
@@ -128,6 +136,9 @@ public record Description(
         if (format < 6) {
             tree.remove(List.of(TOPICS, LIMITS));
         }
+        if (format < 7) {
+            tree.remove(FIRST_TOKENS);
+        }
         if (revokedTokens.isEmpty()) {
             tree.remove(REVOKED);
         }
@@ -152,10 +163,16 @@ public record Description(
                 names,
                 columns,
                 revokedTokens,
+                firstTokens,
                 ids,
                 topics,
                 limits,
                 settingWarnings);
+    }
+
+    /** Returns nothing if the backup does not tell. */
+    public Optional<List<String>> knownFirstTokens() {
+        return format < 7 ? Optional.empty() : Optional.of(firstTokens);
     }
 
     public SavedLists lists() {
@@ -182,6 +199,7 @@ public record Description(
         options.addAll(List.of("--window", Durations.format(Duration.ofMillis(shape.windowMillis()))));
         options.addAll(List.of("--grace", Durations.format(Duration.ofMillis(graceMillis))));
         options.addAll(List.of("--partitions", Integer.toString(shape.partitions()), "--clock", "manual"));
+        options.add("--await-restore");
         limits.forEach((option, limit) -> options.addAll(List.of(option, limit.toString())));
         options.addAll(ids.arguments());
         return options.stream().map(Description::forShell).collect(Collectors.joining(" "));

@@ -31,6 +31,7 @@ import java.util.stream.Stream;
  *   <li>{@code PREFIX PARTITION-milestone-N} is a ring of places. Each one's turn is the window that the cluster chose for the next records.
  *   <li>{@code PREFIX PARTITION-reach-N} is another. Each one's turn is the latest window in which the next batch had a link.
  *   <li>{@code PREFIX fields} tells which fields the group has seen in any record.
+ *   <li>{@link LinkFields} has the keys that tell with which fields each partition was read.
  * </ul>
  *
  * Only a source understands a place.
@@ -40,6 +41,7 @@ import java.util.stream.Stream;
  */
 public record TopicPlaces(Function<String, KeyState> keys, long window, long windowMillis) {
     private static final String LATER_REACH = "-later-reach";
+    private static final String LATER_STAMPS = "-later-stamps";
 
     /** With a topic's id, it names the writer of the newest group that has places in that topic. Those of tags are apart. */
     private static final String TOPIC = "kafka-topic-";
@@ -78,6 +80,12 @@ public record TopicPlaces(Function<String, KeyState> keys, long window, long win
 
     private record Partition(String name, boolean readsTags) {}
 
+    /** Tells whether any source has listed its group, which is the first thing that it stores. */
+    public static boolean hasAnyReader(Function<String, KeyState> keys) {
+        return Stream.of(READERS + 0, Submission.orderedKey(READERS + 0))
+                .anyMatch(key -> keys.apply(key).turn().number() > 0);
+    }
+
     /**
      * Returns what a backup of the window keeps: each partition's place, a group of each topic, and the list of the groups that windows wait for.
      *
@@ -112,15 +120,21 @@ public record TopicPlaces(Function<String, KeyState> keys, long window, long win
             if (fields.number() > 0) {
                 all.put(name, new Saved(name, window + 1, fields.memo()));
             }
+            if (!reader.readsTags()) {
+                Saved parts = new LinkFields(keys, reader.prefix())
+                        .save((int) Math.min(MAX_PARTITIONS, reader.partitions()), inherited, window + 1);
+                all.put(parts.name(), parts);
+            }
         }
         inherited.turns().stream()
                 .filter(saved -> !saved.name().startsWith(READERS))
                 .forEach(saved -> all.putIfAbsent(saved.name(), saved));
         List<Saved> fitting = new ArrayList<>();
         long chars = 0;
-        // No record is lost without the later reaches, so they are left out first.
+        // No record is lost without the later reaches and stamps, so they are left out first.
         Map<Boolean, List<Saved>> byNeed = all.values().stream()
-                .collect(Collectors.partitioningBy(saved -> !saved.name().endsWith(LATER_REACH)));
+                .collect(Collectors.partitioningBy(saved ->
+                        !saved.name().endsWith(LATER_REACH) && !saved.name().endsWith(LATER_STAMPS)));
         List<Saved> needed = byNeed.getOrDefault(true, List.of());
         for (Saved saved : Stream.concat(needed.stream(), byNeed.getOrDefault(false, List.of()).stream())
                 .toList()) {
@@ -178,10 +192,9 @@ public record TopicPlaces(Function<String, KeyState> keys, long window, long win
         String settled =
                 placeOf(before.number() > 0 && before.number() < latest.turn().number() ? before : latest.turn());
         Verdict verdict = latest.verdict();
-        boolean isLater = verdict != null && verdict.fromTime() / windowMillis > window;
-        String place = new Later(new Ring(partition, "-milestone-", MILESTONE_KEYS))
-                .firstPlace()
-                .orElse(isLater ? settled : placeOf(latest.turn()));
+        long lastOpen = verdict == null ? window : verdict.fromTime() / windowMillis;
+        Later stamps = new Later(new Ring(partition, "-milestone-", MILESTONE_KEYS));
+        String place = stamps.firstPlace().orElse(lastOpen > window ? settled : placeOf(latest.turn()));
         if (partition.readsTags()) {
             return List.of(new Saved(partition.name() + SavedTurns.OF_TAGS, window + 1, place));
         }
@@ -192,7 +205,12 @@ public record TopicPlaces(Function<String, KeyState> keys, long window, long win
                         partition.name() + "-reach",
                         window + 1,
                         reach.firstPlace().orElse(settled)),
-                new Saved(partition.name() + LATER_REACH, window + 1, reach.windowsBefore(settled)));
+                new Saved(partition.name() + LATER_REACH, window + 1, reach.windowsBefore(settled)),
+                new Saved(
+                        partition.name() + LATER_STAMPS,
+                        window + 1,
+                        stamps.windowsBefore(settled) + stamps.lastWindow(lastOpen) + "=" + placeOf(latest.turn())
+                                + ";"));
     }
 
     private static String placeOf(Turn batch) {
@@ -241,6 +259,11 @@ public record TopicPlaces(Function<String, KeyState> keys, long window, long win
                     .append(settled)
                     .append(';')
                     .toString();
+        }
+
+        /** Returns the latest of them, or another window if that is later. */
+        long lastWindow(long other) {
+            return count == 0 ? other : Math.max(other, at(count - 1).number());
         }
 
         private boolean mayLackSome() {

@@ -55,7 +55,7 @@ public record BackupParts(Backend backend) {
                 get("/v1/backup/partitions/{partition}", ADMIN, lanes.backups(), this::page)
                         .taking("window", "position"),
                 post("/v1/restore", ADMIN, lanes.backups(), this::beginRestore)
-                        .taking("backup")
+                        .taking("backup", "tokens")
                         .withBody(),
                 get("/v1/restore/partitions/{partition}", ADMIN, lanes.backups(), this::wanted)
                         .taking("backup"),
@@ -89,6 +89,7 @@ public record BackupParts(Backend backend) {
                 lists.inFiles(),
                 columns,
                 backend.revocations().save(),
+                backend.revocations().firstTokens(),
                 backend.ids(),
                 topicsAt(head.window()),
                 backend.stored().limits(),
@@ -132,6 +133,13 @@ public record BackupParts(Backend backend) {
         requireFit(description);
         Optional<BackedUpLists.Step> restoreLists = lists().map(kept -> kept.prepareRestore(description.lists(), call));
         backend.revocations().requireSpared(call.user(), description.revokedTokens());
+        if (!backend.backups().hasBegunRestore()) {
+            requireNoSource();
+        }
+        if (call.parameter("tokens", BackupParts::checkKeep).isEmpty()) {
+            backend.revocations()
+                    .requireOtherCredentials(description.knownFirstTokens().orElse(null), description.revokedTokens());
+        }
         backend.backups().beginRestore(backupId(call), description.head());
         Requester caller = Requester.CURRENT.orElse(() -> {});
         // A copy of this call that was stuck until the restore had ended must not undo what was changed since.
@@ -174,6 +182,8 @@ public record BackupParts(Backend backend) {
     void finishRestore(Call call, Reply reply) throws InterruptedException {
         Description description = description(call);
         if (backend.isRestoring()) {
+            // One may have got in just as the restore began.
+            requireNoSource();
             lists().ifPresent(kept -> kept.requireRestored(description.lists()));
             if (!description.revokedTokens().isEmpty()) {
                 var _ = backend.backups().windowBeingRestored(backupId(call));
@@ -182,6 +192,22 @@ public record BackupParts(Backend backend) {
         }
         backend.backups().finishRestore(backupId(call), description.head());
         reply.json(Map.of("window", description.window()));
+    }
+
+    /** What a source has stored here would be taken for its progress, in place of the backup's. */
+    private void requireNoSource() {
+        if (TopicPlaces.hasAnyReader(backend.engine()::stateOf)) {
+            throw new Problem(
+                    409,
+                    "A Kafka source has run against this cluster. A restore needs a new cluster: start one with --for-backup or --await-restore, which keep sources waiting");
+        }
+    }
+
+    private static String checkKeep(String text) {
+        if (!text.equals("keep")) {
+            throw new IllegalArgumentException("it can only be keep");
+        }
+        return text;
     }
 
     private void requireFit(Description backup) {

@@ -51,6 +51,11 @@ public interface ClusterSettings {
         return new TreeMap<>();
     }
 
+    /** Tells whether the cluster was created to have a backup restored into it, whether or not that has happened. */
+    default boolean isForRestore() {
+        return false;
+    }
+
     /** Stores a backup's settings as the cluster's. Options that the nodes were given count as changes to those. */
     default void restore(Description backup) throws InterruptedException {}
 }

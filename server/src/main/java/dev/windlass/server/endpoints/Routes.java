@@ -39,10 +39,11 @@ public final class Routes {
                 backend, Stream.concat(routes, ofJobs).flatMap(List::stream).toList());
     }
 
-    /** Returns routes that take no call which was given up, or was meant for another cluster. */
+    /** Returns routes that take no call which was given up, comes before an awaited restore, or was meant for another cluster. */
     public static List<Route> guarded(Backend backend, List<Route> routes) {
         return routes.stream()
                 .map(new Changes(backend)::guarding)
+                .map(new AwaitedRestore(backend)::guarding)
                 .map(new SameCluster(backend)::guarding)
                 .toList();
     }

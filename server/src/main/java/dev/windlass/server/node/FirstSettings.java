@@ -2,6 +2,7 @@ package dev.windlass.server.node;
 
 import dev.windlass.api.JobPlan;
 import dev.windlass.engine.Allowances;
+import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.coordinator.StoredShape;
 import dev.windlass.engine.platform.Metadata;
@@ -26,7 +27,14 @@ final class FirstSettings {
     /** What {@link #upgraded} gave when it was last asked. */
     private static final String UPGRADED_KEY = "server.settings-at-upgrade";
 
+    /** Exists if the cluster was founded for a restore. It is written before {@link #KEY}, so no node can miss it. */
+    private static final String FOR_RESTORE_KEY = "server.for-restore";
+
     private FirstSettings() {}
+
+    static boolean areForRestore(Metadata metadata) throws ExecutionException, InterruptedException {
+        return metadata.read(FOR_RESTORE_KEY).get().isPresent();
+    }
 
     /**
      * Carries into the record what nodes of 0.5.0 have changed since it was begun, as after a trial of this release on one node. They do not know the
@@ -81,6 +89,11 @@ final class FirstSettings {
             Settings first = CommandFailure.onBadInput(() -> options.forFounding(nodes));
             // A mistake in the job's name must not become the cluster's.
             options.forNode(first, nodes).job().load();
+            if (options.awaitsRestore()) {
+                requireManualClock(first);
+                var _ = metadata.compareAndSet(FOR_RESTORE_KEY, Metadata.ABSENT, new byte[] {1})
+                        .get();
+            }
             return metadata.compareAndSet(KEY, Metadata.ABSENT, first.toJson()).get()
                     ? Optional.of(founded(first, options))
                     : Optional.empty();
@@ -90,6 +103,13 @@ final class FirstSettings {
                 Settings.isFromBeforeTheRecord(stored.get())
                         ? SettingsRecord.of(upgraded(metadata, created, options), new Beginning(/* upgrade= */ true))
                         : founded(created, options));
+    }
+
+    private static void requireManualClock(Settings first) {
+        if (first.clock() != ClockMode.MANUAL) {
+            throw new CommandFailure(
+                    "A restore needs a cluster with --clock manual. Give --for-backup, or all the options that 'windlass verify-backup' prints");
+        }
     }
 
     /** To note each node's first start costs a write, which only another rule for ids needs. */

@@ -52,6 +52,7 @@ final class NodeSettings implements ClusterSettings {
     private final int node;
     private final SettingsOptions options;
     private final Supplier<Set<Integer>> members;
+    private final boolean isForRestore;
     private volatile InForce inForce;
     private volatile List<Choice> inherited = List.of();
     private int reportedVersion;
@@ -65,6 +66,7 @@ final class NodeSettings implements ClusterSettings {
         this.members = members;
         Known first = SettingsRegister.insist(
                 () -> readOrBegin(metadata, options, members.get().size()));
+        isForRestore = SettingsRegister.insist(() -> Optional.of(FirstSettings.areForRestore(metadata)));
         Settings wanted =
                 options.forNode(first.record.settings(), first.record.settings().nodes());
         JobPlan plan = wanted.job().load();
@@ -244,6 +246,11 @@ final class NodeSettings implements ClusterSettings {
                 option -> Optional.ofNullable(Choice.of(option, settings).value())
                         .ifPresent(value -> limits.put(option, Long.valueOf(value))));
         return limits;
+    }
+
+    @Override
+    public boolean isForRestore() {
+        return isForRestore;
     }
 
     @Override

@@ -18,13 +18,15 @@ public record SettingsCopy(Path data) {
         if (2 * copies.size() <= nodes.size()) {
             return lastRun;
         }
+        // Nodes that have started since have taken the last run's options, or were given others by hand.
+        boolean areCurrent = nodes.stream().allMatch(node -> Files.exists(node.signOfStart()));
         Settings latest = lastRun;
         for (Choice change : Choice.between(lastRun, copies.getFirst())) {
             List<Choice> all = copies.stream()
                     .map(copy -> Choice.of(change.option(), copy))
                     .distinct()
                     .toList();
-            if (!all.contains(Choice.of(change.option(), lastRun)) && !pending.replacesAny(all)) {
+            if (!all.contains(Choice.of(change.option(), lastRun)) && (areCurrent || !pending.replacesAny(all))) {
                 Settings before = latest;
                 latest = all.stream()
                         .map(each -> each.applyTo(before))
@@ -51,9 +53,23 @@ public record SettingsCopy(Path data) {
             if (!read().equals(Optional.of(settings))) {
                 DurableFiles.replace(file(), settings.toJson());
             }
+            if (!Files.exists(signOfStart())) {
+                DurableFiles.replace(signOfStart(), new byte[0]);
+            }
         } catch (IOException e) {
             LoggerFactory.getLogger(SettingsCopy.class).warn("Could not write {}: {}", file(), e.toString());
         }
+    }
+
+    /** Notes that a local cluster has begun a run, whose options this copy lacks until its node has started. */
+    public void noteNewRun() throws IOException {
+        if (Files.deleteIfExists(signOfStart())) {
+            DurableFiles.sync(data);
+        }
+    }
+
+    private Path signOfStart() {
+        return data.resolve("settings.current");
     }
 
     private Path file() {

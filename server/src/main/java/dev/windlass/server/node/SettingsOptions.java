@@ -25,6 +25,8 @@ import picocli.CommandLine.Option;
 
 /** The options for {@link Settings}. A wrong value is an {@link IllegalArgumentException}. */
 public final class SettingsOptions {
+    public static final String AWAIT_RESTORE = "--await-restore";
+
     private static final Duration DEFAULT_WINDOW = Duration.ofMinutes(1);
 
     @Option(names = "--window", paramLabel = "DURATION", description = "Length of a window. Fixed. Default: 1m.")
@@ -104,8 +106,11 @@ public final class SettingsOptions {
     @Option(
             names = "--for-backup",
             paramLabel = "DIR",
-            description = "Gives a new cluster the settings of a backup, ready for 'windlass restore'.")
+            description = "Gives a new cluster the settings of a backup, and implies " + AWAIT_RESTORE + ".")
     private @Nullable Path backup;
+
+    @Option(names = AWAIT_RESTORE, description = "Has a new cluster refuse all writes until 'windlass restore'.")
+    private boolean awaitsRestore;
 
     private enum Switch {
         ON,
@@ -123,6 +128,11 @@ public final class SettingsOptions {
     public Settings forResuming(Settings stored, int nodes) {
         jobOptions.requireValues(stored.job());
         return forNode(stored, nodes);
+    }
+
+    /** Tells whether a cluster that is founded with these options waits for a restore. */
+    public boolean awaitsRestore() {
+        return awaitsRestore || backup != null;
     }
 
     /** Returns the {@link Choice}s that these options make, be it of a default. */

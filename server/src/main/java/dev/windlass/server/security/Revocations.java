@@ -6,8 +6,12 @@ import dev.windlass.server.http.User;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
-/** Carries the revocations of first tokens through a backup. A new cluster with the old credentials takes those in again. */
+/**
+ * Keeps a restore from reviving a first token, which a new cluster with the old credentials takes in again. A backup carries the
+ * revocations that came before it. Of later ones only the operator knows.
+ */
 public final class Revocations {
     private final TokenRegister register;
     private final AtomicReference<Long> restoredAtNanos = new AtomicReference<>();
@@ -19,6 +23,40 @@ public final class Revocations {
     /** Returns the revoked tokens' hashes. */
     public List<String> save() throws InterruptedException {
         return register.read().revokedFirst();
+    }
+
+    /** Returns the hashes of all first tokens that the cluster has known, by which a restore recognizes its credentials. */
+    public List<String> firstTokens() throws InterruptedException {
+        return register.read().adopted();
+    }
+
+    /**
+     * Refuses a restore if a first token works here that the original may have revoked after the backup. One that the backup does not
+     * list counts too if it has replaced a listed one, since that may have happened in the original.
+     *
+     * @param ofOriginal null if the backup does not tell
+     */
+    public void requireOtherCredentials(@Nullable List<String> ofOriginal, List<String> revoked)
+            throws InterruptedException {
+        TokenList list = register.read();
+        List<String> working = list.tokens().stream()
+                .filter(token -> list.adopted().contains(token.sha256()) && !revoked.contains(token.sha256()))
+                .map(Token::name)
+                .toList();
+        boolean mayBeSame = ofOriginal == null
+                || list.adopted().stream()
+                        .anyMatch(hash ->
+                                ofOriginal.contains(hash) && !list.foreign().contains(hash));
+        if (mayBeSame && !working.isEmpty()) {
+            String cause = ofOriginal == null
+                    ? "A backup of 0.6.0 or earlier does not tell whether this cluster has the credentials of its original. If it has"
+                    : "This cluster has the credentials of the backup's original. So";
+            throw new Problem(
+                    409,
+                    ("%s a token that was revoked after the backup would work again. Start a cluster with new credentials. "
+                                    + "Or revoke here any of %s that was revoked since, and restore with --keep-tokens")
+                            .formatted(cause, String.join(", ", working)));
+        }
     }
 
     /** Refuses a restore that would shut out the one who runs it, and so perhaps every administrator. */

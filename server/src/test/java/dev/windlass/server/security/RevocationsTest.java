@@ -2,9 +2,9 @@ package dev.windlass.server.security;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.windlass.knownbugs.KnownBug;
 import dev.windlass.server.http.User;
 import java.io.IOException;
 import java.util.List;
@@ -14,6 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class RevocationsTest {
     private final Token first = new Token("first-admin", List.of(Role.ADMIN), 0, Secrets.hash(Secrets.create()));
+    private final Token other = new Token("first-admin", List.of(Role.ADMIN), 1, Secrets.hash(Secrets.create()));
     private final List<String> revoked = List.of(first.sha256());
     private final TokenRegister register = new TokenRegister(new FlakyMetadata());
     private final Revocations revocations = new Revocations(register.metadata());
@@ -118,19 +119,47 @@ class RevocationsTest {
                 .containsExactly(successor, made);
     }
 
-    /** The backup and the credentials are the same as without that revocation. */
     @Test
-    @KnownBug(fails = "the restored cluster's tokens")
-    void aFirstTokenThatWasRevokedAfterTheBackupStaysRevoked() throws InterruptedException {
+    void theOriginalsCredentialsAreRefusedSinceATokenMayHaveBeenRevokedAfterTheBackup() throws InterruptedException {
+        List<String> saved = backUpWith(first);
         register.update(list -> list.adopting(TokenList.of(List.of(first))));
-        List<String> saved = revocations.save();
-        register.update(list -> list.withoutFirst(revoked));
 
-        TokenRegister restored = new TokenRegister(new FlakyMetadata());
-        restored.update(list -> list.adopting(TokenList.of(List.of(first))));
-        new Revocations(restored.metadata()).restore(new User("ann", true), saved);
+        assertThatThrownBy(() -> revocations.requireOtherCredentials(saved, List.of()))
+                .hasMessageContainingAll("has the credentials", "first-admin", "--keep-tokens");
+    }
 
-        assertThat(restored.read().tokens()).as("the restored cluster's tokens").doesNotContain(first);
+    @Test
+    void soAreTheyOnceTheirTokensHaveBeenReplaced() throws InterruptedException {
+        List<String> saved = backUpWith(first);
+        register.update(list -> list.adopting(TokenList.of(List.of(other)).replacing(TokenList.of(List.of(first)))));
+
+        assertThatThrownBy(() -> revocations.requireOtherCredentials(saved, List.of()))
+                .hasMessageContaining("has the credentials");
+    }
+
+    @Test
+    void newCredentialsAreTakenAlsoWhenTheRestoreIsRepeated() throws InterruptedException {
+        List<String> saved = backUpWith(first);
+        register.update(list -> list.adopting(TokenList.of(List.of(other))));
+        revocations.restore(new User("first-admin", true), revoked);
+
+        assertThatCode(() -> revocations.requireOtherCredentials(saved, revoked))
+                .doesNotThrowAnyException();
+    }
+
+    @Test
+    void aBackupThatListsNoTokensNeedsConsentOnlyInASecuredCluster() throws InterruptedException {
+        revocations.requireOtherCredentials(null, List.of());
+        register.update(list -> list.adopting(TokenList.of(List.of(other))));
+
+        assertThatThrownBy(() -> revocations.requireOtherCredentials(null, List.of()))
+                .hasMessageContaining("0.6.0 or earlier");
+    }
+
+    private static List<String> backUpWith(Token token) throws InterruptedException {
+        TokenRegister original = new TokenRegister(new FlakyMetadata());
+        original.update(list -> list.adopting(TokenList.of(List.of(token))));
+        return new Revocations(original.metadata()).firstTokens();
     }
 
     @Test
