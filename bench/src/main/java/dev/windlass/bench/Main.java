@@ -12,6 +12,7 @@ import dev.windlass.bench.command.ManualCommand;
 import dev.windlass.bench.command.PreloadCommand;
 import dev.windlass.bench.command.ReadsCommand;
 import dev.windlass.bench.command.SizingCommand;
+import dev.windlass.bench.command.TimelineCommand;
 import dev.windlass.bench.command.VerifyCommand;
 import dev.windlass.bench.command.WallCommand;
 import dev.windlass.bench.command.WholeCommand;
@@ -42,6 +43,7 @@ import picocli.CommandLine.TypeConversionException;
             WholeCommand.class,
             ManualCommand.class,
             CpuCommand.class,
+            TimelineCommand.class,
             LinksCommand.class,
             WallCommand.class,
             FreshCommand.class,

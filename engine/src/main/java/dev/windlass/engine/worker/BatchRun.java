@@ -110,8 +110,10 @@ final class BatchRun {
         while (results.size() < records.length) {
             if (started < records.length && loops.size() < atOnce) {
                 startNext();
+                trace.noteDone(BatchTrace.Chore.TAKING_INPUT);
             } else if (loops.oldest().ended()) {
                 finishOldest();
+                trace.noteDone(BatchTrace.Chore.FINISHING);
             } else {
                 superstep();
             }
@@ -125,6 +127,7 @@ final class BatchRun {
             encodings.forEach(places(), this::changedBytes, place -> sync(List.of(place), news));
         }
         news.tellAndWait();
+        trace.noteDone(BatchTrace.Chore.TELLING_STANDBYS);
         trace.end();
         return new Report.Finished(batch.number(), results);
     }
@@ -361,7 +364,9 @@ final class BatchRun {
         }
         Map<Integer, CompletableFuture<Logged>> logged = new LinkedHashMap<>();
         entries.forEach((place, entry) -> logged.put(place, log(place).append(entry)));
+        trace.noteDone(BatchTrace.Chore.ENCODING);
         node.fibers().await(CompletableFuture.allOf(logged.values().toArray(CompletableFuture<?>[]::new)));
+        trace.noteDone(BatchTrace.Chore.SYNCING);
         for (int place : places) {
             log(place)
                     .noteSynced(

@@ -7,14 +7,24 @@ import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Logs, at the level debug, where this node's time in a batch has gone. */
+/** Logs, at the level debug, where this node's time in a batch has gone. {@code windlass bench timeline} reads these lines. */
 final class BatchTrace {
     private static final Logger LOG = LoggerFactory.getLogger(BatchTrace.class);
+
+    /** What a node does in a batch besides its supersteps. */
+    enum Chore {
+        TAKING_INPUT,
+        FINISHING,
+        ENCODING,
+        SYNCING,
+        TELLING_STANDBYS
+    }
 
     private final Batch batch;
     private final LongSupplier clock;
     private final long startedAt;
     private final StringBuilder supersteps = new StringBuilder();
+    private final long[] choreMillis = new long[Chore.values().length];
     private long lapStartedAt;
 
     BatchTrace(Batch batch, LongSupplier clock) {
@@ -22,6 +32,14 @@ final class BatchTrace {
         this.clock = clock;
         startedAt = clock.getAsLong();
         lapStartedAt = startedAt;
+    }
+
+    /** Counts the time since the last note as spent on that chore. */
+    @SuppressWarnings("EnumOrdinal")
+    void noteDone(Chore chore) {
+        if (LOG.isDebugEnabled()) {
+            choreMillis[chore.ordinal()] += lap();
+        }
     }
 
     void noteComputed() {
@@ -45,13 +63,14 @@ final class BatchTrace {
     void end() {
         if (LOG.isDebugEnabled()) {
             LOG.debug(
-                    "Pass {} of windows {} to {} took {} ms, with {} spare supersteps. Its end took {} ms. Computing+waiting:messages were{}",
+                    "Pass {} of windows {} to {} took {} ms, with {} spare supersteps."
+                            + " Input, finish, encoding, sync and standbys took {} ms. Computing+waiting:messages were{}",
                     batch.pass(),
                     batch.windows()[0],
                     batch.lastWindow(),
-                    clock.getAsLong() - startedAt,
+                    lapStartedAt - startedAt,
                     batch.spareTime().superstepsAfter(0),
-                    lap(),
+                    choreMillis,
                     supersteps);
         }
     }

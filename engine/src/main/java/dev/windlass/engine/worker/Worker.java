@@ -38,6 +38,7 @@ public final class Worker {
     private final StoreReach reach;
     private final SteadyClock clock;
     private @Nullable Attempt attempt;
+    private final WindowTrace trace = new WindowTrace();
     private final ReportParts parts = new ReportParts();
     private Report.@Nullable Answer reported;
     private boolean mayHaveNews;
@@ -108,6 +109,7 @@ public final class Worker {
     }
 
     private void follow(Directive directive) {
+        trace.noteHeard(directive.progress());
         parts.noteReceipt(directive.own().receipt());
         avoidUnhealthyNodes(directive);
         if (view.plan().epoch() > partitions.epoch()) {
@@ -208,6 +210,7 @@ public final class Worker {
                 attempt == null ? Report.Looping.IDLE : attempt.report(),
                 cut.isEmpty() ? partitions.trouble() : cut,
                 !cut.isEmpty());
+        trace.noteReported(work.input());
         if (evenWithoutNews
                 || reported == null
                 || reported.term() != view.term()
