@@ -19,7 +19,7 @@ import picocli.CommandLine.Spec;
 @Command(name = "timeline", description = "Reads the nodes' traces, and shows where the time of some windows went.")
 public final class TimelineCommand implements Callable<Integer> {
     @Spec
-    CommandSpec spec;
+    CommandSpec spec = CommandSpec.create();
 
     @Parameters(paramLabel = "LOG", arity = "1..*", description = "The log of each node.")
     Path[] logs = {};
