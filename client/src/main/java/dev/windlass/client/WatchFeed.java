@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,8 +37,10 @@ public final class WatchFeed implements AutoCloseable {
             @Nullable String previousLabel,
             long previousSize) {}
 
-    /** These windows, both included, expired unread or were made again after a restore. Rings may have changed in them. */
+    /** These windows, both included, expired unread, or may have been read from another cluster. Rings may have changed in them. */
     public record Gap(long from, long to) implements Event {}
+
+    private static final Pattern BOOKMARK = Pattern.compile("([0-9]{1,18})@([0-9a-f-]*)");
 
     private final Transport transport;
     private final Call call;
@@ -44,16 +48,30 @@ public final class WatchFeed implements AutoCloseable {
     private @Nullable Long position;
     private @Nullable String listNumber;
 
-    /** Whether the position may still be that of a cluster which this one has replaced. */
-    private boolean isInDoubt;
+    private String cluster = "";
 
-    WatchFeed(Transport transport, Call call, @Nullable Long fromWindow) {
+    /** The cluster that the first position is from, until a node has judged that. It is empty if nobody knows. */
+    private @Nullable String unjudgedOrigin;
+
+    WatchFeed(Transport transport, Call call, @Nullable Long fromWindow, String origin) {
         this.transport = transport;
         this.call = call;
         this.position = fromWindow;
-        this.isInDoubt = fromWindow != null && fromWindow > 0;
-        // A node's first block names the start and has no data. From here on, nothing can be missed.
-        var _ = take();
+        this.unjudgedOrigin = fromWindow != null && fromWindow > 0 ? origin : null;
+        if (fromWindow == null) {
+            // A node's first block names the start and has no data. From here on, nothing can be missed.
+            var _ = take();
+        } else {
+            stream = open();
+        }
+    }
+
+    static WatchFeed resume(Transport transport, Call call, String bookmark) {
+        Matcher parts = BOOKMARK.matcher(bookmark);
+        if (!parts.matches()) {
+            throw new IllegalArgumentException("This is no bookmark of a feed: " + bookmark);
+        }
+        return new WatchFeed(transport, call, Long.parseLong(parts.group(1)), parts.group(2));
     }
 
     /**
@@ -68,9 +86,14 @@ public final class WatchFeed implements AutoCloseable {
         return event.get();
     }
 
-    /** Returns the first window that has not been reported on. A feed that starts there continues this one. */
+    /** Returns the first window that has not been reported on. To go on after a restart, store the {@link #bookmark}. */
     public long position() {
         return Objects.requireNonNull(position);
+    }
+
+    /** Returns the position together with its cluster, for {@link Watchlist#resume}. */
+    public String bookmark() {
+        return position() + "@" + Objects.requireNonNullElse(unjudgedOrigin, cluster);
     }
 
     @Override
@@ -90,10 +113,7 @@ public final class WatchFeed implements AutoCloseable {
     private Optional<Event> take() {
         while (true) {
             if (stream == null) {
-                HttpResponse<InputStream> reply = transport.stream(call.with("window", position)
-                        .withHeader("Last-Event-ID", isInDoubt ? (position() - 1) + "@" : null));
-                stream = new BufferedReader(new InputStreamReader(reply.body(), UTF_8));
-                reply.headers().firstValue("Windlass-Watchlist").ifPresent(this::requireSameList);
+                stream = open();
             }
             try {
                 return parse(readBlock(stream));
@@ -101,6 +121,17 @@ public final class WatchFeed implements AutoCloseable {
                 close();
             }
         }
+    }
+
+    private BufferedReader open() {
+        String lastId = unjudgedOrigin == null ? null : (position() - 1) + "@" + unjudgedOrigin;
+        HttpResponse<InputStream> reply =
+                transport.stream(call.with("window", position).withHeader("Last-Event-ID", lastId));
+        BufferedReader opened = new BufferedReader(new InputStreamReader(reply.body(), UTF_8));
+        stream = opened;
+        reply.headers().firstValue("Windlass-Watchlist").ifPresent(this::requireSameList);
+        cluster = reply.headers().firstValue("Windlass-Cluster").orElse(cluster);
+        return opened;
     }
 
     private void requireSameList(String found) {
@@ -116,7 +147,9 @@ public final class WatchFeed implements AutoCloseable {
         if (block.containsKey("id")) {
             long next = Long.parseLong(block.get("id")) + 1;
             // A node repeats the start before it has judged it.
-            isInDoubt = isInDoubt && next == position() && !block.containsKey("data");
+            if (unjudgedOrigin != null && (next != position() || block.containsKey("data"))) {
+                unjudgedOrigin = null;
+            }
             position = next;
         }
         Class<? extends Event> type = "gap".equals(block.get("event")) ? Gap.class : Changes.class;

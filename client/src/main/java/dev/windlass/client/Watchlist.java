@@ -66,10 +66,19 @@ public final class Watchlist {
      * Starts to follow the list's events.
      *
      * @param fromWindow the first window to report on, or null for the next to be published. A number does not tell which cluster
-     *     it is from, so a restored cluster first reports a gap for the windows between its backup's and this one.
+     *     it is from, so the feed begins with a gap for the windows before it. {@link #resume} avoids that.
      */
     public WatchFeed follow(@Nullable Long fromWindow) {
-        return new WatchFeed(transport, Call.get(path + "/events").taking(KEEP_ALIVE), fromWindow);
+        return new WatchFeed(transport, events(), fromWindow, "");
+    }
+
+    /** Goes on from a {@link WatchFeed#bookmark}. If that is from another cluster, the feed begins with a gap. */
+    public WatchFeed resume(String bookmark) {
+        return WatchFeed.resume(transport, events(), bookmark);
+    }
+
+    private Call events() {
+        return Call.get(path + "/events").taking(KEEP_ALIVE);
     }
 
     private List<String> listFrom(Call call) {

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -76,13 +77,23 @@ public final class WindowReader {
      * @param links null if the path found has over 10,000
      * @param earliest whether each link is known to be the earliest that joined its two sides, as it is unless a release
      *     before 0.3.0 published its window
+     * @param unseen the ends that do not exist in the window, and so are connected to nothing
      */
-    public record Path(boolean connected, @Nullable List<Link> links, boolean earliest) {}
+    public record Path(boolean connected, @Nullable List<Link> links, boolean earliest, List<String> unseen) {
+        public Path {
+            unseen = Objects.requireNonNullElse(unseen, List.of());
+        }
+
+        public Path(boolean connected, @Nullable List<Link> links, boolean earliest) {
+            this(connected, links, earliest, List.of());
+        }
+    }
 
     /**
      * How a component came to be.
      *
-     * @param formedWindow when the first account of its main forerunner appeared, or null for a component of one
+     * @param formedWindow when the first account of its main forerunner appeared, or null for a component of one,
+     *     and where retractions have left that unknown
      * @param merges by the time of their links, newest first
      * @param more whether older merges were left out
      * @param earliest as for a {@link Path}
@@ -95,8 +106,13 @@ public final class WindowReader {
             boolean more,
             boolean earliest) {}
 
-    /** A component of the window before or a new account that joined another, and the link by which it joined. */
-    public record Arrival(long window, String label, long size, Link link) {}
+    /**
+     * A component of the window before or a new account that joined another, and the link by which it joined.
+     *
+     * @param size how many of its accounts are left in it, or null if retractions may have taken some and it is too large to count
+     */
+    public record Arrival(
+            long window, String label, @Nullable Long size, Link link) {}
 
     /** An account and the smallest id in its component. */
     public record Label(String account, String label) {}

@@ -61,7 +61,8 @@ public sealed interface Result {
     record Ranked(int label, long size, long growth) {}
 
     record Path(
-            int from, int to, boolean connected, @Nullable List<Hop> links, boolean earliest) implements Result {}
+            int from, int to, boolean connected, @Nullable List<Hop> links, boolean earliest, List<Integer> unseen)
+            implements Result {}
 
     /** How an account's ring came to be, newest merge first. */
     record RingHistory(
@@ -74,7 +75,7 @@ public sealed interface Result {
             boolean earliest)
             implements Result {}
 
-    record Joined(long window, int label, long size, Hop link) {}
+    record Joined(long window, int label, @Nullable Long size, Hop link) {}
 
     /**
      * One window's view of the checker's tag.

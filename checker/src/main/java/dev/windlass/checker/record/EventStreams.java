@@ -6,6 +6,7 @@ import dev.windlass.checker.history.Call;
 import dev.windlass.checker.record.Nodes.Request;
 import java.io.BufferedReader;
 import java.io.InputStreamReader;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -20,7 +21,13 @@ final class EventStreams {
 
     /** Hands over each whole block that has an id, until the stream breaks. */
     static void follow(Nodes nodes, int node, String path, long lastId, Listener listener) throws InterruptedException {
-        Request request = Request.get(path).with("Last-Event-ID", Long.toString(lastId));
+        // A reader that resumes without naming its cluster gets a gap.
+        Optional<String> cluster = nodes.clusterId(node);
+        if (cluster.isEmpty()) {
+            return;
+        }
+        Request request =
+                Request.get(path).with("Last-Event-ID", Long.toString(lastId)).with(Nodes.CLUSTER, cluster.get());
         var _ = nodes.ask(node, request.patiently(), reply -> {
             var lines = new BufferedReader(new InputStreamReader(reply.content(), UTF_8));
             String id = "";

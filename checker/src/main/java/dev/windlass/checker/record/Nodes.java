@@ -28,6 +28,8 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** Calls the cluster's nodes. It tells "no answer now" from a reply that breaks the interface, and records the latter. */
 public final class Nodes implements AutoCloseable {
+    static final String CLUSTER = "Windlass-Cluster";
+
     private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
 
     record Request(String path, HttpRequest.Builder builder, boolean slow) {
@@ -72,6 +74,7 @@ public final class Nodes implements AutoCloseable {
     private final Consumer<Event> history;
     private final HttpClient client;
     private final FailedNodes failed;
+    private volatile Optional<String> clusterId = Optional.empty();
 
     public Nodes(List<URI> urls, Duration timeout, Login login, Consumer<Event> history) {
         this.urls = new CopyOnWriteArrayList<>(urls);
@@ -121,6 +124,16 @@ public final class Nodes implements AutoCloseable {
 
     public Optional<JsonNode> status(int node) throws InterruptedException {
         return ask(node, Request.get("/v1/status"), Reply::json);
+    }
+
+    /** Returns the cluster's id. Until that is known it asks a node, and returns nothing if that has no answer. */
+    Optional<String> clusterId(int node) throws InterruptedException {
+        if (clusterId.isEmpty()) {
+            ask(node, Request.get("/v1/status"), reply -> reply.header(CLUSTER))
+                    .filter(id -> !id.isEmpty())
+                    .ifPresent(id -> clusterId = Optional.of(id));
+        }
+        return clusterId;
     }
 
     <T> T askUntilAnswered(Request request, Parser<T> parser) throws InterruptedException {

@@ -91,7 +91,8 @@ final class Replies {
                 to,
                 json.required("connected").booleanValue(),
                 links.isNull() ? null : links.valueStream().map(Replies::hop).toList(),
-                json.required("earliest").booleanValue());
+                json.required("earliest").booleanValue(),
+                json.path("unseen").valueStream().map(Replies::account).toList());
     }
 
     static Result ringHistory(int account, JsonNode json) {
@@ -109,7 +110,7 @@ final class Replies {
         return new Result.Joined(
                 number(json, "window"),
                 account(json.required("label")),
-                number(json, "size"),
+                json.required("size").isNull() ? null : number(json, "size"),
                 hop(json.required("link")));
     }
 

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 
@@ -44,7 +45,8 @@ final class AnalystChecks {
                     new Claim(
                             read,
                             () -> labelOrSelf(merge.label()) == merge.label()
-                                    && Math.max(1, truth.size(merge.label())) == merge.size(),
+                                    && Long.valueOf(Math.max(1, truth.size(merge.label())))
+                                            .equals(merge.size()),
                             merge + " is neither a ring of the window before nor a new account"));
             claimBefore(
                     merge.window(),
@@ -78,11 +80,12 @@ final class AnalystChecks {
         watchedSizes = Listed.WATCHED.stream().mapToInt(truth::size).toArray();
     }
 
-    void checkHistory(Event.Read read, long window, Result.RingHistory ring) {
+    /** Only a retraction can leave a figure unknown. */
+    void checkHistory(Event.Read read, long window, Result.RingHistory ring, boolean isBeforeAnyRetraction) {
         Long formed = ring.formedWindow();
         require(
                 read,
-                (formed == null) == (ring.size() == 1),
+                ring.size() == 1 ? formed == null : formed != null || !isBeforeAnyRetraction,
                 "formed_window is " + formed + " for a size of " + ring.size());
         long newestMs = Long.MAX_VALUE;
         long joined = 0;
@@ -91,7 +94,9 @@ final class AnalystChecks {
             Result.Hop link = merge.link();
             require(
                     read,
-                    formed != null && formed <= merge.window() && merge.window() <= window && link.timeMs() <= newestMs,
+                    (formed == null || formed <= merge.window())
+                            && merge.window() <= window
+                            && link.timeMs() <= newestMs,
                     merge + " is out of order");
             require(
                     read,
@@ -102,7 +107,8 @@ final class AnalystChecks {
                     truth.label(merge.label()) == ring.label() && truth.label(link.src()) == ring.label(),
                     merge + " is of another ring");
             newestMs = link.timeMs();
-            joined += merge.size();
+            require(read, merge.size() != null || !ring.earliest(), merge + " has no size");
+            joined += Objects.requireNonNullElse(merge.size(), 1L);
         }
         require(
                 read,

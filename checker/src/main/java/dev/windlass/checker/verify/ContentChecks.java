@@ -168,7 +168,7 @@ final class ContentChecks {
                         window,
                         ring.merges().stream().map(Result.Joined::link).toList(),
                         ring.earliest());
-                analyst.checkHistory(read, window, ring);
+                analyst.checkHistory(read, window, ring, isUntouched(0, window));
             }
             case Result.Tagged tagged -> tags.check(read, window, tagged);
             case Result.Busiest busiest -> {
@@ -268,6 +268,12 @@ final class ContentChecks {
     private void checkPath(Event.Read read, long window, Result.Path path) {
         boolean connected = truth.isSeen(path.from()) && truth.label(path.from()) == truth.label(path.to());
         expect(read, "connected", path.connected(), connected);
+        List<Integer> unseen = IntStream.of(path.from(), path.to())
+                .filter(end -> !truth.isSeen(end))
+                .distinct()
+                .boxed()
+                .toList();
+        expect(read, "unseen", path.unseen(), unseen);
         List<Result.Hop> hops = path.links();
         if (hops == null) {
             expect(

@@ -197,7 +197,7 @@ final class ModelCluster {
                                 now.label(link.src()),
                                 2,
                                 window,
-                                List.of(new Result.Joined(window, link.dst(), 1, link)),
+                                List.of(new Result.Joined(window, link.dst(), 1L, link)),
                                 /* more= */ false,
                                 /* earliest= */ true)));
         if (!links(window).isEmpty()) {
@@ -209,7 +209,8 @@ final class ModelCluster {
                     .orElseGet(links(window)::getFirst);
             int label = now.label(link.src());
             results.put(
-                    ReadKind.PATH, new Result.Path(link.dst(), link.src(), true, List.of(link), /* earliest= */ true));
+                    ReadKind.PATH,
+                    new Result.Path(link.dst(), link.src(), true, List.of(link), /* earliest= */ true, List.of()));
             results.put(
                     ReadKind.MEMBERS,
                     new Result.Members(link.src(), label, now.size(link.src()), now.members(label), true));

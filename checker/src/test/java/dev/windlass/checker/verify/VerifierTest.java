@@ -278,6 +278,16 @@ class VerifierTest {
     }
 
     @Test
+    void catchesAPathThatCallsAKnownEndUnseen() {
+        var right = (Result.Path) result(ReadKind.PATH);
+
+        assertThat(brokenBy(
+                        ReadKind.PATH,
+                        new Result.Path(right.from(), right.to(), true, right.links(), true, List.of(right.to()))))
+                .containsExactly(Promise.EXACT_COMPONENTS);
+    }
+
+    @Test
     void catchesARingHistoryThatLacksAMergeOrInventsItsLink() {
         var right = (Result.RingHistory) result(ReadKind.HISTORY);
         Result.Joined merge = right.merges().getFirst();
@@ -289,7 +299,7 @@ class VerifierTest {
         assertThat(brokenBy(ReadKind.HISTORY, withMerges.apply(List.of()))).containsExactly(Promise.EXACT_COMPONENTS);
         assertThat(brokenBy(
                         ReadKind.HISTORY,
-                        withMerges.apply(List.of(new Result.Joined(BUGGY, merge.label(), 1, invented)))))
+                        withMerges.apply(List.of(new Result.Joined(BUGGY, merge.label(), 1L, invented)))))
                 .containsExactly(Promise.EXACT_LINKS);
     }
 
@@ -370,10 +380,11 @@ class VerifierTest {
                 new Result.RingHistory(
                         account, truth.label(account), truth.size(account), BUGGY, List.of(merge), true, true));
 
-        assertThat(brokenWith.apply(new Result.Joined(BUGGY, account, 1, link))).isEmpty();
-        assertThat(brokenWith.apply(new Result.Joined(BUGGY, account, 2, link)))
+        assertThat(brokenWith.apply(new Result.Joined(BUGGY, account, 1L, link)))
+                .isEmpty();
+        assertThat(brokenWith.apply(new Result.Joined(BUGGY, account, 2L, link)))
                 .containsExactly(Promise.EXACT_COMPONENTS);
-        assertThat(brokenWith.apply(new Result.Joined(BUGGY, account, 1, anothersLink)))
+        assertThat(brokenWith.apply(new Result.Joined(BUGGY, account, 1L, anothersLink)))
                 .containsExactly(Promise.EXACT_COMPONENTS);
     }
 
@@ -640,11 +651,11 @@ class VerifierTest {
 
         assertThat(brokenBy(
                         ReadKind.PATH,
-                        new Result.Path(link.src(), link.dst(), true, List.of(link), /* earliest= */ false)))
+                        new Result.Path(link.src(), link.dst(), true, List.of(link), /* earliest= */ false, List.of())))
                 .containsExactly(Promise.EXACT_LINKS);
     }
 
     private static Result.Path earliestPath(int from, int to, List<Result.Hop> links) {
-        return new Result.Path(from, to, /* connected= */ true, links, /* earliest= */ true);
+        return new Result.Path(from, to, /* connected= */ true, links, /* earliest= */ true, List.of());
     }
 }

@@ -242,7 +242,7 @@ public final class ListCommands {
                             change.previousSize()));
                 case WatchFeed.Gap gap ->
                     err().printf(
-                                    "Windows %d to %d are no longer kept, or were made again after a restore. Rings may have changed in them.%n",
+                                    "Windows %d to %d are not reported: they are before --from, are no longer kept, or were made again after a restore. Rings may have changed in them.%n",
                                     gap.from(), gap.to());
             }
             flushRows();

@@ -14,6 +14,7 @@ import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -184,6 +185,9 @@ public final class ReadCommands {
             if (history.formedWindow() != null) {
                 err().println("Its main part began in window " + history.formedWindow());
             }
+            if (history.merges().stream().anyMatch(merge -> merge.size() == null)) {
+                err().println("An empty size is not known: that part is too large to count again after a retraction");
+            }
             if (history.more()) {
                 err().println(
                                 "There are more merges, in the last row's window or before: raise --limit, or name an earlier --window");
@@ -262,6 +266,10 @@ public final class ReadCommands {
         void print(WindowReader window) {
             WindowReader.Path path = window.path(from, to);
             String pair = Excerpts.quote(from) + " and " + Excerpts.quote(to);
+            if (!path.unseen().isEmpty()) {
+                throw new CommandFailure(pair + " are not connected: this window has no account "
+                        + path.unseen().stream().map(Excerpts::quote).collect(Collectors.joining(" or ")));
+            }
             if (!path.connected()) {
                 throw new CommandFailure(pair + " are not connected");
             }

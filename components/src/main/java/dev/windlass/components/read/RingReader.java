@@ -82,13 +82,20 @@ public interface RingReader extends ComponentsReader {
      * @param links empty if not connected, and null if the path found is longer than {@link #MAX_PATH_LINKS}
      * @param earliest whether each link is known to be the earliest that joined its two sides, as it is unless it was chosen anew
      * after a retraction, or a release before 0.3.0 published its window
+     * @param unseen the ends that do not exist in this window
      */
-    record Path(boolean connected, @Nullable List<Link> links, boolean earliest) {}
+    record Path(boolean connected, @Nullable List<Link> links, boolean earliest, List<AccountId> unseen) {
+        /** Creates one whose ends have both been seen. */
+        public Path(boolean connected, @Nullable List<Link> links, boolean earliest) {
+            this(connected, links, earliest, List.of());
+        }
+    }
 
     /**
      * How a ring came to be. It is followed back through the largest of the parts that each window joined.
      *
-     * @param formedWindow the window in which the first account of that line appeared, or null for a ring of one
+     * @param formedWindow the window in which the first account of that line appeared, or null for a ring of one, and
+     * where retractions have left that unknown
      * @param merges by the time of their links, newest first
      * @param more whether older merges were left out
      * @param earliest as for a {@link Path}. If false, a part may also be a ring that formed within the merge's window.
@@ -101,6 +108,11 @@ public interface RingReader extends ComponentsReader {
             boolean more,
             boolean earliest) {}
 
-    /** A ring of the window before or a new account, and the link of this window that leads from it towards the largest part. For a link that was chosen anew, the window is that of the retraction, or 0. */
-    record Merge(long window, AccountId label, long size, Link link) {}
+    /**
+     * A ring of the window before or a new account, and the link of this window that leads from it towards the largest part. For a
+     * link that was chosen anew, the window is that of the retraction, or 0.
+     *
+     * @param size how many of the part's accounts are left in it, or null if it may have lost some and is too large to count
+     */
+    record Merge(long window, AccountId label, @Nullable Long size, Link link) {}
 }

@@ -108,7 +108,7 @@ class JoiningLinkTest {
                 harness.runInPasses(order, passes);
 
                 assertThat(reader(harness, 1).history(ANN, 2).orElseThrow().merges())
-                        .containsExactly(new Merge(1, y, 1, second), new Merge(1, x, 1, first));
+                        .containsExactly(new Merge(1, y, 1L, second), new Merge(1, x, 1L, first));
                 assertThat(reader(harness, 1).path(x, DEV).links()).containsExactly(first);
             }
         }
@@ -125,7 +125,7 @@ class JoiningLinkTest {
                     2);
 
             History history = reader(harness, 1).history(AccountId.of(100), 1).orElseThrow();
-            assertThat(history.merges()).containsExactly(new Merge(1, AccountId.of(100), 1, bridge));
+            assertThat(history.merges()).containsExactly(new Merge(1, AccountId.of(100), 1L, bridge));
             assertThat(history.formedWindow()).isZero();
         }
     }
@@ -160,8 +160,8 @@ class JoiningLinkTest {
                             .orElseThrow()
                             .merges())
                     .containsExactly(
-                            new Merge(1, AccountId.of(1), 1, bridge),
-                            new Merge(1, AccountId.of(10), 3, lowersTheLabel));
+                            new Merge(1, AccountId.of(1), 1L, bridge),
+                            new Merge(1, AccountId.of(10), 3L, lowersTheLabel));
         }
     }
 

@@ -306,12 +306,25 @@ class RebuildTest {
         RingReader reader = Contraction.reader(run.runner.open(window));
         run.truth(window).rings().forEach((account, ring) -> {
             if (accounts.contains(account) && account.equals(ring.label())) {
-                assertThat(reader.history(account, limit)).contains(right.history(window, account, limit));
+                assertHistory(reader.history(account, limit).orElseThrow(), right, window, limit);
             } else if (accounts.contains(account)) {
                 assertThat(reader.path(account, ring.label()))
                         .isEqualTo(new RingReader.Path(true, right.path(account, ring.label()), true));
             }
         });
+    }
+
+    /** A rebuild forgets whether an account that was alone at first has been away since, so its ring may have no window of origin. */
+    private static void assertHistory(RingReader.History found, Kruskal right, int window, int limit) {
+        RingReader.History expected = right.history(window, found.label(), limit);
+        List<RingReader.Merge> all =
+                right.history(window, found.label(), RingReader.MAX_MERGES).merges();
+        boolean beganAlone =
+                !all.isEmpty() && !Long.valueOf(all.getLast().window()).equals(expected.formedWindow());
+        Long formed = beganAlone && found.formedWindow() == null ? null : expected.formedWindow();
+        assertThat(found)
+                .isEqualTo(new RingReader.History(
+                        expected.label(), expected.size(), formed, expected.merges(), expected.more(), true));
     }
 
     /** Splits rings that begin at each multiple of 20. Meanwhile, each window adds links to another two. */

@@ -81,7 +81,8 @@ class RingReaderTest {
             assertThat(reader.path(AccountId.of(0), AccountId.of(10_000)).links())
                     .isEqualTo(chain.subList(0, 10_000));
             assertThat(reader.path(AccountId.of(0), AccountId.of(10_001))).isEqualTo(new Path(true, null, true));
-            assertThat(reader.path(AccountId.of(0), AccountId.of(-1))).isEqualTo(new Path(false, List.of(), true));
+            assertThat(reader.path(AccountId.of(0), AccountId.of(-1)))
+                    .isEqualTo(new Path(false, List.of(), true, List.of(AccountId.of(-1))));
         }
     }
 
@@ -95,7 +96,7 @@ class RingReaderTest {
 
             assertThat(reader(harness, 2).history(AccountId.of(0), 1))
                     .contains(new History(
-                            AccountId.of(0), 8, 1L, List.of(new Merge(2, AccountId.of(0), 2, bridge)), true, true));
+                            AccountId.of(0), 8, 1L, List.of(new Merge(2, AccountId.of(0), 2L, bridge)), true, true));
             assertThat(reader(harness, 0).history(AccountId.of(100), 1)).isEmpty();
         }
     }

@@ -41,7 +41,10 @@ record SplitChecks(RingReader reader, RetractingRun.Truth before, RetractingRun.
                     .toList());
             checks.assertChanges();
             checks.assertRankings();
-            checks.membersByLabel().values().forEach(members -> checks.assertRing(members, random));
+            for (List<AccountId> members : checks.membersByLabel().values()) {
+                checks.assertRing(members, random);
+                checks.assertFormedWindow(members, run, window);
+            }
         } catch (AssertionError | RuntimeException e) {
             throw new AssertionError("In window " + window + ": " + e, e);
         }
@@ -172,6 +175,28 @@ record SplitChecks(RingReader reader, RetractingRun.Truth before, RetractingRun.
         assertThat(history.merges().stream().mapToLong(RingReader.Merge::size).sum())
                 .as("sizes in the history")
                 .isLessThan(members.size());
+    }
+
+    /** A ring can only have formed in a window in which one of its members was new, and that member has been there ever since. */
+    private void assertFormedWindow(List<AccountId> members, RetractingRun run, int window) {
+        Long formed = reader.history(members.getFirst(), 1).orElseThrow().formedWindow();
+        if (formed != null) {
+            assertThat(members.stream().map(member -> firstWindowOfStay(member, run, window, formed)))
+                    .as("the windows in which the members of %s were new", members)
+                    .contains(formed);
+        }
+    }
+
+    /** An account that is retracted and named again in one window may count as new there. */
+    private static long firstWindowOfStay(AccountId account, RetractingRun run, int window, long formed) {
+        int first = window;
+        while (run.truth(first - 1).rings().containsKey(account)) {
+            if (formed == first && run.isRetractedIn(first, account)) {
+                break;
+            }
+            first--;
+        }
+        return first;
     }
 
     private void assertPath(AccountId from, AccountId to) {

@@ -43,7 +43,8 @@ public final class EventStream {
     public EventStream(Backend backend, Call call, Reply reply) {
         this.backend = backend;
         place = new ReaderPlace(backend, call);
-        out = reply.stream(MEDIA_TYPE);
+        // The standard says UTF-8, but common clients read any text without a charset as Latin-1.
+        out = reply.stream(MEDIA_TYPE + "; charset=utf-8");
     }
 
     /** Returns the first window that a reader asks for. A browser that reconnects adds the header to its first URL. */
@@ -79,7 +80,6 @@ public final class EventStream {
     /** Tells a reader that comes from another cluster, and returns the window to go on with. */
     private long resume(long next) throws IOException {
         OptionalLong latest = backend.engine().latestWindow();
-        place.compareWith(latest);
         if (latest.isEmpty()) {
             comment("waiting for the first window");
             awaitWindow(0);

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The last window that the reader of a stream has seen, and whether that was this cluster's. A new cluster at the same address makes
  * the same windows again, as a restored one does those after its backup's, so a window's number alone does not tell.
+ * A reader that resumes gets a gap unless it names this cluster, in the header {@code Windlass-Cluster} or in its id.
  *
  * <p>A browser's {@code EventSource} sends back nothing but the last id, and programs take an event's id for its window. So each
  * event is followed by a <em>stamp</em>: a block with only the id {@code WINDOW@CLUSTER}, which raises no event.
@@ -23,7 +24,6 @@ final class ReaderPlace {
     private final boolean asksForEvents;
     private final boolean isEventSource;
     private @Nullable Seen unproven;
-    private boolean wasAhead;
     private boolean knowsOrigin;
     private OptionalLong restoredWindow = OptionalLong.empty();
 
@@ -65,28 +65,19 @@ final class ReaderPlace {
         return unproven != null && unproven.cluster() != null;
     }
 
-    /** No reader has seen a window of this cluster that is not published. */
-    void compareWith(OptionalLong latest) {
-        wasAhead |= asksForEvents && unproven != null && unproven.window() > latest.orElse(-1);
-    }
-
     /** Returns the windows that the reader may have seen in another cluster. It needs a published window, since a restore may begin until then. */
     Optional<EventStream.Gap> prove() {
         Seen seen = unproven;
         if (seen == null) {
             return Optional.empty();
         }
-        boolean isForeign = seen.cluster() == null
-                ? wasAhead || isEventSource || restoredWindow().isPresent()
-                : !seen.cluster().equals(clusterId());
+        boolean isForeign = seen.cluster() == null || !seen.cluster().equals(clusterId());
         long restored = restoredWindow().orElse(-1);
-        // A stamp may be of a sibling that was restored from an earlier backup, and so shares less than this one's
-        // windows.
-        long lastShared = seen.cluster() != null && seen.window() <= restored ? -1 : restored;
+        // An id that the backup covers may be of a sibling that was restored from an earlier one, or of any other
+        // cluster.
+        long lastShared = seen.window() <= restored ? -1 : restored;
         unproven = null;
-        return isForeign && seen.window() > lastShared
-                ? Optional.of(new EventStream.Gap(lastShared + 1, seen.window()))
-                : Optional.empty();
+        return isForeign ? Optional.of(new EventStream.Gap(lastShared + 1, seen.window())) : Optional.empty();
     }
 
     /** Returns the stamp that is to follow a window's id. Without one, a reader that resumes gets a needless gap at worst. */

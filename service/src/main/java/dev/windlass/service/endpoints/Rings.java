@@ -3,6 +3,7 @@ package dev.windlass.service.endpoints;
 import static dev.windlass.server.endpoints.Routes.get;
 import static dev.windlass.server.http.Access.READ;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.windlass.components.contraction.tags.TagRows;
 import dev.windlass.components.link.AccountId;
 import dev.windlass.components.link.Link;
@@ -46,7 +47,12 @@ record Rings(Backend backend, Components components) {
 
     record Tags(long window, List<String> tags) {}
 
-    record Path(long window, boolean connected, @Nullable List<Link> links, boolean earliest) {}
+    record Path(
+            long window,
+            boolean connected,
+            @Nullable List<Link> links,
+            boolean earliest,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<AccountId> unseen) {}
 
     record History(
             long window,
@@ -156,7 +162,7 @@ record Rings(Backend backend, Components components) {
         long window = backend.windowFor(call);
         RingReader.Path path = components.ringReader(window).path(from, to);
         call.room().take(path.links() == null ? 0 : (long) path.links().size() * BYTES_PER_LINK);
-        reply.json(new Path(window, path.connected(), path.links(), path.earliest()));
+        reply.json(new Path(window, path.connected(), path.links(), path.earliest(), path.unseen()));
     }
 
     void history(Call call, Reply reply) {
@@ -188,8 +194,9 @@ record Rings(Backend backend, Components components) {
                 .sorted(Comparator.comparingLong(merge -> -merge.link().time()))
                 .toList();
         Long formed = ring.formedWindow();
-        if (formed != null && !merges.isEmpty()) {
-            formed = Math.min(formed, merges.getLast().window());
+        // With a link from before that window among its merges, nobody can tell which part the ring began with.
+        if (formed != null && !merges.isEmpty() && merges.getLast().window() < formed) {
+            formed = null;
         }
         return new RingReader.History(ring.label(), ring.size(), formed, merges, ring.more(), /* earliest= */ false);
     }

@@ -239,8 +239,7 @@ class ListsTest extends ServedInMemory {
         publish(4, "1,2,60000\n");
 
         try (Stream<String> lines = node.send(
-                        node.request("/v1/watchlists/case-1/events").header("Last-Event-ID", "0"),
-                        BodyHandlers.ofLines())
+                        node.request("/v1/watchlists/case-1/events?window=1"), BodyHandlers.ofLines())
                 .body()) {
             assertThat(lines.limit(6)).containsExactly("id: 0", "", "id: 1", "", "id: 4", "");
         }

@@ -280,7 +280,7 @@ class ReadTest extends ServedInMemory {
                     .containsExactly("id: 0", "data: {\"window\":0:0", "id: 1", "data: {\"window\":1:1");
         }
         try (Stream<String> resumed = events("0")) {
-            assertThat(resumed.findFirst()).hasValue("id: 1");
+            assertThat(resumed.limit(4)).containsExactly("event: gap", "id: 0", "data: {\"from\":0,\"to\":0}", "id: 1");
         }
         try (Stream<String> live = events("")) {
             node.watermark(100 * MINUTE).text();

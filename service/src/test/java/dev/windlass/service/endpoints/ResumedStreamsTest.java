@@ -2,8 +2,9 @@ package dev.windlass.service.endpoints;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.windlass.client.WatchFeed;
+import dev.windlass.client.WindlassClient;
 import dev.windlass.components.ComponentsJob;
-import dev.windlass.knownbugs.KnownBug;
 import dev.windlass.server.endpoints.Backend;
 import java.io.IOException;
 import java.net.http.HttpRequest;
@@ -116,44 +117,74 @@ class ResumedStreamsTest extends ServedInMemory {
         }
     }
 
-    @Test
-    void aProgramThatIsNoEventSourceResumesByNumberAndGetsOnlyWindowsAsIds() throws IOException {
-        serveCluster(OptionalLong.empty(), 3);
+    @ParameterizedTest
+    @ValueSource(strings = {WINDOWS, WATCHED})
+    void aProgramThatResumesByNumberAloneGetsAGapAndOnlyWindowsAsIds(String path) throws IOException {
+        for (OptionalLong restored : List.of(OptionalLong.empty(), OptionalLong.of(1))) {
+            serveCluster(restored, 3);
 
-        try (Source source = new Source(WINDOWS, "1")) {
-            assertThat(source.block()).startsWith("message", "2");
-            assertThat(source.block()).startsWith("message", "3");
+            try (Stream<String> lines = node.send(
+                            node.request(path).header("Last-Event-ID", "1"), BodyHandlers.ofLines())
+                    .body()) {
+                assertThat(lines.takeWhile(line -> !line.equals("id: 3")))
+                        .containsSequence("event: gap", "id: 1", "data: {\"from\":0,\"to\":1}", "", "id: 2")
+                        .noneMatch(line -> line.contains("@"));
+            }
         }
     }
 
     @Test
-    @KnownBug(fails = "a bare number from another cluster")
-    void suchAProgramGetsAGapOnANewClusterThatHasPassedItsNumber() throws IOException {
-        serveCluster(OptionalLong.empty(), 1);
-        try (Source source = new Source(WINDOWS + "?window=1", null)) {
-            assertThat(source.next()).startsWith("message 1 ");
+    void aJavaFeedResumesFromItsBookmarkWithAGapOnlyOnAnotherCluster() throws IOException {
+        serveCluster(OptionalLong.empty(), 2);
+        String bookmark;
+        try (WindlassClient client =
+                new WindlassClient(node.request("/").build().uri())) {
+            try (WatchFeed feed = client.watchlist("case").follow(0L)) {
+                feed.next();
+                feed.next();
+                bookmark = feed.bookmark();
+            }
+            try (WatchFeed feed = client.watchlist("case").resume(bookmark)) {
+                assertThat(feed.next()).extracting("window").isEqualTo(2L);
+            }
         }
         serveCluster(OptionalLong.empty(), 3);
 
-        try (Source source = new Source(WINDOWS, "1")) {
-            assertThat(source.next()).as("a bare number from another cluster").startsWith("gap");
+        try (WindlassClient client =
+                        new WindlassClient(node.request("/").build().uri());
+                WatchFeed resumed = client.watchlist("case").resume(bookmark);
+                WatchFeed byNumber = client.watchlist("case").follow(2L)) {
+            assertThat(resumed.bookmark()).as("until the gap is read").isEqualTo(bookmark);
+            for (WatchFeed feed : List.of(resumed, byNumber)) {
+                assertThat(feed.next()).isEqualTo(new WatchFeed.Gap(0, 1));
+                assertThat(feed.bookmark()).isEqualTo("2@" + client.status().clusterId());
+                assertThat(feed.next()).extracting("window").isEqualTo(2L);
+            }
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {WINDOWS, WATCHED})
+    void aStreamNamesItsCharset(String path) throws IOException {
+        serveCluster(OptionalLong.empty(), 0);
+
+        var reply = node.send(node.request(path), BodyHandlers.ofLines());
+        reply.body().close();
+
+        assertThat(reply.headers().firstValue("Content-Type")).hasValue("text/event-stream; charset=utf-8");
+    }
+
     @Test
-    void aReaderThatNamesItsClusterOrHasNotPassedTheBackupGetsNoGapAndOnlyWindowsAsIds() throws IOException {
+    void aReaderThatNamesItsClusterGetsNoGapAndOnlyWindowsAsIds() throws IOException {
         serveCluster(OptionalLong.of(0), 3);
         String cluster = node.get("/v1/status").json().get("cluster_id").asString();
 
-        for (HttpRequest.Builder request : List.of(
-                node.request(WINDOWS).header("Last-Event-ID", "1").header("Windlass-Cluster", cluster),
-                node.request(WINDOWS).header("Last-Event-ID", "0"))) {
-            try (Stream<String> lines =
-                    node.send(request, BodyHandlers.ofLines()).body()) {
-                assertThat(lines.takeWhile(line -> !line.equals("id: 3")).filter(line -> !line.isEmpty()))
-                        .contains("id: 2")
-                        .allMatch(line -> line.matches("id: [12]|data: \\{\"window\".*"));
-            }
+        HttpRequest.Builder request =
+                node.request(WINDOWS).header("Last-Event-ID", "1").header("Windlass-Cluster", cluster);
+        try (Stream<String> lines = node.send(request, BodyHandlers.ofLines()).body()) {
+            assertThat(lines.takeWhile(line -> !line.equals("id: 3")).filter(line -> !line.isEmpty()))
+                    .contains("id: 2")
+                    .allMatch(line -> line.matches("id: 2|data: \\{\"window\".*"));
         }
     }
 
@@ -164,6 +195,7 @@ class ResumedStreamsTest extends ServedInMemory {
         publish(4, "1,14," + 4 * MINUTE);
 
         try (Source source = new Source("/v1/watchlists/changed/events", "0")) {
+            assertThat(source.next()).isEqualTo("gap 0 {\"from\":0,\"to\":0}");
             assertThat(source.next()).isEqualTo("gap 3 {\"from\":1,\"to\":3}");
             assertThat(source.next()).startsWith("message 4 ");
         }
@@ -179,7 +211,7 @@ class ResumedStreamsTest extends ServedInMemory {
         }
         serveCluster(OptionalLong.empty(), 3);
         try (Source source = new Source(WATCHED, "2@")) {
-            assertThat(source.next()).startsWith("message 3 ");
+            assertThat(source.next()).isEqualTo("gap 2 {\"from\":0,\"to\":2}");
         }
     }
 

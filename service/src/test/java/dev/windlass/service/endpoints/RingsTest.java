@@ -66,6 +66,14 @@ class RingsTest extends ServedInMemory {
     }
 
     @Test
+    void aPathNamesEachEndThatIsUnseenInItsWindow() {
+        assertThat(node.get("/v1/path?from=2&to=30&window=0").json()).isEqualTo(parse("""
+                {"window":0,"connected":false,"links":[],"earliest":true,"unseen":["30"]}"""));
+        assertThat(node.get("/v1/path?from=+1&to=x").json().get("unseen")).isEqualTo(parse("[\" 1\",\"x\"]"));
+        assertThat(node.get("/v1/path?from=x&to=x").json().get("unseen")).isEqualTo(parse("[\"x\"]"));
+    }
+
+    @Test
     void exportsMerges() {
         assertThat(node.get("/v1/windows/1/merges").rowsUnder("old_label,label,size"))
                 .containsExactlyInAnyOrder("9,1,5", "30,30,3", "31,30,3", "32,30,3");

@@ -13,7 +13,9 @@ import dev.windlass.components.read.Labels;
 import dev.windlass.components.read.RingReader;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one window of the {@link Forest}. */
@@ -99,7 +101,11 @@ public final class ForestReader extends LabelReader implements RingReader {
         Located start = locate(from).orElse(null);
         Located end = locate(to).orElse(null);
         if (start == null || end == null || !start.root().equals(end.root())) {
-            return new Path(false, List.of(), true);
+            List<AccountId> unseen = Stream.of(start == null ? from : null, end == null ? to : null)
+                    .filter(Objects::nonNull)
+                    .distinct()
+                    .toList();
+            return new Path(false, List.of(), true, unseen);
         }
         try (PathSearch search = new PathSearch(window, start.root().address())) {
             List<Hook> hooks = hooksBetween(search, start, end);

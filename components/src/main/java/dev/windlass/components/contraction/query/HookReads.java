@@ -106,7 +106,7 @@ final class HookReads {
                 .flatMap(hook -> Stream.of(hook.link().src(), hook.link().dst()))
                 .distinct()
                 .toList();
-        Map<Long, AccountId> ids = askByAddress(window, IDS, addresses, (rows, row) -> AccountId.read(rows, row, 0));
+        Map<Long, AccountId> ids = idsAt(window, addresses);
         return EarliestLinks.of(window, hooks).stream()
                 .map(link -> new Link(
                         Objects.requireNonNull(ids.get(link.src())),
@@ -114,6 +114,10 @@ final class HookReads {
                         link.time(),
                         link.kind()))
                 .toList();
+    }
+
+    static Map<Long, AccountId> idsAt(PublishedWindow window, Collection<Long> addresses) {
+        return askByAddress(window, IDS, addresses, (rows, row) -> AccountId.read(rows, row, 0));
     }
 
     /** Asks a query whose answers end with the address that they are about. */

@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,10 +92,16 @@ final class PathSearch implements AutoCloseable {
     }
 
     /**
-     * Returns, for each hook, the account at the top of the {@linkplain Parts part} that its link leaves on the way to a goal. That need not be
-     * the hooked account: the link may start in another part that was hooked under it first, or lead the other way.
+     * The {@linkplain Parts part} that a link leaves.
+     *
+     * @param top the account at its top. That need not be the hooked account: the link may start in another part that was hooked under
+     *     it first, or lead the other way.
+     * @param end the link's account in that part
      */
-    List<Long> partsLeftBy(List<Hook> links, ToLongFunction<Hook> goals) {
+    record Side(long top, long end) {}
+
+    /** Returns, for each hook, the part that its link leaves on the way to a goal. */
+    List<Side> partsLeftBy(List<Hook> links, ToLongFunction<Hook> goals) {
         Map<Gap, Hook> wanted = new LinkedHashMap<>();
         links.forEach(link -> wanted.put(new Gap(link.nearAccount(), goals.applyAsLong(link)), link));
         search(wanted.keySet(), (gap, latest) -> {
@@ -104,12 +111,15 @@ final class PathSearch implements AutoCloseable {
         });
         List<Long> accounts = new ArrayList<>();
         wanted.forEach((gap, link) -> accounts.add(link.equals(gap.exit) ? link.nearAccount() : link.farAccount()));
+        List<Long> ends = List.copyOf(accounts);
         for (Set<Long> missing = climbParts(accounts, links);
                 !missing.isEmpty();
                 missing = climbParts(accounts, links)) {
             fetch(missing);
         }
-        return accounts;
+        return IntStream.range(0, ends.size())
+                .mapToObj(index -> new Side(accounts.get(index), ends.get(index)))
+                .toList();
     }
 
     @Override

@@ -10,6 +10,8 @@ import dev.windlass.components.read.RingReader;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 
@@ -22,6 +24,7 @@ final class Remnants {
     private final ComponentsReader labels;
     private final Root ring;
     private final List<Parts.Part> parts = new ArrayList<>();
+    private final List<Long> linkEnds = new ArrayList<>();
     private final List<RingReader.Merge> merges = new ArrayList<>();
 
     Remnants(PublishedWindow window, ComponentsReader labels, Root ring) {
@@ -30,8 +33,10 @@ final class Remnants {
         this.ring = ring;
     }
 
-    void add(Parts.Part part, RingReader.Merge merge) {
+    /** Takes the address of the account that the merge's link has in the part. */
+    void add(Parts.Part part, long linkEnd, RingReader.Merge merge) {
         parts.add(part);
+        linkEnds.add(linkEnd);
         merges.add(merge);
     }
 
@@ -41,7 +46,7 @@ final class Remnants {
 
     /**
      * Gives each part the size and the label of what is left of it, and tells whether any may have changed. One that is too large to count
-     * keeps the size that it joined with, and if its label has left, is named by an account of its link.
+     * gets no size. It keeps its label unless that has left the ring, and is then named by its own end of the link.
      */
     boolean recount() {
         List<RingReader.Merge> before = List.copyOf(merges);
@@ -54,19 +59,37 @@ final class Remnants {
         while (!walk.isDone()) {
             walk.round(count);
         }
-        Labels now = labels.lookup(
-                AccountIds.of(merges.stream().map(RingReader.Merge::label).toArray(AccountId[]::new)));
         for (int part = 0; part < parts.size(); part++) {
             RingReader.Merge merge = merges.get(part);
-            if (sizes[part] > 0) {
-                merges.set(part, new RingReader.Merge(merge.window(), smallest[part], sizes[part], merge.link()));
-            } else if (now.sizes()[part] == 0 || !now.labels().get(part).equals(ring.label())) {
-                merges.set(
-                        part, new RingReader.Merge(merge.window(), merge.link().src(), merge.size(), merge.link()));
+            merges.set(
+                    part,
+                    sizes[part] > 0
+                            ? new RingReader.Merge(merge.window(), smallest[part], sizes[part], merge.link())
+                            : new RingReader.Merge(merge.window(), merge.label(), null, merge.link()));
+        }
+        replaceLabelsThatHaveLeft(IntStream.range(0, parts.size())
+                .filter(part -> sizes[part] == 0)
+                .boxed()
+                .toList());
+        return !merges.equals(before);
+    }
+
+    private void replaceLabelsThatHaveLeft(List<Integer> uncounted) {
+        if (uncounted.isEmpty()) {
+            return;
+        }
+        Labels now = labels.lookup(AccountIds.of(
+                uncounted.stream().map(part -> merges.get(part).label()).toArray(AccountId[]::new)));
+        Map<Long, AccountId> ends =
+                HookReads.idsAt(window, uncounted.stream().map(linkEnds::get).toList());
+        for (int index = 0; index < uncounted.size(); index++) {
+            if (now.sizes()[index] == 0 || !now.labels().get(index).equals(ring.label())) {
+                int part = uncounted.get(index);
+                RingReader.Merge merge = merges.get(part);
+                AccountId end = Objects.requireNonNull(ends.get(linkEnds.get(part)));
+                merges.set(part, new RingReader.Merge(merge.window(), end, null, merge.link()));
             }
         }
-        return !merges.equals(before)
-                || parts.stream().mapToLong(Parts.Part::size).sum() > MAX_COUNTED;
     }
 
     private MemberWalk walkOfSmallest() {

@@ -11,6 +11,7 @@ import dev.windlass.api.Rows;
 import dev.windlass.api.TableView;
 import dev.windlass.components.common.Root;
 import dev.windlass.components.contraction.query.Parts.Part;
+import dev.windlass.components.contraction.query.PathSearch.Side;
 import dev.windlass.components.contraction.store.Era;
 import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.MainParts;
@@ -39,7 +40,7 @@ final class RingHistory {
     static final Query ORIGIN = new Query("origin", Routing.BY_ADDRESS, RingHistory::origin);
 
     private static final int SIZE = 1;
-    private static final int ARRIVAL = 2;
+    private static final int HAS_LEFT = 2;
     private static final int TAKEN_OVER = 3;
     private static final int FIRST_ERA = 4;
     private static final int MAY_HAVE_LOST = 5;
@@ -75,16 +76,22 @@ final class RingHistory {
     /**
      * The latest window in which a root's own part was not the main one, or else in which the root was new.
      *
-     * @param arrival the window in which the root's account was new
+     * @param hasLeft whether a retraction has taken the root's account from its place
      * @param own the root's own part in that window
      * @param takenOver the main part, unless all accounts were new
      */
     private record Origin(
             long root,
             long era,
-            long arrival,
+            boolean hasLeft,
             Part own,
-            @Nullable Part takenOver) {}
+            @Nullable Part takenOver) {
+        /** Where links were chosen anew, the root is just any member, and tells nothing about the first. */
+        @Nullable
+        Long formedWindow() {
+            return hasLeft || Era.isAnew(era) ? null : Era.windowOf(era);
+        }
+    }
 
     static History read(PublishedWindow published, ComponentsReader labels, Root root, int limit, int maxListed) {
         if (root.size() == 1) {
@@ -102,7 +109,7 @@ final class RingHistory {
             addMerges(origin, main.groupsBefore());
         }
         merges.sort(NEWEST_FIRST);
-        History byHooks = new History(root.label(), root.size(), origin.arrival, merges, more, allCurrent);
+        History byHooks = new History(root.label(), root.size(), origin.formedWindow(), merges, more, allCurrent);
         return origin.era == Era.REBUILT
                 ? JoiningLinks.read(published, root, tree -> tree.history(limit))
                         .orElse(byHooks)
@@ -123,21 +130,25 @@ final class RingHistory {
         allCurrent &= Hook.areAllCurrent(hooks);
 
         long firstMain = mainPartAt(origin, hooks.getLast(), found);
-        List<Long> addresses = search.partsLeftBy(hooks, hook -> hook.era() == origin.era ? firstMain : origin.root);
+        List<Side> sides = search.partsLeftBy(hooks, hook -> hook.era() == origin.era ? firstMain : origin.root);
         Map<Long, Part> parts = Parts.describe(
                 published,
-                addresses.stream().filter(address -> address != origin.root).toList());
+                sides.stream()
+                        .map(Side::top)
+                        .filter(address -> address != origin.root)
+                        .toList());
         List<Link> links = HookReads.links(published, hooks);
         Set<Hook> bypassed = Detours.bypassedAmong(published, hooks);
         Remnants remnants = new Remnants(published, labels, root);
         for (int index = 0; index < hooks.size(); index++) {
-            long address = addresses.get(index);
+            long address = sides.get(index).top();
             Part part = address == origin.root ? origin.own : Objects.requireNonNull(parts.get(address));
             boolean isLeft = hooks.get(index).standing() != Hook.Standing.MOVED && !bypassed.contains(hooks.get(index));
             allCurrent &= isLeft;
             if (isLeft) {
                 remnants.add(
                         part,
+                        sides.get(index).end(),
                         new Merge(Era.windowOf(hooks.get(index).era()), part.label(), part.size(), links.get(index)));
             }
         }
@@ -173,7 +184,7 @@ final class RingHistory {
                 answer.get(0, SIZE),
                 new Branch(Branch.Kind.NEWEST_GROUPS, root, 0),
                 groups);
-        return new Origin(root, era, answer.get(0, ARRIVAL), own, main);
+        return new Origin(root, era, answer.get(0, HAS_LEFT) != 0, own, main);
     }
 
     private static Rows origin(Rows request, PartitionView state) {
@@ -190,7 +201,7 @@ final class RingHistory {
         answer.set(0, OWN_GROUPS, Keys.address(state.partition(), Forest.reference(ownState)));
         TableView accounts = state.table(Forest.ACCOUNTS);
         long arrival = Forest.arrivalOf(state, Nodes.slotOf(accounts, slot));
-        answer.set(0, ARRIVAL, arrival);
+        answer.set(0, HAS_LEFT, Nodes.isEmpty(accounts, slot) ? 1 : 0);
         boolean isAsItArrived = !Nodes.isExtra(slot) && slot >= Register.REBUILT_SLOTS.get(state);
         answer.set(0, FIRST_ERA, isAsItArrived ? Era.of(arrival) : Math.max(Era.REBUILT, Nodes.born(accounts, slot)));
         answer.set(0, MAY_HAVE_LOST, accounts instanceof Nodes ? 1 : 0);

@@ -76,10 +76,15 @@ final class RingTree {
         return new History(
                 whole.label,
                 whole.size,
-                whole.founder.arrival,
+                formedWindow(whole.founder),
                 merges.stream().limit(limit).toList(),
                 merges.size() > limit,
                 true);
+    }
+
+    /** An account that arrived before its first link here may have been retracted in between, which a rebuild forgets. */
+    private static @Nullable Long formedWindow(Member founder) {
+        return founder.arrival == founder.joins.getFirst().window ? founder.arrival : null;
     }
 
     /** Joins the rings by one window's links. */
