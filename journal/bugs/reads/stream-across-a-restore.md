@@ -37,4 +37,13 @@ The usual case is a reader that returns before the restore has begun, since it r
 Trying to break the first fix found two more faults. A stamp at or before the backup's window was believed, although it could be from a sibling that was restored from an earlier backup. And a watchlist's
 stream began with a plain id, which wiped out the reader's stamp.
 
-**What is left.** A program that sends a bare number, and none of these headers, to a cluster that was not restored is believed. `ResumedStreamsTest` has the rest.
+**A program that sends a bare number** was still believed by a cluster that was not restored, in 0.6.0. Its request equals a rightful reader's, so every rule that spares the one fails the other.
+
+| Option | Verdict |
+|---|---|
+| Believe a number that this cluster has sent to somebody | One new reader of the new cluster makes all old ones believed. It also needs state that all nodes share. |
+| Believe a number whose window this cluster published on time | Wrong when two clusters run side by side until the address is moved. |
+| **A `gap` for every reader that does not name its cluster** | Chosen. It is one rule in place of three. |
+
+**Cost.** Such a program now gets a needless gap at each reconnection, until it sends `Windlass-Cluster`. The events after the gap are the same. The project's checker was one of those programs.
+The Java client's stored `position()` is a bare number too, so a feed now has a `bookmark()` with the cluster in it. `ResumedStreamsTest` has all of these.

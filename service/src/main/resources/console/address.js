@@ -31,6 +31,14 @@ export function go(address) {
   }
 }
 
+/** Returns a signal that aborts when the user goes to another address. */
+export function untilAddressChanges() {
+  const address = location.hash;
+  const left = new AbortController();
+  addEventListener('hashchange', () => location.hash !== address && left.abort(), { signal: left.signal });
+  return left.signal;
+}
+
 function reload() {
   dispatchEvent(new HashChangeEvent('hashchange'));
 }

@@ -5,6 +5,7 @@
 // retractions of that account, when it was `confirmedAt`, and why it has `stopped`.
 
 import { Api, pause, Problem } from './api.js';
+import { isDenied } from './deny-list.js';
 import { html } from './dom.js';
 import { keyOf, retractionsOf } from './retraction-names.js';
 import { lastHeard, readStatus } from './status.js';
@@ -52,10 +53,6 @@ export async function placeOrder(order) {
 
 export function isUnderWay(account) {
   return scope !== null && stored(scope + account)?.stopped === null && !notDenied.has(scope + account);
-}
-
-export async function isDenied(api, account) {
-  return (await api.get('v1/deny-list')).accounts.includes(account);
 }
 
 /** Takes up what an earlier page or another tab has begun. Two that work on one order still make one retraction. */

@@ -1,19 +1,31 @@
 // Denies an account and takes back its links, once the administrator has seen how many those are.
 
-import { addressOf, go } from './address.js';
+import { addressOf, go, untilAddressChanges } from './address.js';
+import { Api } from './api.js';
+import { isDenied } from './deny-list.js';
 import { count, plural } from './format.js';
-import { isDenied, isUnderWay, placeOrder } from './retract-orders.js';
+import { isUnderWay, placeOrder } from './retract-orders.js';
 import { reasonNaming, retractionsOf } from './retraction-names.js';
-import { spelled, visible } from './typed-id.js';
+import { accountMeantBy, spelled, visible } from './typed-id.js';
 import { button, toast } from './widgets.js';
 
 const MAX_REASON_BYTES = 2000;
 
-export function retractButton(api, account) {
-  return button('Retract and deny', () => retractAndDeny(api, account));
+export function retractButton(account) {
+  return button('Retract and deny', () => retractAndDeny(apiOfAddress(), account));
 }
 
-export async function retractAndDeny(api, account) {
+export async function retractTyped(typed) {
+  const api = apiOfAddress();
+  await retractAndDeny(api, (await accountMeantBy(api, typed)).account);
+}
+
+/** A view's own calls end whenever it is read again, which must not cancel what its user has begun. */
+function apiOfAddress() {
+  return new Api(untilAddressChanges());
+}
+
+async function retractAndDeny(api, account) {
   if (isUnderWay(account)) {
     throw new Error(`Retract and deny of ${spelled(account)} is already under way.`);
   }

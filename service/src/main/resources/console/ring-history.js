@@ -2,21 +2,21 @@
 
 import { addressWith } from './address.js';
 import { exportButton } from './csv.js';
-import { html } from './dom.js';
 import { count, plural } from './format.js';
 import { LINK_HEADER, aboutTimes, linkColumns, linkRow } from './links.js';
-import { accountLink, card, later, link, note, table } from './widgets.js';
+import { splitNotes } from './ring-splits.js';
+import { accountLink, card, link, note, table } from './widgets.js';
 
 const EXPORTED_MERGES = 1000;
 
-const LAYOUT = [
+const layoutFor = (isWhole) => [
   { title: 'Window', cell: ({ window }) => link(addressWith({ window }), window) },
-  { title: 'What joined', cell: joined },
+  { title: 'What joined', cell: (merge) => joined(merge, isWhole) },
   ...linkColumns((merge) => merge.link),
 ];
 
 /** A history `isWhole` until the cluster's first retraction. */
-export function historyCard(ring, { merges, more, earliest }, isWhole) {
+export function historyCard(api, ring, { merges, more, earliest }, isWhole) {
   const header = ['window', 'joined_label', 'joined_size', ...LINK_HEADER];
   let isCut = false;
   // A further row or column would be taken for data, so the file's name says what it lacks.
@@ -25,7 +25,7 @@ export function historyCard(ring, { merges, more, earliest }, isWhole) {
   const actions = exportButton(fileName, header, async () => {
     const exported = await ring.history(EXPORTED_MERGES);
     isCut = exported.more;
-    return exported.merges.map((merge) => [merge.window, merge.label, merge.size, ...linkRow(merge.link)]);
+    return exported.merges.map((merge) => [merge.window, merge.label, merge.size ?? '', ...linkRow(merge.link)]);
   });
   const extent = more
     ? `The newest ${count(merges.length)} merges; the export has up to ${count(EXPORTED_MERGES)}. Step back for more.`
@@ -34,15 +34,10 @@ export function historyCard(ring, { merges, more, earliest }, isWhole) {
   return card({ name: 'history', title: 'History', hint, actions },
     !isWhole && [
       note('This history may be incomplete: it leaves out every merge whose link was retracted or has expired.'),
-      later('Looking for splits…', ring.recentSplits().then((splits) => html('div', {}, splits.map(splitNote)))),
+      splitNotes(api, ring),
     ],
-    !more && shortfall(ring, merges),
-    table(LAYOUT, merges, isWhole ? 'Nothing has joined it.' : 'No merge is listed.'));
-}
-
-function splitNote({ window, before, after }) {
-  return note(`Its ring had ${plural(before, 'account')} in `, link(addressWith({ window: window - 1 }), `window ${window - 1}`),
-    `, and ${count(after)} after the retractions of window ${window}.`);
+    !more && merges.every(({ size }) => size !== null) && shortfall(ring, merges),
+    table(layoutFor(isWhole), merges, isWhole ? 'Nothing has joined it.' : 'No merge is listed.'));
 }
 
 /** The account that a ring began with has no row. */
@@ -51,9 +46,14 @@ function shortfall(ring, merges) {
   return listed < ring.size && note(`These merges and the first account explain ${count(listed)} of its ${count(ring.size)} accounts.`);
 }
 
-/** A ring that joined leads to itself as it was in the window before. */
-function joined({ label, size, window }) {
-  return size === 1
-    ? accountLink(label)
-    : ['ring ', accountLink(label, { window: window - 1 }), ` of ${plural(size, 'account')}`];
+/** A ring that joined leads to itself as it was in the window before. After retractions, its size counts only the accounts that are left. */
+function joined({ label, size, window }, isWhole) {
+  if (size === 1) {
+    return accountLink(label);
+  }
+  const ring = ['ring ', accountLink(label, { window: window - 1 })];
+  if (size === null) {
+    return ['accounts from ', ring, ', too many to count'];
+  }
+  return isWhole ? [ring, ` of ${plural(size, 'account')}`] : [`${plural(size, 'account')} from `, ring];
 }

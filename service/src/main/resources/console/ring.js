@@ -1,8 +1,6 @@
 // The reads of one account's ring in one window.
 
 const MAX_PAGE = 100_000;
-const SEARCHED_RETRACTIONS = 100;
-const SEARCHED_WINDOWS = 5;
 
 export class Ring {
   #api;
@@ -36,28 +34,6 @@ export class Ring {
 
   history(limit) {
     return this.#read('history', { limit });
-  }
-
-  /** Returns each `window` that left the ring smaller, with its size `before` and `after`, among the last few with retractions. */
-  async recentSplits() {
-    const { retractions } = await this.#api.get('v1/retractions', { limit: SEARCHED_RETRACTIONS });
-    const earlier = retractions.map(({ window }) => window).filter((window) => window !== null && window < this.window);
-    const windows = [this.window, ...new Set(earlier.toSorted((one, other) => other - one))].slice(0, SEARCHED_WINDOWS);
-    const changes = await Promise.all(windows.filter((window) => window > 0).map(async (window) =>
-      ({ window, before: await this.#sizeIn(window - 1), after: await this.#sizeIn(window) })));
-    return changes.filter(({ before, after }) => after !== null && before > after);
-  }
-
-  /** Returns null for a window that is no longer kept. */
-  async #sizeIn(window) {
-    try {
-      return (await this.#api.lookUp([this.account], window))[0].size;
-    } catch (error) {
-      if (error.status !== 410) {
-        throw error;
-      }
-      return null;
-    }
   }
 
   /** Returns the links from the account to another member, or null if there are too many. */

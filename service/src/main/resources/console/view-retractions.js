@@ -3,10 +3,10 @@
 import { addressOf } from './address.js';
 import { html } from './dom.js';
 import { plural, time } from './format.js';
-import { retractAndDeny } from './retract.js';
+import { retractTyped } from './retract.js';
 import { partsOf } from './retraction-names.js';
 import { knownStatus } from './status.js';
-import { accountMeantBy, ID_RULE } from './typed-id.js';
+import { ID_RULE } from './typed-id.js';
 import { badge, card, form, heading, id, idInput, link, note, rule, table } from './widgets.js';
 
 export const title = 'Retractions';
@@ -15,16 +15,16 @@ export const live = true;
 const SHOWN = 100;
 
 const LAYOUT = [
-  { title: 'Id', cell: (each) => html('span', { class: 'id' }, each.id) },
+  { title: 'Id', minor: true, cell: (each) => html('span', { class: 'id' }, each.id) },
   { title: 'Takes back', cell: scopeOf },
-  { title: 'Before (UTC)', cell: ({ until }) => time(until) },
+  { title: 'Before (UTC)', minor: true, cell: ({ until }) => time(until) },
   { title: 'Reason', cell: (each) => (each.expiry ? 'Expiry' : html('bdi', {}, partsOf(each).reason)) },
   { title: 'Progress', cell: progressOf },
 ];
 
 export async function render({ api }) {
   const [{ retractions, next }, { user }] = await Promise.all([api.get('v1/retractions', { limit: SHOWN }), knownStatus(api)]);
-  const retract = async (typed) => retractAndDeny(api, (await accountMeantBy(api, typed.account)).account);
+  const retract = ({ account }) => retractTyped(account);
   const hint = `${next === null ? 'The latest first' : `The latest ${SHOWN}`}. Published windows never change.`;
   return [
     heading(title),

@@ -41,16 +41,16 @@ export async function render({ api, params, summary }) {
   return [
     heading(['Ring of ', id(account)],
       button('Watch', () => go(addressOf('watchlists', { account, window: null }))),
-      user.is_admin && retractButton(api, account),
+      user.is_admin && retractButton(account),
       form('Why linked?', ({ to }) => go(addressOf('path', { from: account, to })), idInput('to', 'Another account'))),
     figures(
       ['Accounts', count(ring.size)],
       ['Label', accountLink(ring.label)],
-      [isWhole ? 'Main part began in the window from' : 'Listed history begins in the window from', startOf(history.formed_window)],
+      ['Main part began in the window from', history.formed_window === null && ring.size > 1 ? 'Not known' : startOf(history.formed_window)],
       [isWhole ? 'Last grew in the window from' : 'Last listed merge in the window from', startOf(history.merges[0]?.window ?? null)]),
     tagCards(ring, params.tag),
     columns('wide-left', drawingCard(ring, page.members, history.merges, summary), membersCard(ring, page)),
-    historyCard(ring, history, isWhole),
+    historyCard(api, ring, history, isWhole),
     ownLinksCard(api, account, summary.window),
   ];
 }

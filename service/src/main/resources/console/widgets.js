@@ -55,12 +55,17 @@ export function refill(element, content, { isSameData = true } = {}) {
   const placeOf = (control) => `${control.closest('.card')?.id} ${control.name}`;
   const controls = () => [...element.querySelectorAll('form :is(input, button)')];
   const focused = controls().find((control) => control === document.activeElement);
+  const typedIn = controls().filter((control) => isSameData && control.matches('input') && control.value !== control.defaultValue);
+  const typed = new Map(typedIn.map((input) => [placeOf(input), input.value]));
+  const focusedPlace = focused && placeOf(focused);
   element.replaceChildren(content);
   scrollers().forEach((scroller, index) => scroller.scrollTo(...positions[index] ?? [0, 0]));
-  const successor = focused && controls().find((control) => placeOf(control) === placeOf(focused));
+  for (const control of controls().filter((each) => typed.has(placeOf(each)))) {
+    control.value = typed.get(placeOf(control));
+  }
+  const successor = controls().find((control) => placeOf(control) === focusedPlace);
   successor?.focus({ preventScroll: true });
   if (successor?.matches('input')) {
-    successor.value = isSameData && focused.value !== focused.defaultValue ? focused.value : successor.value;
     successor.setSelectionRange(successor.value.length, successor.value.length);
   }
 }
