@@ -111,13 +111,11 @@ class Pool:
         """Starts the longest jobs first, and yields each as it ends."""
         jobs = sorted(jobs, key=lambda job: -job.charge.seconds)
         # A job can own only cores that no running job may use. So owners go first, and hand their cores on.
-        queues = [job for job in jobs if job.own_cores], [job for job in jobs if not job.own_cores]
+        queues = [[job for job in jobs if job.own_cores], [job for job in jobs if not job.own_cores]]
         measured = 0.0
         try:
             while self.running or any(queues):
-                for queue in queues:
-                    while queue and (cores := self.room_for(queue[0])):
-                        self.running.append(Running(queue.pop(0), cores))
+                self.start_what_fits(queues)
                 time.sleep(0.05)
                 if time.monotonic() > measured + 1:
                     self.measure_memory()
@@ -130,11 +128,16 @@ class Pool:
             for run in self.running:
                 run.kill()
 
-    def room_for(self, job: Job) -> set[int]:
+    def start_what_fits(self, queues: list[list[Job]]) -> None:
+        for queue in queues:
+            while queue and (cores := self.cores_for(queue[0])):
+                if self.running and queue[0].charge.gib + sum(run.job.charge.gib for run in self.running) > self.gib:
+                    return
+                self.running.append(Running(queue.pop(0), cores))
+
+    def cores_for(self, job: Job) -> set[int]:
         """Returns the cores on which a job can start now, or none. One that is too large for the pool runs alone."""
         owned = {core for run in self.running if run.job.own_cores for core in run.cores}
-        if self.running and job.charge.gib + sum(run.job.charge.gib for run in self.running) > self.gib:
-            return set()
         if job.own_cores:
             unused = sorted(self.cores.difference(*(run.cores for run in self.running)))
             count = min(int(job.charge.cores), len(self.cores))

@@ -3,12 +3,14 @@ package dev.windlass.bench;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** {@code --faults} on real node processes. */
 @Timeout(600)
+@Tag("own-cores")
 class FaultsIT {
     @Test
     void aKilledWorkerIsReportedAndEveryAnswerIsExact(@TempDir Path scratch) throws Exception {

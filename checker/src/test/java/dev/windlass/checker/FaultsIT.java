@@ -3,11 +3,13 @@ package dev.windlass.checker;
 import static dev.windlass.checker.LocalChecks.assertPasses;
 
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Five real nodes keep every promise through mixed faults. It asserts right answers and recovery, never speed. */
+@Tag("own-cores")
 class FaultsIT {
     @Test
     void fiveNodesKeepEveryPromise(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) {

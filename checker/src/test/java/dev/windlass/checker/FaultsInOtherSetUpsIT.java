@@ -4,11 +4,13 @@ import static dev.windlass.checker.LocalChecks.assertPasses;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Like {@link FaultsIT}, beside which it runs, with options that are not the defaults. */
+@Tag("own-cores")
 class FaultsInOtherSetUpsIT {
     @Test
     void aSecuredClusterKeepsEveryPromiseThroughAResize(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) {

@@ -7,11 +7,13 @@ import dev.windlass.fixtures.RunningCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
+@Tag("own-cores")
 class OneNodeIT {
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path directory;

@@ -21,6 +21,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,6 +30,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The cluster has windows of 100 ms, and its clock is a day behind the client's. */
 @Timeout(60)
+@Tag("own-cores")
 class AutomaticWriterTest {
     private static final long WINDOW = 100;
     private static final long GRACE = 300;

@@ -12,10 +12,12 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
+@Tag("own-cores")
 class WindlassClientTest {
     private static final Batch BATCH =
             Batch.of("k1", List.of(new Link("1", "caf\u00e9", 5, "card"), new Link("3", "4", 6)));

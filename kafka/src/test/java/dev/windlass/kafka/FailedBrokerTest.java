@@ -15,9 +15,11 @@ import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A second broker follows the topic's partitions, and alone has the dead letters. It is the one that fails. */
+@Tag("own-cores")
 class FailedBrokerTest extends SourceFixture {
     @AutoClose
     static Broker second;
