@@ -3,6 +3,7 @@ package dev.windlass.kafka;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Supplier;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.GroupProtocol;
@@ -63,7 +64,11 @@ public final class Clients {
         return consumer(config, isolation);
     }
 
-    public static <T> T make(Map<String, Object> config, Supplier<T> constructor) {
+    public static Admin admin(Map<String, Object> kafka) {
+        return make(kafka, () -> Admin.create(kafka));
+    }
+
+    private static <T> T make(Map<String, Object> config, Supplier<T> constructor) {
         try {
             return constructor.get();
         } catch (KafkaException e) {

@@ -11,7 +11,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.function.BooleanSupplier;
-import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -24,7 +23,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The group's offsets in the whole topic, as one sees them from outside the group. For any thread. */
-record GroupOffsets(Admin admin, Topics topics, SourceSettings settings) {
+record GroupOffsets(Topics topics, SourceSettings settings) {
     private static final Logger LOG = LoggerFactory.getLogger(GroupOffsets.class);
 
     /** Three calls in a row must fit in the 10 s that Prometheus gives a scrape. */
@@ -74,7 +73,10 @@ record GroupOffsets(Admin admin, Topics topics, SourceSettings settings) {
     private boolean commitUnlessInUse(Map<TopicPartition, OffsetAndMetadata> offsets)
             throws InterruptedException, ExecutionException {
         try {
-            admin.alterConsumerGroupOffsets(settings.group(), offsets).all().get();
+            topics.admin()
+                    .alterConsumerGroupOffsets(settings.group(), offsets)
+                    .all()
+                    .get();
             return true;
         } catch (ExecutionException e) {
             if (e.getCause() instanceof UnknownMemberIdException) {
@@ -110,7 +112,8 @@ record GroupOffsets(Admin admin, Topics topics, SourceSettings settings) {
     Map<TopicPartition, OffsetAndMetadata> committed(Duration patience)
             throws InterruptedException, ExecutionException {
         var options = new ListConsumerGroupOffsetsOptions().timeoutMs((int) patience.toMillis());
-        return admin
+        return topics
+                .admin()
                 .listConsumerGroupOffsets(settings.group(), options)
                 .partitionsToOffsetAndMetadata()
                 .get()
@@ -129,7 +132,8 @@ record GroupOffsets(Admin admin, Topics topics, SourceSettings settings) {
     private Map<TopicPartition, Long> offsets(Set<TopicPartition> partitions, OffsetSpec place)
             throws InterruptedException, ExecutionException {
         var places = partitions.stream().collect(toMap(partition -> partition, _ -> place));
-        return admin
+        return topics
+                .admin()
                 .listOffsets(places, new ListOffsetsOptions(IsolationLevel.READ_COMMITTED))
                 .all()
                 .get()

@@ -50,8 +50,8 @@ final class Topics implements AutoCloseable {
     /** What the manual advises. It stands in for a setting that the source has no right to read. */
     private static final int USUAL_MIN_IN_SYNC = 2;
 
-    private final Admin admin;
     private final SourceSettings settings;
+    private volatile Admin admin;
 
     /** It only grows, since the next broker that is asked may not know of a new partition yet. */
     private final Set<TopicPartition> sighted = new HashSet<>();
@@ -61,7 +61,11 @@ final class Topics implements AutoCloseable {
 
     Topics(SourceSettings settings) {
         this.settings = settings;
-        admin = Clients.make(settings.kafka(), () -> Admin.create(settings.kafka()));
+        admin = Clients.admin(settings.kafka());
+    }
+
+    Admin admin() {
+        return admin;
     }
 
     /**
@@ -104,12 +108,29 @@ final class Topics implements AutoCloseable {
         }
     }
 
-    /** Returns a failure that is a {@link RetriableException} if its cause is. */
+    /** Returns a failure that is a {@link RetriableException} if its cause is. If that is a dead client, the next call gets a new one. */
     KafkaException failure(String task, ExecutionException call) {
+        if (isOfDeadClient(call)) {
+            replaceDeadAdmin();
+        }
         Object brokers = settings.kafka().get("bootstrap.servers");
         return call.getCause() instanceof RetriableException passing
                 ? new TimeoutException("No broker of " + brokers + " answers: " + passing.getMessage(), passing)
                 : new KafkaException("Cannot " + task, call.getCause());
+    }
+
+    /** After an uncaught error in its thread, a client fails every call at once as a time-out. Only the words tell this from an outage. */
+    private static boolean isOfDeadClient(Throwable failure) {
+        return String.valueOf(failure.getMessage()).contains("The AdminClient thread has exited");
+    }
+
+    /** It tries the client first, since another thread may have replaced the dead one already. */
+    private synchronized void replaceDeadAdmin() {
+        Future<String> trial =
+                admin.describeCluster().clusterId().toCompletionStage().toCompletableFuture();
+        if (trial.state() == Future.State.FAILED && isOfDeadClient(trial.exceptionNow())) {
+            admin = Clients.admin(settings.kafka());
+        }
     }
 
     /** Compaction leaves the same gaps in offsets as transactions do, so a reader cannot tell what it has missed. */
@@ -166,7 +187,7 @@ final class Topics implements AutoCloseable {
     }
 
     GroupOffsets groupOffsets() {
-        return new GroupOffsets(admin, this, settings);
+        return new GroupOffsets(this, settings);
     }
 
     /** Stops the source if its topic has been deleted, whether or not another has taken the name. */
@@ -284,7 +305,7 @@ final class Topics implements AutoCloseable {
     }
 
     @Override
-    public void close() {
+    public synchronized void close() {
         admin.close(Duration.ZERO);
     }
 }

@@ -80,7 +80,7 @@ final class Outlet implements AutoCloseable {
         config.put(ProducerConfig.ENABLE_IDEMPOTENCE_CONFIG, true);
         producer = orHalt(() -> Clients.producer(config));
         try {
-            admin = orHalt(() -> Clients.make(settings.kafka(), () -> Admin.create(settings.kafka())));
+            admin = orHalt(() -> Clients.admin(settings.kafka()));
         } catch (KafkaException e) {
             producer.close(Duration.ZERO);
             throw e;
@@ -279,6 +279,7 @@ final class Outlet implements AutoCloseable {
         Ends before = ends;
         AtomicLongArray lastOffsets = new AtomicLongArray(partitions);
         AtomicReference<Exception> failure = new AtomicReference<>();
+        SendPace pace = new SendPace(System::nanoTime);
         Callback noteOutcome = (stored, e) -> {
             if (e != null) {
                 failure.compareAndSet(null, e);
@@ -287,12 +288,19 @@ final class Outlet implements AutoCloseable {
                 failure.compareAndSet(null, new KafkaException("Topic '" + settings.topic() + "' has lost records"));
             } else {
                 lastOffsets.set(stored.partition(), stored.offset());
+                pace.noteTaken(stored.serializedKeySize() + stored.serializedValueSize());
             }
         };
         long count = 0;
         producer.beginTransaction();
-        for (; failure.get() == null && changes.hasNext(); count++) {
+        while (failure.get() == null && changes.hasNext()) {
+            if (!pace.hasRoom()) {
+                Thread.sleep(1);
+                continue;
+            }
             Change change = changes.next();
+            count++;
+            pace.noteSent(change.key().length + change.value().length);
             int partition = Utils.toPositive(Utils.murmur2(change.key())) % partitions;
             var _ = producer.send(
                     new ProducerRecord<>(settings.topic(), partition, change.key(), change.value()), noteOutcome);
@@ -318,6 +326,8 @@ final class Outlet implements AutoCloseable {
                 0,
                 topicId.toString().getBytes(UTF_8),
                 new Progress(written, after).text().getBytes(UTF_8)));
+        // A commit waits only for max.block.ms, and a quota may hold this record up for longer.
+        producer.flush();
         producer.commitTransaction();
         ends = after;
         return count;

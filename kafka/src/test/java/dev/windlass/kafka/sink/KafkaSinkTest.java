@@ -225,6 +225,18 @@ class KafkaSinkTest {
         assertThat(Hiccups.DUE).isEmpty();
     }
 
+    /** Under a quota, records that were all handed over at once would expire in the producer, at every attempt. */
+    @Test
+    void aWindowIsHandedToTheProducerOnlyAsFastAsKafkaTakesIt() throws Exception {
+        kafka.putAll(Map.of("interceptor.classes", Backlog.class.getName(), "linger.ms", 1_000, "batch.size", 900_000));
+        cluster.publish(0, ids(0, 20_000));
+
+        start(0L);
+
+        assertThatTopicHas(Map.of(0L, ids(0, 20_000)));
+        assertThat(Backlog.LARGEST_EXCESS).hasValueBetween(1, 2_500);
+    }
+
     @Test
     void aSettingThatKafkaRefusesStopsIt() {
         kafka.put("transaction.timeout.ms", Integer.MAX_VALUE);

@@ -1,0 +1,47 @@
+package dev.windlass.kafka.sink;
+
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+
+/**
+ * Limits the bytes that wait in a producer to about what Kafka has taken in the last few seconds. A record's wait there counts towards
+ * {@code delivery.timeout.ms}, so under a quota or on a slow line the end of a large window would otherwise expire at every attempt.
+ */
+final class SendPace {
+    /** This much may always wait. It drains within the default time-out even at 2 kB/s. */
+    static final int LEAST_BACKLOG_BYTES = 128 << 10;
+
+    static final Duration PERIOD = Duration.ofSeconds(5);
+
+    private final LongSupplier nanoTime;
+    private final AtomicLong taken = new AtomicLong();
+    private long sent;
+    private long periodStartNanos;
+    private long takenBeforePeriod;
+
+    SendPace(LongSupplier nanoTime) {
+        this.nanoTime = nanoTime;
+        periodStartNanos = nanoTime.getAsLong();
+    }
+
+    /** Tells whether another record may be sent now. */
+    boolean hasRoom() {
+        long takenNow = taken.get();
+        long now = nanoTime.getAsLong();
+        if (now - periodStartNanos > PERIOD.toNanos()) {
+            periodStartNanos = now;
+            takenBeforePeriod = takenNow;
+        }
+        return sent - takenNow < LEAST_BACKLOG_BYTES + (takenNow - takenBeforePeriod);
+    }
+
+    void noteSent(int bytes) {
+        sent += bytes;
+    }
+
+    /** Any thread may call this. */
+    void noteTaken(int bytes) {
+        taken.addAndGet(bytes);
+    }
+}
