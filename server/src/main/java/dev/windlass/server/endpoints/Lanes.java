@@ -18,6 +18,8 @@ public record Lanes(
         Lane exports,
         Lane counts,
         Lane lists,
+        Lane retractions,
+        Lane tags,
         Lane watchers,
         Lane backups) {
     static Lanes of(Backend backend) {
@@ -35,6 +37,8 @@ public record Lanes(
                 new Lane("exports", 64, Use.EXPORTS),
                 new Lane("counts of busiest accounts", 16, Use.EXPORTS),
                 new Lane("calls on lists of accounts", 32, Use.LISTS),
+                new Lane("retractions", 32, Use.LISTS),
+                new Lane("changes of tags", 32, Use.LISTS),
                 new Lane("streams of watchlists", 256, Use.WAITS),
                 new Lane("calls of backups and restores", 16, Use.EXPORTS));
     }

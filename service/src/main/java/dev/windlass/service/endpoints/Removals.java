@@ -14,11 +14,15 @@ import dev.windlass.server.http.Call;
 import dev.windlass.server.http.Reply;
 import dev.windlass.text.CsvWriter;
 import dev.windlass.text.Times;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * key repeats that verdict for good. Expiries are left out, since a link that expires has counted for as long as it was to.
  */
 record Removals(Backend backend, Components components) {
-    private static final int PAGE = 100;
+    private static final int PAGE = 500;
 
     void export(Call call, Reply reply) {
         long from = call.parameter("from", Times::parseMillisInQuery).orElse(0L);
@@ -43,9 +47,16 @@ record Removals(Backend backend, Components components) {
         private final Backend backend;
         private final CsvWriter csv;
 
-        /** Those of published windows. The job's state lacks what those of release 0.5.0 name, so the input is read for as long as it is kept. */
+        /** Those of published windows, by number. */
+        private final NavigableMap<Long, Retraction> logged = new TreeMap<>();
+
+        /** The published ones that the job's state tells in full. */
+        private final Set<RetractionId> written = new HashSet<>();
+
+        /** The state lacks what those of release 0.5.0 name, so their input is read for as long as it is kept. */
         private final Map<RetractionId, Retraction> unwritten = new LinkedHashMap<>();
 
+        /** The one whose rows of input are being read, or null if those are to be skipped. */
         private @Nullable Retraction current;
 
         Listing(Backend backend, CsvWriter csv) {
@@ -59,11 +70,11 @@ record Removals(Backend backend, Components components) {
                 RetractionReader state = new RetractionReader(backend.engine().open(published));
                 if (firstWindow <= published) {
                     collect(state, firstWindow);
+                    writeFromState();
                 }
                 state.readRestored(backend.settings().window().toMillis(), this::write);
             }
             boolean isRead = unwritten.values().stream()
-                    .filter(Listing::hasNames)
                     .mapToLong(each -> each.id().window())
                     .distinct()
                     .sorted()
@@ -73,11 +84,7 @@ record Removals(Backend backend, Components components) {
             }
             for (Retraction each : unwritten.values()) {
                 writeRange(each);
-                if (hasNames(each)
-                        && !new RetractionReader(backend.engine().open(backend.latestWindow()))
-                                .readNames(each, name -> writeName(each, name))) {
-                    write(each, "unknown", 0, Long.MAX_VALUE, null);
-                }
+                write(each, "unknown", 0, Long.MAX_VALUE, null);
             }
         }
 
@@ -87,9 +94,34 @@ record Removals(Backend backend, Components components) {
                 page.stream()
                         .filter(each -> each.id().window() >= firstWindow
                                 && !each.summary().isExpiry())
-                        .forEach(each -> unwritten.put(each.id(), each));
+                        .forEach(each -> logged.put(each.number(), each));
                 long next = page.getLast().number() - 1;
                 page = next > 0 ? state.through(next, PAGE) : List.of();
+            }
+        }
+
+        private void writeFromState() {
+            if (logged.isEmpty()) {
+                return;
+            }
+            RetractionReader.readNames(
+                    () -> backend.engine().open(backend.latestWindow()),
+                    logged.firstKey(),
+                    logged.lastKey(),
+                    (name, number) -> {
+                        Retraction owner = logged.get(number);
+                        if (owner != null) {
+                            written.add(owner.id());
+                            writeName(owner, name);
+                        }
+                    });
+            for (Retraction each : logged.values()) {
+                if (hasNames(each) && !written.contains(each.id())) {
+                    unwritten.put(each.id(), each);
+                } else {
+                    written.add(each.id());
+                    writeRange(each);
+                }
             }
         }
 
@@ -113,12 +145,19 @@ record Removals(Backend backend, Components components) {
             for (int row = 0; row < input.size(); row++) {
                 switch (RowType.of(input, row)) {
                     case RETRACTION -> {
-                        Retraction logged = starting.next();
-                        current = Objects.requireNonNullElse(unwritten.remove(logged.id()), logged);
-                        writeRange(current);
+                        Retraction next = starting.next();
+                        current = written.contains(next.id())
+                                ? null
+                                : Objects.requireNonNullElse(unwritten.remove(next.id()), next);
+                        if (current != null) {
+                            writeRange(current);
+                        }
                     }
-                    case RETRACTED_ACCOUNT, RETRACTED_PAIR, RETRACTED_LINK ->
-                        writeName(Objects.requireNonNull(current), RetractedNames.in(input, row));
+                    case RETRACTED_ACCOUNT, RETRACTED_PAIR, RETRACTED_LINK -> {
+                        if (current != null) {
+                            writeName(current, RetractedNames.in(input, row));
+                        }
+                    }
                     case LINK, TAG_ADDED, TAG_REMOVED -> {}
                 }
             }

@@ -69,7 +69,8 @@ final class Retracting implements DenyThenRetract.Maker {
 
     List<Route> routes(Lanes lanes) {
         return List.of(
-                post("/v1/retractions", ADMIN, lanes.lists(), this::submit).withBody(),
+                post("/v1/retractions", ADMIN, lanes.retractions(), this::submit)
+                        .withBody(),
                 get("/v1/retractions", READ, lanes.reads(), this::list).taking("limit", "cursor"),
                 get("/v1/removals", INGEST, lanes.reads(), new Removals(backend, components)::export)
                         .taking("from"),

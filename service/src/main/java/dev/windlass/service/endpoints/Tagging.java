@@ -41,13 +41,13 @@ record Tagging(Backend backend, Components components) {
                 post(
                                 "/v1/tags/{name}/add",
                                 INGEST_OR_ADMIN,
-                                lanes.lists(),
+                                lanes.tags(),
                                 (call, reply) -> change(call, reply, /* added= */ true))
                         .withBody(),
                 post(
                                 "/v1/tags/{name}/remove",
                                 INGEST_OR_ADMIN,
-                                lanes.lists(),
+                                lanes.tags(),
                                 (call, reply) -> change(call, reply, /* added= */ false))
                         .withBody());
     }

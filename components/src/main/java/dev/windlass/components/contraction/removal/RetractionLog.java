@@ -94,9 +94,14 @@ record RetractionLog(LoopPhase phase, long time) {
         phase.sets(SETS).add(NAMES + Progress.ENTRIES.get(phase, 0), name.digest(), time, time, isAccount, 0, 1);
     }
 
-    /** Returns some of what an entry names, from a digest on. */
-    static Rows namesOf(SetsView log, long number, long firstDigest) {
-        return log.read(new SetsView.Position(NAMES + number, firstDigest, new byte[0]), NAMES + number, IDS_PER_READ);
+    /** Returns a page of what some entries name, from one entry's digest on. In each row, the key is the entry's number. */
+    static Rows namesOf(SetsView log, long number, long firstDigest, long lastNumber) {
+        Rows page = log.read(
+                new SetsView.Position(NAMES + number, firstDigest, new byte[0]), NAMES + lastNumber, IDS_PER_READ);
+        for (int row = 0; row < page.size(); row++) {
+            page.set(row, SetsView.KEY, page.get(row, SetsView.KEY) - NAMES);
+        }
+        return page;
     }
 
     void noteInput(long window) {

@@ -26,6 +26,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Reads what one published window knows of retractions. */
@@ -43,12 +45,12 @@ public record RetractionReader(PublishedWindow window) {
     /** From a serial. */
     private static final Query FINGERPRINT =
             new Query("restored-fingerprint", Routing.BY_ADDRESS, RetractionReader::answerFingerprint);
-    /** From a number and a first digest. */
+    /** From a number, a first digest and a last number. */
     private static final Query NAMES = new Query(
             "retracted-digests",
             Routing.BY_ADDRESS,
-            (request, state) ->
-                    RetractionLog.namesOf(state.sets(RetractionLog.SETS), request.get(0, 1), request.get(0, 2)));
+            (request, state) -> RetractionLog.namesOf(
+                    state.sets(RetractionLog.SETS), request.get(0, 1), request.get(0, 2), request.get(0, 3)));
     /** To whether a partition's store is empty, whether it is complete, and, except from a node of 0.5.0, how many with {@code seen} are pending. */
     private static final Query STORE =
             new Query("link-store-gaps", Routing.BY_ADDRESS, (_, state) -> answerStore(state));
@@ -118,22 +120,32 @@ public record RetractionReader(PublishedWindow window) {
         return answer.isEmpty() || answer.get(0, 0) == 0 ? OptionalLong.empty() : OptionalLong.of(answer.get(0, 0));
     }
 
-    /** Hands over what a retraction of this window or an earlier one names. Returns false if release 0.5.0 has logged it, which kept no names. */
-    public boolean readNames(Retraction retraction, Consumer<RetractedNames.Name> consumer) {
-        // A node of that release would not know the query either.
-        if (fingerprintOf(retraction.id().serial()).isEmpty()) {
-            return false;
-        }
-        for (long next = Long.MIN_VALUE; ; ) {
-            Rows page = ask(NAMES, retraction.number(), next);
+    /**
+     * Hands over what the retractions in a range of numbers name, with the number of each. Release 0.5.0 kept no names of those that it logged.
+     *
+     * @param latest is asked again for each page, since a window may expire during a long read
+     */
+    public static void readNames(
+            Supplier<PublishedWindow> latest,
+            long firstNumber,
+            long lastNumber,
+            ObjLongConsumer<RetractedNames.Name> consumer) {
+        long number = firstNumber;
+        long digest = Long.MIN_VALUE;
+        Rows page;
+        do {
+            Rows request = new Rows(4);
+            request.add(ORDERED, number, digest, lastNumber);
+            page = latest.get().ask(NAMES, request).getFirst();
             for (int row = 0; row < page.size(); row++) {
-                consumer.accept(new RetractedNames.Name(page.copyBytes(row)[0] == 1, page.get(row, SetsView.VALUE)));
-                next = page.get(row, SetsView.VALUE) + 1;
+                number = page.get(row, SetsView.KEY);
+                digest = page.get(row, SetsView.VALUE);
+                consumer.accept(new RetractedNames.Name(page.copyBytes(row)[0] == 1, digest), number);
             }
-            if (page.size() < RetractionLog.IDS_PER_READ || next == Long.MIN_VALUE) {
-                return true;
-            }
-        }
+            // After the largest digest comes the next number's smallest.
+            number += digest == Long.MAX_VALUE ? 1 : 0;
+            digest++;
+        } while (page.size() == RetractionLog.IDS_PER_READ && number <= lastNumber);
     }
 
     /** Tells whether the cluster took links before it had a store, which is the same in all its windows. */
