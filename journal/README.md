@@ -12,6 +12,7 @@ and names classes as they were then. One that is superseded says so at its top. 
 | [The links that joined](decisions/loop/the-links-that-joined.md) | Which links explain a ring, whatever order they came in? |
 | [A backlog in one loop](decisions/loop/a-backlog-in-one-loop.md) | How do waiting windows share supersteps without mixing? |
 | [Passes that stay done](decisions/loop/passes-that-stay-done.md) | How can a window be larger than memory, and a failure cost one pass? |
+| [Where the time goes](decisions/loop/where-the-time-goes.md) | What do windows wait for on twelve machines and on fifty, and what is the limit? |
 | [Closing by delays](decisions/closing/closing-by-delays.md) | When may a window close if senders say nothing? |
 | [Named writers](decisions/closing/named-writers.md) | When may it close if they do? |
 | [An hour of keys](decisions/ingest/an-hour-of-keys.md) | How does each of millions of retries get its first verdict? |
