@@ -55,7 +55,7 @@ These are the 60 calm windows after the warm-up. Steps are in milliseconds after
 | An acknowledgement: p99 | 40 to 87 ms | not reported |
 | A lookup in the first 30 windows: median; p99 | 15 to 18; 43 to 99 ms | not reported |
 
-**The limit.** By the floors of its stages in this journal, a link needs 0.9 µs of processor time, two thirds of that in the link store. So a window needs 9 ms on 96 cores, and 2.5 on the 360 that own partitions. Its chain of messages has eight round trips: half of one for the writers' marks,
+**The limit.** By [the floors of its stages](../ingest/each-stage-and-its-floor.md), a link needs 0.3 µs of processor time, and about 0.6 more for the link store. So a window needs 9 ms on 96 cores, and 2.5 on the 360 that own partitions. Its chain of messages has eight round trips: half of one for the writers' marks,
 one to store the close, half for the order to run, three for six barriers, one to store the changes, half for the reports, one for the commit and half for the news of it. A barrier among 45 nodes has two hops, which makes eleven.
 Three syncs add 2 ms. A link also waits for its window to end, so "readable" cannot have a p99 under 1.03 s.
 
