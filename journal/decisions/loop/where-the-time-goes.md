@@ -110,6 +110,7 @@ So 32,000 lookups a second cost more than twice as much as the loop for a millio
 In the order of the expected gain. None of these is built yet.
 
 1. **Let a backlog share one loop as far as memory allows.** A pass's cost is mostly fixed, so ten windows in one would catch up several times as fast.
+   Raising the coordinator's bound alone would not do. By the code, the one partition that solves a shared loop takes 512 edges for each partition of the cluster (`Strategy.solverEdges`), which is the new links of about two of these windows on fifty machines.
 2. **No window waits for a repair.** It may add neither supersteps nor long ones to a pass that is late.
 3. **Have fewer barriers.** Twelve machines pass 63 for each window, and 38 without removals, where six would do. A window's last pass waits 40 to 110 ms for an early one to end.
 4. **Get round a slow machine.** Its standby could run the same superstep, or it could stay aside for as long as others have idle cores.
