@@ -4,39 +4,67 @@ import dev.windlass.cli.remote.FileBatches.Cut;
 import dev.windlass.client.Status;
 import dev.windlass.client.WindlassClient;
 import dev.windlass.components.link.LinkRows;
-import dev.windlass.files.Landmarks;
 import dev.windlass.files.SortedRows;
 import dev.windlass.text.CommandFailure;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HexFormat;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
-import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * Finds the rows that an earlier form of some files has left in open windows. A file that has grown, been edited or been joined with others shares no
- * batch's key with that form. So it is known by its first and its last link, which each have a lasting key, or else as one of the {@link RecentFiles}. Its rows are then compared with the windows'.
+ * batch's key with that form. So it is known by its first and its last link, which each have a lasting key, as one of the {@link RecentFiles}, or else by {@link OpenSamples}.
+ * Any command that is still sending the earlier form is {@linkplain SendLog stopped}, and the rows are then compared with the windows'.
  */
 final class ChangedFiles {
     private static final String SEVERAL_FORMS = "several";
     private static final int KEYS_AT_ONCE = 16;
 
-    /** The memo of such a key: the fingerprint of all files that were sent with that link, and how far any of them went. */
-    private record Forms(String fingerprint, long lastWindow) {
+    /** A command that is no longer listed has been stopped by a later one. */
+    private static final int MOST_COMMANDS = 32;
+
+    /**
+     * The memo of such a key: the fingerprint of all files that were sent with that link, how far any of them went, and the latest
+     * commands that sent them. Release 0.6.0 wrote no commands.
+     */
+    private record Forms(String fingerprint, long lastWindow, List<Long> commands) {
         static Forms parse(String memo) {
-            int colon = memo.indexOf(':');
-            return new Forms(memo.substring(0, colon), Long.parseLong(memo.substring(colon + 1)));
+            String[] fields = memo.split(":", -1);
+            return new Forms(
+                    fields[0],
+                    Long.parseLong(fields[1]),
+                    Arrays.stream(fields)
+                            .skip(2)
+                            .map(HexFormat::fromHexDigitsToLong)
+                            .toList());
+        }
+
+        boolean isOnly(Forms other) {
+            return fingerprint.equals(other.fingerprint) && lastWindow == other.lastWindow;
         }
 
         Forms and(Forms other) {
-            return equals(other) ? this : new Forms(SEVERAL_FORMS, Math.max(lastWindow, other.lastWindow));
+            List<Long> both = commands.containsAll(other.commands)
+                    ? commands
+                    : Stream.concat(other.commands.stream(), commands.stream())
+                            .limit(MOST_COMMANDS)
+                            .toList();
+            return new Forms(isOnly(other) ? fingerprint : SEVERAL_FORMS, Math.max(lastWindow, other.lastWindow), both);
         }
 
         String memo() {
-            return fingerprint + ":" + lastWindow;
+            return fingerprint + ":" + lastWindow
+                    + commands.stream()
+                            .map(command -> ":" + HexFormat.of().toHexDigits(command))
+                            .collect(Collectors.joining());
         }
     }
 
@@ -44,6 +72,7 @@ final class ChangedFiles {
     private final Status cluster;
     private final long firstOpen;
     private final long lastOfOthers;
+    private final SendLog log;
 
     /** By window, how often it has each link beyond the rows that have been met. */
     private final NavigableMap<Long, Long2IntOpenHashMap> unmet = new TreeMap<>();
@@ -55,17 +84,40 @@ final class ChangedFiles {
         this.client = client;
         this.cluster = cluster;
         this.firstOpen = Objects.requireNonNull(cluster.firstOpenWindow());
-        Forms own = new Forms(links.fingerprintOfAll(), links.lastWindow());
-        long last = LongStream.concat(
+        long command = HexFormat.fromHexDigitsToLong(links.fingerprintOfAll(), 0, 2 * Long.BYTES);
+        // Each command opens its log before it makes itself known, so of two that start together at least one stops the
+        // other.
+        // Once any of these files' own rows are in a window, a sample of that tells nothing.
+        this.log = new SendLog(
+                client,
+                command,
+                () -> areNew || FileBatches.wereBegun(links, client)
+                        ? OpenSamples.NO_WINDOW
+                        : OpenSamples.lastWindowOfOtherForm(client, cluster, links));
+        Forms own = new Forms(links.fingerprintOfAll(), links.lastWindow(), List.of(command));
+        List<Forms> others = Stream.concat(
                         links.fingerprintsOfEnds().stream()
                                 .gather(Gatherers.mapConcurrent(
                                         KEYS_AT_ONCE, end -> register(client, "file-end-" + end, own)))
-                                .filter(earlier -> !earlier.equals(own))
-                                .mapToLong(Forms::lastWindow),
-                        RecentFiles.register(client, links, firstOpen).stream().mapToLong(Landmarks::lastWindow))
-                .max()
-                .orElse(Long.MIN_VALUE);
-        lastOfOthers = areNew ? Long.MIN_VALUE : last;
+                                .filter(earlier -> !earlier.isOnly(own)),
+                        RecentFiles.register(client, links, command, firstOpen).stream()
+                                .map(sent ->
+                                        new Forms(SEVERAL_FORMS, sent.file().lastWindow(), List.of(sent.command()))))
+                .filter(earlier -> !areNew && earlier.lastWindow() >= firstOpen)
+                .toList();
+        others.stream()
+                .flatMap(earlier -> earlier.commands().stream())
+                .distinct()
+                .filter(other -> other != command)
+                .forEach(other -> SendLog.stop(client, other));
+        lastOfOthers = others.stream()
+                .mapToLong(Forms::lastWindow)
+                .reduce(areNew ? OpenSamples.NO_WINDOW : log.comparedUntil(), Math::max);
+    }
+
+    /** Returns the log through which these files' batches must be sent. */
+    SendLog log() {
+        return log;
     }
 
     /** Returns the places of the rows that the cluster has. It gets each batch in turn, before that is sent. */
@@ -107,7 +159,7 @@ final class ChangedFiles {
     /** Returns the forms that the key had before, or the given one if it had none. */
     private static Forms register(WindlassClient client, String key, Forms own) {
         Function<String, Forms> parse = memo -> memo.isEmpty() ? own : Forms.parse(memo);
-        return parse.apply(
-                Memos.update(client, key, memo -> parse.apply(memo).and(own).memo()));
+        return parse.apply(Memos.ofLinks(client)
+                .update(key, memo -> parse.apply(memo).and(own).memo()));
     }
 }

@@ -17,6 +17,7 @@ import java.io.ByteArrayOutputStream;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -56,13 +57,24 @@ final class FileBatches {
 
     /** Release 0.5.0 set no links aside. If it has sent any batch of these files, they keep its cuts and its keys. */
     static void followEarlierRelease(SortedRows links, WindlassClient client) {
-        if (links.vouchedFor() > 0
-                && LongStream.range(0, Math.min(links.size(), Pipeline.MOST_EVER_UNDER_WAY))
-                        .anyMatch(number -> client.turnOf(keyOf(links.fingerprintOfAll(), number))
-                                        .number()
-                                > 0)) {
+        if (links.vouchedFor() > 0 && isAnyFirstKeyUsed(links.fingerprintOfAll(), links, client)) {
             links.treatVouchedAsPlain();
         }
+    }
+
+    /** Tells whether an earlier run has sent any batch of these files. */
+    static boolean wereBegun(SortedRows links, WindlassClient client) {
+        return isAnyFirstKeyUsed(links.fingerprint(), links, client);
+    }
+
+    private static boolean isAnyFirstKeyUsed(String fingerprint, SortedRows links, WindlassClient client) {
+        return LongStream.range(0, Math.min(links.size(), Pipeline.MOST_EVER_UNDER_WAY))
+                .boxed()
+                .gather(Gatherers.mapConcurrent(
+                        Pipeline.MOST_EVER_UNDER_WAY, number -> client.turnOf(keyOf(fingerprint, number))))
+                .toList()
+                .stream()
+                .anyMatch(turn -> turn.number() > 0);
     }
 
     private static String keyOf(String fingerprint, long number) {

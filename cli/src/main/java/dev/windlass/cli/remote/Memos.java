@@ -6,14 +6,30 @@ import dev.windlass.client.WindlassClient;
 import dev.windlass.client.WindlassException;
 import dev.windlass.files.FileLinks;
 import java.net.HttpURLConnection;
+import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
 
-/** Keeps a text in the cluster, as the memo of a lasting key. */
-final class Memos {
-    private Memos() {}
+/**
+ * Keeps a text in the cluster, as the memo of a lasting key.
+ *
+ * @param sendEmpty sends a batch without rows under a key
+ */
+record Memos(WindlassClient client, BiConsumer<String, Turn> sendEmpty) {
+    private static final int KEY_REUSED = 422;
+
+    static Memos ofLinks(WindlassClient client) {
+        return new Memos(client, (key, turn) -> {
+            var _ = client.send(
+                    FileBatches.encode(key, new Rows(FileLinks.WIDTH)).inTurn(turn));
+        });
+    }
+
+    String read(String key) {
+        return client.turnOf(key).memo();
+    }
 
     /** Returns the memo from before the change, which is empty at first. A change that is made twice must change nothing more. */
-    static String update(WindlassClient client, String key, UnaryOperator<String> change) {
+    String update(String key, UnaryOperator<String> change) {
         Turn turn = client.turnOf(key);
         while (true) {
             String earlier = turn.memo();
@@ -22,10 +38,10 @@ final class Memos {
                 return earlier;
             }
             try {
-                var _ = client.send(
-                        FileBatches.encode(key, new Rows(FileLinks.WIDTH)).inTurn(next));
+                sendEmpty.accept(key, next);
             } catch (WindlassException e) {
-                if (e.status() != HttpURLConnection.HTTP_CONFLICT) {
+                // Another command's empty batch has another body if it names its file.
+                if (e.status() != HttpURLConnection.HTTP_CONFLICT && e.status() != KEY_REUSED) {
                     throw e;
                 }
             }

@@ -7,7 +7,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Comparator;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -22,18 +21,17 @@ final class RecentFiles {
     private static final int BYTES_PER_FILE = 6 * Long.BYTES;
 
     /** {@code command} is a hash of all files that were sent with it. */
-    private record Sent(long command, Landmarks file) {}
+    record Sent(long command, Landmarks file) {}
 
     private RecentFiles() {}
 
     /** Adds some files, and returns the other ones that they overlap and that reach an open window. */
-    static List<Landmarks> register(WindlassClient client, SortedRows links, long firstOpen) {
-        long command = HexFormat.fromHexDigitsToLong(links.fingerprintOfAll(), 0, 2 * Long.BYTES);
+    static List<Sent> register(WindlassClient client, SortedRows links, long command, long firstOpen) {
         List<Sent> own = links.landmarks().stream()
                 .sorted(Comparator.comparingLong(Landmarks::lastWindow).reversed())
                 .map(file -> new Sent(command, file))
                 .toList();
-        String earlier = Memos.update(client, KEY, memo -> {
+        String earlier = Memos.ofLinks(client).update(KEY, memo -> {
             List<Sent> others = parse(memo);
             return others.stream().anyMatch(sent -> sent.command() == command)
                     ? memo
@@ -42,10 +40,12 @@ final class RecentFiles {
                             .limit(MOST)
                             .toList());
         });
-        return links.overlapped(parse(earlier).stream()
+        List<Sent> others = parse(earlier).stream()
                 .filter(sent -> sent.command() != command && sent.file().lastWindow() >= firstOpen)
-                .map(Sent::file)
-                .toList());
+                .toList();
+        List<Landmarks> overlapped =
+                links.overlapped(others.stream().map(Sent::file).toList());
+        return others.stream().filter(sent -> overlapped.contains(sent.file())).toList();
     }
 
     private static List<Sent> parse(String memo) {

@@ -17,12 +17,17 @@ final class RecordIngest {
             "a file that starts with the same record was sent before, from another path, with other content or beside other files."
                     + " If it has grown, send only the new rows, under the header. If all its records are to count, add --as-new";
 
+    private static final String KEPT_OUT =
+            "Some records keep an earlier run's refusal, because another file with records of their windows has been sent since,"
+                    + " and may have held them. If it did not, send them in a file of their own, with --as-new.";
+
     private final WindlassClient client;
     private final Status cluster;
     private final Horizon horizon;
     private final RecordFile file;
     private final boolean isNew;
     private final LateRows lateRows;
+    private volatile boolean hasKeptOut;
 
     RecordIngest(
             WindlassClient client, Status cluster, Horizon horizon, RecordFile file, boolean isNew, LateRows lateRows) {
@@ -48,19 +53,38 @@ final class RecordIngest {
                 if (!isNew && source.sharesAFileWithAnother(client)) {
                     throw new CommandFailure(SENT_BEFORE);
                 }
-                upload.takeFrom(source);
+                LaterRecordFiles later = new LaterRecordFiles(
+                        upload.memos(), source, all.hasNext() ? all.nextWindow() : 0, all.lastWindow());
+                upload.takeFrom(source, refused -> mayBeInOneOf(later, refused));
+                if (all.hasNext() && client.turnOf(source.keyOf(0)).number() == 0) {
+                    later.register();
+                }
                 return (window, records) -> {
                     horizon.note(window, records.stream().mapToLong(Rows::size).sum(), all.size());
                     upload.add(window, records);
                 };
             });
             upload.finish();
+            if (hasKeptOut) {
+                file.tally().say(KEPT_OUT);
+            }
         } catch (WindlassException e) {
             if (e.status() != KEY_REUSED) {
                 throw e;
             }
             throw new CommandFailure(SENT_BEFORE, e);
         }
+    }
+
+    /** The records are in the order of their windows. */
+    private boolean mayBeInOneOf(LaterRecordFiles later, Rows records) {
+        boolean mayBe = later.mayReach(
+                cluster.windowOf(records.get(0, LateRows.TIME)),
+                cluster.windowOf(records.get(records.size() - 1, LateRows.TIME)));
+        if (mayBe) {
+            hasKeptOut = true;
+        }
+        return mayBe;
     }
 
     private void refuse(String record, String reason, String detail) {

@@ -34,6 +34,10 @@ record RecordSource(String keys, String mark, List<String> fileKeys) {
                         .toList());
     }
 
+    String keyOf(long batch) {
+        return keys + "-" + batch;
+    }
+
     boolean sharesAFileWithAnother(WindlassClient client) {
         return fileKeys.stream()
                 .map(client::turnOf)

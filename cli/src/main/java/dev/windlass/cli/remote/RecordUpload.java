@@ -16,6 +16,7 @@ import java.io.StringWriter;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -38,6 +39,7 @@ public final class RecordUpload implements AutoCloseable {
     private final Pipeline pipeline;
     private Rows batch;
     private RecordSource source = RecordSource.THE_ONLY;
+    private Predicate<Rows> mayBeInOtherFile = _ -> false;
     private boolean isSourceKnown;
     private long batches;
     private long firstWindowOfBatch;
@@ -60,7 +62,7 @@ public final class RecordUpload implements AutoCloseable {
             LateRows lateRows,
             BiConsumer<Rows, Verdict> onVerdict,
             BiConsumer<String, Verdict.Rejection> onRejection) {
-        this.sender = new Rejudging(client, this::encode, client.job()::send, lateRows, /* areLinks= */ false);
+        this.sender = Rejudging.ofRecords(client, this::encode, rows -> mayBeInOtherFile.test(rows), lateRows);
         this.client = client;
         this.input = input;
         this.onVerdict = onVerdict;
@@ -69,9 +71,14 @@ public final class RecordUpload implements AutoCloseable {
         this.batch = new Rows(input.width());
     }
 
-    /** Names the source, before any records are added. */
-    void takeFrom(RecordSource records) {
-        source = records;
+    /** Names the source, before any records are added. Refused records that {@code mayBeInOtherFile} are not sent again. */
+    void takeFrom(RecordSource records, Predicate<Rows> mayBeInOtherFile) {
+        this.source = records;
+        this.mayBeInOtherFile = mayBeInOtherFile;
+    }
+
+    Memos memos() {
+        return new Memos(client, this::sendEmpty);
     }
 
     /** Takes the next window that has records. */
@@ -115,7 +122,7 @@ public final class RecordUpload implements AutoCloseable {
             return;
         }
         Rows full = batch;
-        String key = source.keys() + "-" + batches++;
+        String key = source.keyOf(batches++);
         batch = new Rows(input.width());
         try {
             pipeline.add(
@@ -144,13 +151,17 @@ public final class RecordUpload implements AutoCloseable {
 
     private void markFile(String key) {
         try {
-            var _ = client.job().send(encode(key, new Rows(input.width())).inTurn(new Turn(1, source.mark())));
+            sendEmpty(key, new Turn(1, source.mark()));
         } catch (WindlassException e) {
             // Under --as-new, an earlier source may have it.
             if (e.status() != KEY_REUSED) {
                 throw e;
             }
         }
+    }
+
+    private void sendEmpty(String key, Turn turn) {
+        var _ = client.job().send(encode(key, new Rows(input.width())).inTurn(turn));
     }
 
     private Batch encode(String key, Rows rows) {

@@ -24,7 +24,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
-import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  * <p>An earlier run's reasons to refuse rows may have gone, so those rows are judged again. A verdict that added nothing gives way to
  * the key's next turn. Any other stays, and its refused rows go under a key that follows from it, the same in every run. A job's records
  * that are to be restamped go again once they have been found late, so a run with that option knows what one without it has added.
+ * Neither happens for the first time to a job's record that may have been sent in another file since.
  *
  * <p>A batch that gets a 413, as from a proxy, goes in halves. First its own key is given an empty batch with the memo {@link #HALVED}.
  * So a key stands for the whole or for its halves, never both, whichever way a later run takes. In the same way, the memo {@link #WITHOUT} lists
@@ -43,6 +44,9 @@ final class Rejudging {
     private static final String FUTURE = "future";
     private static final String HALVED = "halved";
     private static final String WITHOUT = "without:";
+
+    /** This memo leaves no row out, and so has all go under the key that follows from it. */
+    static final String SEND_UNDER_NEXT_KEY = WITHOUT;
 
     /** A memo can hold a bit for each of so many. */
     private static final int ROWS_PER_MEMO = 24_000;
@@ -67,7 +71,8 @@ final class Rejudging {
     private final LateRows lateRows;
     private final boolean areLinks;
     private final BiFunction<String, Rows, Batch> encoder;
-    private final Function<Batch, Verdict> sender;
+    private final BiFunction<Batch, Turn, Verdict> sender;
+    private final Predicate<Rows> mayBeInOtherFile;
 
     /** The memo of this run's verdicts. */
     private final String run = UUID.randomUUID().toString();
@@ -75,13 +80,35 @@ final class Rejudging {
     /** The size of the smallest rows that have got a 413. Larger ones are not sent in vain. */
     private final AtomicLong tooManyBytes = new AtomicLong(Long.MAX_VALUE);
 
+    static Rejudging ofLinks(WindlassClient client, SendLog log) {
+        // A link that another file has added is one of the known rows.
+        return new Rejudging(
+                client, FileBatches::encode, log::send, _ -> false, LateRows.rejected(), /* areLinks= */ true);
+    }
+
     /** The {@code encoder} gets a key and rows. */
-    Rejudging(
+    static Rejudging ofRecords(
             WindlassClient client,
             BiFunction<String, Rows, Batch> encoder,
-            Function<Batch, Verdict> sender,
+            Predicate<Rows> mayBeInOtherFile,
+            LateRows lateRows) {
+        return new Rejudging(
+                client,
+                encoder,
+                (batch, turn) -> client.job().send(batch.inTurn(turn)),
+                mayBeInOtherFile,
+                lateRows,
+                /* areLinks= */ false);
+    }
+
+    private Rejudging(
+            WindlassClient client,
+            BiFunction<String, Rows, Batch> encoder,
+            BiFunction<Batch, Turn, Verdict> sender,
+            Predicate<Rows> mayBeInOtherFile,
             LateRows lateRows,
             boolean areLinks) {
+        this.mayBeInOtherFile = mayBeInOtherFile;
         this.areLinks = areLinks;
         this.lateRows = lateRows;
         this.client = client;
@@ -169,7 +196,7 @@ final class Rejudging {
 
     private void mark(String key, Rows rows, Turn turn) {
         try {
-            var _ = sender.apply(encoder.apply(key, new Rows(rows.width())).inTurn(turn));
+            var _ = sender.apply(encoder.apply(key, new Rows(rows.width())), turn);
         } catch (WindlassException e) {
             if (e.status() != KEY_REUSED && e.status() != HttpURLConnection.HTTP_CONFLICT) {
                 throw e;
@@ -218,13 +245,13 @@ final class Rejudging {
         Batch batch = terms.applyTo(encoder.apply(key, rows));
         long turn = 1;
         while (true) {
-            Verdict verdict = sendUnlessPassed(batch.inTurn(new Turn(turn, run)));
+            Verdict verdict = sendUnlessPassed(batch, new Turn(turn, run));
             if (verdict == null) {
                 turn = client.turnOf(key).number();
                 continue;
             }
             List<Integer> doubted = placesOf(verdict, Rejudging::mayChange);
-            boolean judgesAgain = !doubted.isEmpty() && isOfEarlierRun(key);
+            boolean judgesAgain = !doubted.isEmpty() && isOfEarlierRun(key) && maySendAgain(key, rows, doubted);
             if (judgesAgain && givesWay(verdict)) {
                 turn++;
                 if (!known.isEmpty()) {
@@ -235,15 +262,18 @@ final class Rejudging {
             }
 
             List<Integer> late = placesOf(verdict, link -> isLate(link) && lateRows.mayRestamp(rows, link.index()));
+            if (!late.isEmpty() && isOfEarlierRun(key) && !maySendAgain(key + "~", rows, late)) {
+                late = List.of();
+            }
             Verdict restamped =
                     withSentAgain(lateRows.count(verdict), late, key + "~", rows, known, terms.restamping());
             return judgesAgain ? withSentAgain(restamped, doubted, key, rows, known, terms) : restamped;
         }
     }
 
-    private @Nullable Verdict sendUnlessPassed(Batch batch) {
+    private @Nullable Verdict sendUnlessPassed(Batch batch, Turn turn) {
         try {
-            return sender.apply(batch);
+            return sender.apply(batch, turn);
         } catch (WindlassException e) {
             if (e.status() != HttpURLConnection.HTTP_CONFLICT) {
                 throw e;
@@ -261,14 +291,24 @@ final class Rejudging {
     /** Replaces the verdicts of some rows. Their key follows from {@code key} and from their places. */
     private Verdict withSentAgain(
             Verdict verdict, List<Integer> places, String key, Rows rows, BitSet known, Terms terms) {
-        HashStream64 hash = Hashing.xxh3_64().hashStream().putString(key);
-        places.forEach(hash::putInt);
-        String ownKey = key.split("\\+", 2)[0] + "+" + Long.toHexString(hash.getAsLong());
+        String ownKey = keyFollowing(key, places);
         BitSet knownOfRest = new BitSet();
         IntStream.range(0, places.size())
                 .filter(row -> known.get(places.get(row)))
                 .forEach(knownOfRest::set);
         return withReplaced(verdict, places, rows, rest -> send(ownKey, rest, knownOfRest, terms));
+    }
+
+    /** Rows that an earlier run has sent again only get that verdict once more. */
+    private boolean maySendAgain(String key, Rows rows, List<Integer> places) {
+        return client.turnOf(keyFollowing(key, places)).number() > 0
+                || !mayBeInOtherFile.test(Verdicts.rowsAt(places, rows));
+    }
+
+    private static String keyFollowing(String key, List<Integer> places) {
+        HashStream64 hash = Hashing.xxh3_64().hashStream().putString(key);
+        places.forEach(hash::putInt);
+        return key.split("\\+", 2)[0] + "+" + Long.toHexString(hash.getAsLong());
     }
 
     private static boolean mayChange(Verdict.Rejection rejection) {

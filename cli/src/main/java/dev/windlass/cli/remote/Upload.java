@@ -54,8 +54,7 @@ final class Upload {
         LastCheck lastCheck = new LastCheck(client, links, status, patience);
         ChangedFiles changed = new ChangedFiles(client, cluster, links, areNew);
         FileBatches batches = new FileBatches(links, (window, count) -> horizon.note(window, count, links.size()));
-        Rejudging sender =
-                new Rejudging(client, FileBatches::encode, client::send, LateRows.rejected(), /* areLinks= */ true);
+        Rejudging sender = Rejudging.ofLinks(client, changed.log());
         try (Pipeline pipeline = new Pipeline(watermark, cluster, horizon)) {
             while (batches.hasNext()) {
                 Cut cut = batches.next();

@@ -19,10 +19,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a second {@code ingest} adds, and what it does not. */
 @Timeout(300)
@@ -253,6 +256,59 @@ class IngestAgainIT {
                             .asLong())
                     .isOne();
         }
+    }
+
+    /** It is sent again while its window is open, or with restamping once that has closed. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aJobsRecordThatWasThenSentAloneDoesNotGoInFromItsFirstFileToo(boolean restamps) throws IOException {
+        long now = System.currentTimeMillis();
+        long ahead = now + Duration.ofDays(30).toMillis();
+        String far = "2,3," + ahead + "\n";
+        String file = write("a.csv", "src,dst,time\n1,2," + (now - 60_000) + "\n" + far);
+        try (RunningCluster cluster =
+                RunningCluster.create(folder, 1, "--clock", "manual", "--job", "bfs", "--param", "source=1")) {
+            assertThat(run(cluster, "ingest", file, "--keep-open").out()).contains("1 accepted, 1 refused");
+            run(cluster, "watermark", Long.toString(ahead - 60_000));
+            String alone = write("far.csv", "src,dst,time\n" + far);
+            assertThat(run(cluster, "ingest", alone, "--keep-open").out()).contains("1 accepted");
+            run(cluster, "watermark", Long.toString(restamps ? ahead + 60_000 : ahead));
+
+            CommandRun again = run(cluster, "ingest", file, "--keep-open", "--late", restamps ? "restamp" : "reject");
+
+            assertThat(recordsFrom(ahead, cluster)).isOne();
+            assertThat(again.err()).contains("may have held them");
+        }
+    }
+
+    @Test
+    void norDoesALateOneThatWasThenRestampedAlone() throws IOException {
+        String late = "2,3,0\n";
+        String file = write("a.csv", "src,dst,time\n4,5,60000\n" + late);
+        try (RunningCluster cluster =
+                RunningCluster.create(folder, 1, "--clock", "manual", "--job", "bfs", "--param", "source=1")) {
+            run(cluster, "watermark", "60000");
+            assertThat(run(cluster, "ingest", file, "--keep-open").out()).contains("1 accepted, 1 refused");
+            String alone = write("late.csv", "src,dst,time\n" + late);
+            assertThat(run(cluster, "ingest", alone, "--keep-open", "--late", "restamp", "--as-new")
+                            .out())
+                    .contains("1 accepted");
+
+            run(cluster, "ingest", file, "--keep-open", "--late", "restamp");
+
+            assertThat(recordsFrom(60_000, cluster)).isEqualTo(2);
+        }
+    }
+
+    /** Closes the window of a time and the next, and counts their records. */
+    private static long recordsFrom(long time, RunningCluster cluster) {
+        run(cluster, "watermark", Long.toString(time + 120_000));
+        return LongStream.of(time / 60_000, time / 60_000 + 1)
+                .map(window -> cluster.get(0, "/v1/windows/" + window + "?wait=60s")
+                        .json()
+                        .get("links")
+                        .asLong())
+                .sum();
     }
 
     @Test

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.windlass.cli.CommandRun;
 import dev.windlass.cli.Main;
 import dev.windlass.fixtures.RunningCluster;
-import dev.windlass.knownbugs.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -104,7 +103,6 @@ class IngestBehindProxyIT {
     }
 
     @Test
-    @KnownBug(fails = "the rows of two forms that are sent at once")
     void twoFormsOfAFileThatAreSentAtOnceAddEachRowOnce() throws IOException {
         String first = write("first.csv", "d", "");
         String grown = write("grown.csv", "d", "x,y,0\n");
@@ -128,12 +126,15 @@ class IngestBehindProxyIT {
                 }
                 return !hasRows || meanwhile.isDone();
             });
-            assertThat(ingest(first, proxy.url(), 0).out()).contains("1000 accepted");
+            CommandRun overtaken = ingest(first, proxy.url(), 0);
             assertThat(meanwhile.resultNow()).isZero();
+            CommandRun again = ingest(first, proxy.url(), 0);
 
             assertThat(cluster.publish(0).get("links").asLong())
                     .as("the rows of two forms that are sent at once")
                     .isEqualTo(1_001);
+            assertThat(overtaken.err()).contains("another form of these files", "Run this one again");
+            assertThat(again.out()).contains("1000 accepted");
         }
     }
 

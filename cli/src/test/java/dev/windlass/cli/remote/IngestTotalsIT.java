@@ -3,7 +3,6 @@ package dev.windlass.cli.remote;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.cli.CommandRun;
-import dev.windlass.knownbugs.KnownBug;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
@@ -81,12 +80,23 @@ class IngestTotalsIT extends ReplayedCluster {
 
     /** That release left only the keys of its batches, which follow from a file that is gone. */
     @Test
-    @KnownBug(fails = "the rows that the last release had sent")
     void aFileThatHasGrownSinceTheLastReleaseSentItAddsOnlyItsNewRows() throws IOException {
         cluster.send(0, "file-of-the-last-release-0", "y1,y2," + start + "\n");
         run("ingest " + file("y1,y2,@\ny3,y4,@\n"));
 
         assertThat(latestLinks()).as("the rows that the last release had sent").hasSize(2);
+    }
+
+    @Test
+    void soDoesOneWhoseFirstAndLastRowsHaveAllBeenEdited() throws IOException {
+        String body = rows(3_000, row -> "m" + row + ",shop,@");
+        run("ingest --keep-open " + file("n1,n2,@\nn3,n4,@\n" + body + "n5,n6,@\nn7,n8,@\n"));
+        String edited = file("o1,o2,@\no3,o4,@\n" + body + "o5,o6,@\no7,o8,@\n");
+
+        assertThat(run("ingest --keep-open " + edited).out()).contains("3004 accepted");
+        assertThat(run("ingest " + edited).out()).contains("3004 accepted");
+
+        assertThat(latestLinks().size()).isEqualTo(3_008);
     }
 
     @Test
