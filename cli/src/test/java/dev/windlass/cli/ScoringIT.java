@@ -1,19 +1,25 @@
 package dev.windlass.cli;
 
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.client.Lookup;
 import dev.windlass.client.PastLookup;
 import dev.windlass.client.WindlassClient;
+import dev.windlass.files.parquet.ParquetFile;
 import dev.windlass.fixtures.Caller;
+import dev.windlass.fixtures.Launch;
 import dev.windlass.fixtures.RunningCluster;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -29,7 +35,8 @@ class ScoringIT {
         RunningCluster original = RunningCluster.create(
                 directory, 1, "--clock", "manual", "--window", "1d", "--tag-prefix", "card=card:");
         try (original) {
-            InvestigationIT.follow("scoring.md", 8, original);
+            InvestigationIT.follow("scoring.md", 9, original);
+            assertParquetHasTheSameRows(original);
             assertThat(CommandRun.of("backup", backup, "--url", urlOf(original)).exitCode())
                     .isZero();
         }
@@ -66,9 +73,46 @@ class ScoringIT {
                                     found.asOf(),
                                     "card:0071",
                                     44,
-                                    Map.of("card", 12L, "fraud", 2L)),
-                            new PastLookup("cust:7733", 410, 0, 0, null, 0, Map.of()));
+                                    Map.of("card", 12L, "fraud", 2L),
+                                    false),
+                            new PastLookup("cust:7733", 410, 0, 0, null, 0, Map.of(), false));
             assertReaderOfTheOriginalGetsAGap(restored.node(0));
+        }
+    }
+
+    private static void assertParquetHasTheSameRows(RunningCluster cluster) throws IOException {
+        Path file = Files.writeString(
+                cluster.directory().resolve("ids.csv"),
+                "payer,card,time\n" + "cust:4410,0071,2026-03-08\n007,,2026-03-08\n,,2026-03-04\n".repeat(1_000));
+        List<String> lookup = List.of(
+                "lookup",
+                file.toString(),
+                "--account=payer",
+                "--account=card",
+                "--id-prefix=card=card:",
+                "--url=" + urlOf(cluster));
+        List<String> csv =
+                CommandRun.of(lookup.toArray(String[]::new)).out().lines().toList();
+        Path parquet;
+        try (Launch run = Launch.start(cluster.directory(), lookup, "--format=parquet")) {
+            assertThat(run.process().onExit().join().exitValue()).isZero();
+            parquet = run.stdout();
+        }
+
+        assertThat(csv).hasSize(3_001).contains("4,1772582400000,20515,1772582400000,,,,,,,,,,,,");
+        try (ParquetFile table = new ParquetFile(parquet);
+                ParquetFile.Scan scan = table.scan(
+                        IntStream.range(0, table.names().size()).boxed().collect(toSet()), 500)) {
+            List<String> rows = new ArrayList<>(List.of(String.join(",", table.names())));
+            for (ParquetFile.Batch batch = scan.next(); batch != null; batch = scan.next()) {
+                for (int row = 0; row < batch.rows(); row++) {
+                    int at = row;
+                    rows.add(batch.columns().stream()
+                            .map(column -> column.apply(at))
+                            .collect(joining(",")));
+                }
+            }
+            assertThat(rows).isEqualTo(csv);
         }
     }
 

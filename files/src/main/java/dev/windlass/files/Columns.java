@@ -76,11 +76,16 @@ final class Columns {
         return columns;
     }
 
-    /** Finds one column of accounts, as {@link Role#SRC}, and the time. */
+    /** Finds the time, and one column of accounts as {@link Role#SRC}, or several as the {@link #ends}. */
     static Columns ofAccountAndTime(Layout layout) {
         Columns columns = new Columns(layout, Timing.REQUIRED);
         List<String> names = layout.names();
-        columns.takeGiven(Role.SRC, "--account", layout.options().src);
+        List<String> given = layout.options().accounts;
+        if (given.size() == 1) {
+            columns.takeGiven(Role.SRC, "--account", given.getFirst());
+        } else {
+            given.forEach(account -> columns.list("--account", account, layout));
+        }
         // A column of that name may also be a balance, and one in cents can even pass for Unix times.
         List<Integer> before = Role.columnsNamed("before", names);
         columns.takeOnly(Role.TIME, before.stream().filter(columns::holdsDates).toList());
@@ -98,6 +103,9 @@ final class Columns {
         columns.takeTimeOfFolders();
         columns.requireTime();
         columns.joinTimeParts(layout);
+        if (given.size() > 1) {
+            return columns;
+        }
         for (List<Integer> named :
                 List.of(Role.columnsNamed("account", names), Role.accountColumnsIn(names), columns.free(_ -> true))) {
             if (columns.free(named::contains).size() == 1) {
@@ -201,7 +209,7 @@ final class Columns {
         return rules;
     }
 
-    /** Returns the columns of accounts: the src and the dst, or else one for each field of the rules. */
+    /** Returns the columns of accounts: the src and the dst, or else those that {@code --link} or {@code --account} lists. */
     List<Integer> ends() {
         return listed.isEmpty() ? List.of(of(Role.SRC), of(Role.DST)) : listed;
     }

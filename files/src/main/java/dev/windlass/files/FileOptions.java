@@ -139,6 +139,9 @@ public final class FileOptions {
             description = "The name of a binary column of Parquet, to read as hexadecimal.")
     List<String> hexColumns = new ArrayList<>();
 
+    /** The columns of accounts that {@code lookup} was given. */
+    List<String> accounts = List.of();
+
     /** Returns the links that each row has, or null if it has the one of {@code --src} and {@code --dst}. */
     @Nullable
     LinkRules linkRules() {
@@ -161,6 +164,9 @@ public final class FileOptions {
         LinkRules rules = linkRules();
         if (rules != null) {
             rules.fields().forEach(field -> columns.put(field, "--link"));
+        }
+        if (accounts.size() > 1) {
+            accounts.forEach(account -> columns.put(account, "--account"));
         }
         conditions.forEach(condition -> columns.put(condition.column(), "--where"));
         return columns;

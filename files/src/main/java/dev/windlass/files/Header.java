@@ -132,7 +132,12 @@ record Header(FileOptions options, List<String> required, Set<List<String>> know
             return true;
         }
         boolean given = Stream.concat(
-                        Stream.of(options.src, options.dst, options.time), options.optionalColumns().keySet().stream())
+                        Stream.of(
+                                options.src,
+                                options.dst,
+                                options.time,
+                                options.accounts.isEmpty() ? null : options.accounts.getFirst()),
+                        options.optionalColumns().keySet().stream())
                 .filter(column -> column != null && !column.equals(FileOptions.NO_COLUMN))
                 .anyMatch(name -> !Role.columnsNamed(name, cells).isEmpty());
         return cells.size() >= 2 && cells.stream().noneMatch(Header::isValue) && (given || Role.namesBothEnds(cells));

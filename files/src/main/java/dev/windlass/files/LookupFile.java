@@ -1,18 +1,25 @@
 package dev.windlass.files;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toSet;
 
 import dev.windlass.api.Rows;
 import dev.windlass.components.link.AccountId;
 import dev.windlass.files.folders.Parts;
+import dev.windlass.text.CommandFailure;
+import dev.windlass.text.Excerpts;
+import dev.windlass.text.Prefixes;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
-/** Reads a file of accounts, each with a time, in any of the forms that a {@link LinkFile} may have. */
+/** Reads a file whose rows have accounts and a time, in any of the forms that a {@link LinkFile} may have. */
 public final class LookupFile implements AutoCloseable {
     private static final int TIME = 0;
     private static final int LINE = 1;
@@ -20,8 +27,13 @@ public final class LookupFile implements AutoCloseable {
 
     private final SortedRows rows;
 
-    /** {@code line} is that of a text, or the number of a row of Parquet. The files of a folder are counted through. */
-    public record Entry(long line, String account, long time) {}
+    /**
+     * One row.
+     *
+     * @param line that of a text, or the number of a row of Parquet. The files of a folder are counted through.
+     * @param accounts one for each column. Of several, any may be empty.
+     */
+    public record Entry(long line, List<String> accounts, long time) {}
 
     private LookupFile(SortedRows rows) {
         this.rows = rows;
@@ -30,12 +42,11 @@ public final class LookupFile implements AutoCloseable {
     /**
      * Reads the whole file. The tally gets every row that does not become an entry.
      *
-     * @param column the name or number of the accounts' column, if the user has given it
-     * @param prefix goes before each id
+     * @param named the names or numbers of the accounts' columns. Without any, the file must have just one.
+     * @param prefix goes before the ids of each column that has no {@code --id-prefix}
      */
-    public static LookupFile read(
-            String file, FileOptions options, @Nullable String column, String prefix, Tally tally) {
-        options.src = column;
+    public static LookupFile read(String file, FileOptions options, List<String> named, String prefix, Tally tally) {
+        options.accounts = named;
         Selection selection = new Selection(options);
         Tables tables = new Tables(
                 new Header(options, List.of()),
@@ -56,9 +67,17 @@ public final class LookupFile implements AutoCloseable {
             rows.take(taken, most);
         }
         return IntStream.range(0, taken.size())
-                .mapToObj(row ->
-                        new Entry(taken.get(row, LINE), new String(taken.copyBytes(row), UTF_8), taken.get(row, TIME)))
+                .mapToObj(row -> new Entry(taken.get(row, LINE), idsIn(taken.copyBytes(row)), taken.get(row, TIME)))
                 .toList();
+    }
+
+    /** Each id follows a byte with its length. */
+    private static List<String> idsIn(byte[] bytes) {
+        List<String> ids = new ArrayList<>();
+        for (int at = 0; at < bytes.length; at += 1 + Byte.toUnsignedInt(bytes[at])) {
+            ids.add(new String(bytes, at + 1, Byte.toUnsignedInt(bytes[at]), UTF_8));
+        }
+        return ids;
     }
 
     @Override
@@ -68,27 +87,63 @@ public final class LookupFile implements AutoCloseable {
 
     private static Section.Reader readerOf(Layout layout, String prefix, Selection selection, long rowsBefore) {
         Columns columns = Columns.ofAccountAndTime(layout);
-        int account = columns.of(Role.SRC);
+        FileOptions options = layout.options();
+        List<Integer> accounts = options.accounts.size() > 1 ? columns.ends() : List.of(columns.of(Role.SRC));
+        Set<Integer> ids =
+                accounts.stream().filter(column -> column != Columns.NONE).collect(toSet());
+        List<String> prefixes = prefixesOf(accounts, prefix, options, columns);
         TimeColumn time = new TimeColumn(columns, layout, LinkFile.Timing.REQUIRED, Duration.ZERO);
-        TableWidth width = new TableWidth(columns.width(), layout, columns, Set.of(account));
-        String description = "account in " + columns.describe(account) + ", " + time.description;
+        TableWidth width = new TableWidth(columns.width(), layout, columns, ids);
         Selection.OfFile selected = selection.of(layout, columns);
-        IdCells.checkSample(layout, selected.filter.sample(), columns, account);
+        Sample taken = selected.filter.sample();
+        ids.forEach(column -> IdCells.checkSample(layout, taken, columns, column));
         Set<Integer> used = new HashSet<>(columns.used());
         used.addAll(selected.filter.columns());
-        return new Section.Reader(description, used, Set.of(account), (row, out) -> {
+        String description = accounts.stream()
+                .filter(ids::contains)
+                .map(column -> "account in " + columns.describe(column) + ", ")
+                .collect(joining("", "", time.description));
+        return new Section.Reader(description, used, ids, (row, out) -> {
             width.require(row);
             if (!selected.takes(row)) {
                 return;
             }
-            long millis = time.read(row);
-            if (!AccountId.parse(row.text(account)).isInteger()) {
-                row.requireDecoded(account);
-                DoubtfulIds.check(row, account, layout.options());
+            out.add(time.read(row), rowsBefore + row.line());
+            for (int place = 0; place < accounts.size(); place++) {
+                String id = row.text(accounts.get(place));
+                id = options.missingIds.contains(id) ? "" : id;
+                byte[] utf8 = id.isEmpty() && accounts.size() > 1
+                        ? new byte[0]
+                        : checked(id, prefixes.get(place), row, accounts.get(place), options);
+                out.appendBytes(new byte[] {(byte) utf8.length}, 0, 1);
+                out.appendBytes(utf8, 0, utf8.length);
             }
-            byte[] id = AccountId.parse(prefix + row.text(account)).toString().getBytes(UTF_8);
-            out.add(millis, rowsBefore + row.line());
-            out.appendBytes(id, 0, id.length);
         });
+    }
+
+    private static byte[] checked(String id, String prefix, Row row, int column, FileOptions options) {
+        if (!AccountId.parse(id).isInteger()) {
+            row.requireDecoded(column);
+            DoubtfulIds.check(row, column, options);
+        }
+        return AccountId.parse(prefix + id).toString().getBytes(UTF_8);
+    }
+
+    private static List<String> prefixesOf(List<Integer> accounts, String usual, FileOptions options, Columns columns) {
+        Map<Integer, String> stated = new HashMap<>();
+        options.idPrefixes.forEach((name, prefix) -> {
+            int column = columns.findOptional("--id-prefix", name);
+            // A part of a table may lack a column. Its name must then be that of the option.
+            if (column == Columns.NONE ? !options.accounts.contains(name) : !accounts.contains(column)) {
+                throw new CommandFailure("--id-prefix " + Excerpts.quote(name) + " names no column of accounts");
+            }
+            stated.put(column, CommandFailure.onBadInput(() -> Prefixes.requireOne("--id-prefix", prefix)));
+        });
+        if (!usual.isEmpty() && !stated.isEmpty() && accounts.size() == 1) {
+            throw new CommandFailure("--prefix and --id-prefix are for the same column. Give one");
+        }
+        return accounts.stream()
+                .map(column -> stated.getOrDefault(column, usual))
+                .toList();
     }
 }

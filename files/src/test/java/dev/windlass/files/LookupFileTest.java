@@ -10,10 +10,12 @@ import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine;
 
 class LookupFileTest {
     private final StringWriter told = new StringWriter();
@@ -32,7 +34,9 @@ class LookupFileTest {
             })
     void entriesKeepTheirOrderAndTheirLines(String text) throws IOException {
         assertThat(read(text, null, ""))
-                .containsExactly(new Entry(2, "007", 1_704_153_600_000L), new Entry(3, "Zoë", 1_704_067_200_000L));
+                .containsExactly(
+                        new Entry(2, List.of("007"), 1_704_153_600_000L),
+                        new Entry(3, List.of("Zoë"), 1_704_067_200_000L));
     }
 
     @Test
@@ -41,7 +45,7 @@ class LookupFileTest {
 
         assertThatThrownBy(() -> read(payments, null, "")).hasMessageContaining("Name it with --account");
         assertThatThrownBy(() -> read(payments, "buyer", "")).hasMessageContaining("--account 'buyer' is not a column");
-        assertThat(read(payments, "payee", "cust:")).map(Entry::account).containsExactly("cust:2");
+        assertThat(read(payments, "payee", "cust:")).flatMap(Entry::accounts).containsExactly("cust:2");
     }
 
     @Test
@@ -61,10 +65,53 @@ class LookupFileTest {
         assertThat(told.toString()).contains("line 2: invalid", "line 3: invalid", "line 4: invalid");
     }
 
+    @Test
+    void ofSeveralAccountsEachHasItsPrefixAndAnyMayBeEmpty() throws IOException {
+        String text = "payer,card,time\n1,%s,2024-01-01\n2,,2024-01-01\n,-1,2024-01-01\n4,NULL,2024-01-01\n"
+                .formatted("x".repeat(126));
+        List<String> columns = List.of("card", "payer");
+
+        assertThat(readWith(text, columns, "u:", "--id-prefix=2=c:", "--missing-id=-1"))
+                .map(Entry::accounts)
+                .containsExactly(List.of("c:" + "x".repeat(126), "u:1"), List.of("", "u:2"), List.of("", ""));
+        assertThat(told.toString()).contains("line 5: invalid: 'NULL' is a placeholder");
+        assertThatThrownBy(() -> readWith(text, columns, "", "--id-prefix=time=t"))
+                .hasMessageContaining("no column of accounts");
+        assertThatThrownBy(() -> readWith(text, List.of("payer", "crad"), ""))
+                .hasMessageContaining("'crad' is not a column");
+    }
+
+    @Test
+    void theFilesOfAFolderKeepTheirOrderAndAreCountedThrough() throws IOException {
+        for (int day = 1; day <= 9; day++) {
+            Path part = Files.createDirectory(directory.resolve("date=2024-01-0" + day));
+            Files.writeString(part.resolve("a.csv"), "account,amount\n" + day + ",5\n");
+        }
+        Tally tally = new Tally(new PrintWriter(told));
+
+        try (LookupFile entries =
+                LookupFile.read(directory.toString(), new FileOptions(), List.of("account"), "", tally)) {
+            assertThat(entries.next(10))
+                    .isEqualTo(IntStream.rangeClosed(1, 9)
+                            .mapToObj(day ->
+                                    new Entry(2L * day, List.of(Integer.toString(day)), (19_722L + day) * 86_400_000))
+                            .toList());
+        }
+        tally.refuseRow(6, "expired", "gone");
+        tally.say(tally.summary());
+        assertThat(told.toString()).contains("date=2024-01-03/a.csv, line 2: expired");
+    }
+
     private List<Entry> read(String text, String column, String prefix) throws IOException {
+        return readWith(text, column == null ? List.of() : List.of(column), prefix);
+    }
+
+    private List<Entry> readWith(String text, List<String> columns, String prefix, String... arguments)
+            throws IOException {
+        FileOptions options = CommandLine.populateCommand(new FileOptions(), arguments);
         Path file = Files.writeString(directory.resolve("pairs"), text);
         Tally tally = new Tally(new PrintWriter(told));
-        try (LookupFile entries = LookupFile.read(file.toString(), new FileOptions(), column, prefix, tally)) {
+        try (LookupFile entries = LookupFile.read(file.toString(), options, columns, prefix, tally)) {
             tally.say(tally.summary());
             return entries.next(10);
         }

@@ -2,7 +2,6 @@ package dev.windlass.files.export;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.hardwood.OutputFile;
 import dev.hardwood.metadata.CompressionCodec;
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.PhysicalType;
@@ -16,9 +15,6 @@ import dev.windlass.components.read.Labels;
 import dev.windlass.components.read.TaggedLabels;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.ByteBuffer;
-import java.nio.channels.Channels;
-import java.nio.channels.WritableByteChannel;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -87,7 +83,7 @@ public final class LabelsParquet {
     private static <P> void write(
             Iterator<P> pages, FileSchema schema, OutputStream out, IOBiConsumer<P, ParquetFileWriter> add)
             throws IOException {
-        ParquetFileWriter writer = ParquetFileWriter.create(new Output(out), schema, CONFIG);
+        ParquetFileWriter writer = ParquetFileWriter.create(new StreamOutput(out), schema, CONFIG);
         try {
             while (pages.hasNext()) {
                 add.accept(pages.next(), writer);
@@ -119,34 +115,5 @@ public final class LabelsParquet {
         byte[][] texts = new byte[Math.min(BATCH_ROWS, ids.size() - from)][];
         Arrays.setAll(texts, row -> ids.get(from + row).toString().getBytes(UTF_8));
         return texts;
-    }
-
-    /** A file is written from its start to its end, so a stream will do. It is left open. */
-    private static final class Output implements OutputFile {
-        private final WritableByteChannel channel;
-        private long position;
-
-        Output(OutputStream out) {
-            channel = Channels.newChannel(out);
-        }
-
-        @Override
-        public void write(ByteBuffer bytes) throws IOException {
-            position += channel.write(bytes);
-        }
-
-        @Override
-        public long position() {
-            return position;
-        }
-
-        @Override
-        public void create() {}
-
-        @Override
-        public void close() {}
-
-        @Override
-        public void discard() {}
     }
 }
