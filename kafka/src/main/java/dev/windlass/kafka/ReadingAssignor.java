@@ -24,10 +24,11 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a topic's sources with different {@linkplain RecordParser#reading readings} out of one group, where each would miss the other's
- * partitions. It is the configured assignor, and adds to each member's data what that reads, and since when. The oldest reading stays.
+ * partitions. It wraps a configured assignor, and adds to each member's data what that reads, and since when. The oldest reading stays.
  */
-public final class ReadingAssignor implements ConsumerPartitionAssignor, Configurable {
+public sealed class ReadingAssignor implements ConsumerPartitionAssignor, Configurable {
     private static final Logger LOG = LoggerFactory.getLogger(ReadingAssignor.class);
+    private static final String STRATEGY = ConsumerConfig.PARTITION_ASSIGNMENT_STRATEGY_CONFIG;
     private static final String READING = "windlass.reading";
     private static final String ASSIGNOR = "windlass.assignor";
 
@@ -38,6 +39,17 @@ public final class ReadingAssignor implements ConsumerPartitionAssignor, Configu
 
     private record Member(long reading, long sinceMillis) {}
 
+    // Kafka makes each assignor of its list from the name of a class, and gives all the same settings. So each place
+    // needs a class.
+    public static final class Second extends ReadingAssignor {}
+
+    public static final class Third extends ReadingAssignor {}
+
+    public static final class Fourth extends ReadingAssignor {}
+
+    private static final List<Class<?>> WRAPPERS =
+            List.of(ReadingAssignor.class, Second.class, Third.class, Fourth.class);
+
     private ConsumerPartitionAssignor assignor = new RangeAssignor();
     private Member self = new Member(0, 0);
     private String group = "";
@@ -45,9 +57,17 @@ public final class ReadingAssignor implements ConsumerPartitionAssignor, Configu
     /** Puts it into a consumer's settings. */
     static void install(Map<String, Object> config, String reading) {
         config.put(READING, UUID.nameUUIDFromBytes(reading.getBytes(UTF_8)).getMostSignificantBits());
-        Object chosen =
-                config.put(ConsumerConfig.PARTITION_ASSIGNMENT_STRATEGY_CONFIG, ReadingAssignor.class.getName());
-        config.put(ASSIGNOR, Objects.requireNonNullElse(chosen, ""));
+        List<?> chosen = namesIn(config.getOrDefault(STRATEGY, ""));
+        if (chosen.size() > WRAPPERS.size()) {
+            throw new KafkaException(STRATEGY + " may list at most " + WRAPPERS.size() + " assignors");
+        }
+        config.put(ASSIGNOR, chosen);
+        config.put(
+                STRATEGY,
+                WRAPPERS.stream()
+                        .limit(Math.max(1, chosen.size()))
+                        .map(Class::getName)
+                        .toList());
         // Kafka gives a static member that returns its last assignment again, and asks no assignor.
         if (config.remove(ConsumerConfig.GROUP_INSTANCE_ID_CONFIG) != null) {
             LOG.warn(
@@ -55,14 +75,18 @@ public final class ReadingAssignor implements ConsumerPartitionAssignor, Configu
         }
     }
 
+    private static List<?> namesIn(Object setting) {
+        return (List<?>) ConfigDef.parseType(STRATEGY, setting, ConfigDef.Type.LIST);
+    }
+
     @Override
     public void configure(Map<String, ?> config) {
         self = new Member(Long.parseLong(String.valueOf(config.get(READING))), System.currentTimeMillis());
         group = String.valueOf(config.get(ConsumerConfig.GROUP_ID_CONFIG));
-        List<?> names = (List<?>) ConfigDef.parseType(ASSIGNOR, config.get(ASSIGNOR), ConfigDef.Type.LIST);
+        List<?> names = namesIn(Objects.requireNonNull(config.get(ASSIGNOR)));
         if (!names.isEmpty()) {
             assignor = ConsumerPartitionAssignor.getAssignorInstances(
-                            List.of(names.getFirst().toString()), Map.copyOf(config))
+                            List.of(names.get(WRAPPERS.indexOf(getClass())).toString()), Map.copyOf(config))
                     .getFirst();
         }
     }
