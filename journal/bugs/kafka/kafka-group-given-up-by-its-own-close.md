@@ -1,5 +1,7 @@
 # After a restore, a group that had just closed a window was taken for given up
 
+Superseded: the coordinator now [closes the windows of a restored cluster](../../decisions/closing/who-closes-after-a-restore.md).
+
 **Found by** the fixer of Kafka (a model), when the script of [an earlier bug](kafka-two-topics-after-restore.md) failed in one of five runs on an overloaded machine.
 
 **How it showed.** Of 400,400 links that the backup lacked, 200,000 were `late`, as if the backup had them. With a proxy that delayed one group's writes of its pace by 3 s, it was 270,000. With only its batches delayed, none.

@@ -1,5 +1,7 @@
 # After a restore, a newer group skipped records, and `go-live` passed one that had not started
 
+Superseded: the coordinator now [closes the windows of a restored cluster](../../decisions/closing/who-closes-after-a-restore.md).
+
 **Found by** a tester of Kafka (a model), by reading. Each lead was then run, and was true.
 
 | How it showed | Cause | Fix |

@@ -1,5 +1,7 @@
 # After a restore, no order kept both a newer group's links and a file's
 
+Superseded: the coordinator now [closes the windows of a restored cluster](../../decisions/closing/who-closes-after-a-restore.md).
+
 **Found by** the tester of clients and connectors (a model), with real brokers.
 
 **How it showed.** A group began after the backup, which listed no other. With `ingest` first, as one page said, the group's links were `late`. With the source first, as another said, 25 of the file's 30 were.

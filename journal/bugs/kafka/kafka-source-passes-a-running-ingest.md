@@ -1,5 +1,7 @@
 # After a restore, a source closed the windows of a running `ingest`
 
+Superseded: the coordinator now [closes the windows of a restored cluster](../../decisions/closing/who-closes-after-a-restore.md).
+
 **Found by** the tester of clients and connectors (a model).
 
 **How it showed.** The backup listed a Kafka group, so `ingest` closed no window, and a node of 400m was full after about 430,000 rows. `ingest` then advised starting the group's sources. They closed all of its windows, and 19.6 of 20 million rows were `late`.

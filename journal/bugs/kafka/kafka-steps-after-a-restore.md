@@ -1,4 +1,6 @@
-# Three ways to lose links by the manual's steps after a restore (open)
+# Three ways to lose links by the manual's steps after a restore
+
+Superseded: the coordinator now [closes the windows of a restored cluster](../../decisions/closing/who-closes-after-a-restore.md).
 
 **Found by** the tester of the fixes to Kafka (a model), who followed the steps word for word with a real broker. Each showed at least twice, and passed without its trigger. The links are still in their topic or file.
 

@@ -1,5 +1,7 @@
 # After a restore, one topic made most of another's links late
 
+Superseded: the coordinator now [closes the windows of a restored cluster](../../decisions/closing/who-closes-after-a-restore.md).
+
 **Found by** the second tester of the Kafka source and sink (a model), with real brokers.
 
 **How it showed.** Two groups were reset and started together on a restored cluster. 300,000 of the 400,400 links that the backup lacked were `late`.

@@ -86,6 +86,7 @@ public final class Main {
             ListCommands.One.class,
             ListCommands.Watch.class,
             ClockCommands.Watermark.class,
+            ClockCommands.Replay.class,
             ClockCommands.GoLive.class,
             JobCommands.Cancel.class,
             JobCommands.Resume.class,

@@ -198,7 +198,7 @@ class BackupIT {
             long lacked = (new BackupFolder(backup()).describe().window() + 1) * WINDOW_MILLIS;
             Path since = Files.writeString(
                     directory.resolve("since.csv"), "src,dst,time\na,b," + (lacked + WINDOW_MILLIS) + "\n");
-            windlass(second, "ingest", since).output();
+            windlass(second, "ingest", since, "--keep-open").output();
             second.ask(0, node -> node.post("/v1/clock", "{\"mode\": \"wall\"}"))
                     .text();
 

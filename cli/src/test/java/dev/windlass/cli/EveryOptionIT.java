@@ -61,6 +61,7 @@ class EveryOptionIT {
             "watchlist",
             "watch",
             "watermark",
+            "replay",
             "go-live",
             "cancel",
             "resume",

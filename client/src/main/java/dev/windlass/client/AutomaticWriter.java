@@ -1,9 +1,12 @@
 package dev.windlass.client;
 
 import java.time.Duration;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Makes a client a named writer. From the first batch on, a thread tells the cluster the mark of a {@link Progress}: whenever that
  * passes the end of a window, and once a second. Batches are plain for as long as the cluster does not register the writer.
+ * In a restored cluster, the {@link ReplayProgress} has the mark until the program has caught up.
  */
 final class AutomaticWriter implements AutoCloseable, Transport.Watcher {
     /** A client may be cut off for this long, and one that dies holds windows up for as long. */
@@ -38,6 +42,7 @@ final class AutomaticWriter implements AutoCloseable, Transport.Watcher {
     private final Runnable learnNodes;
     private final long idleMillis;
     private final Progress progress;
+    private final ReplayProgress replay = new ReplayProgress(AutomaticWriter::millis);
 
     /** Whether a thread has started writing, or handed over a link. */
     @SuppressWarnings("ThreadLocalUsage") // A thread may write through one client, and only read through another.
@@ -70,6 +75,30 @@ final class AutomaticWriter implements AutoCloseable, Transport.Watcher {
         writer.awaitFirstReply(limit);
     }
 
+    /** Tells a restored cluster that the program has the verdicts of all its links before a time. */
+    void noteSentUntil(long time) {
+        replay.noteSentUntil(time);
+        replayingWriter().ifPresent(writer -> transport.json(writer.callFor(time), Object.class));
+    }
+
+    /** Tells a restored cluster that the program has no more old links. */
+    void noteCaughtUp() {
+        replayingWriter().ifPresent(writer -> {
+            replay.noteCaughtUp();
+            transport.json(writer.callFor(mark()), Object.class);
+        });
+    }
+
+    private Optional<Registration> replayingWriter() {
+        Optional<Registration> writer = Optional.ofNullable(registration);
+        writer.ifPresent(known -> known.awaitFirstReply(options.patience()));
+        return writer.filter(_ -> replay.isReplaying());
+    }
+
+    private long mark() {
+        return replay.isBehind() ? replay.sentUntil() : progress.mark();
+    }
+
     /** Begins a batch whose first link the program has handed over. Windows wait for it until the result is used. */
     synchronized Sending begin() {
         if (closed || !options.automaticHolds()) {
@@ -80,10 +109,13 @@ final class AutomaticWriter implements AutoCloseable, Transport.Watcher {
         return new Sending() {
             @Override
             public Verdict send(Call batch, Supplier<LongStream> times) {
+                Consumer<Boolean> endInReplay = replay.beginBatch(times, progress.timing());
+                Verdict verdict = null;
                 try {
                     progress.send(entry, times);
                     // It does not wait for the registration, during which its window could close.
-                    return transport.json(batch.withHeader(Call.WRITER, writer.name), Verdict.class);
+                    verdict = transport.json(batch.withHeader(Call.WRITER, writer.name), Verdict.class);
+                    return verdict;
                 } catch (WindlassException e) {
                     if (e.status() == WindlassException.NO_ANSWER) {
                         progress.noteUnanswered(entry);
@@ -91,6 +123,7 @@ final class AutomaticWriter implements AutoCloseable, Transport.Watcher {
                     throw e;
                 } finally {
                     progress.end(entry);
+                    endInReplay.accept(verdict != null);
                 }
             }
 
@@ -118,7 +151,10 @@ final class AutomaticWriter implements AutoCloseable, Transport.Watcher {
         boolean isOwn = writer != null
                 && call.isBatch()
                 && call.headers().getOrDefault(Call.WRITER, writer.name).equals(writer.name);
-        return isOwn && progress.timing() != null ? call.withHeldTime(progress.mark()) : call;
+        if (writer != null && isOwn) {
+            writer.noteOverload();
+        }
+        return isOwn && progress.timing() != null ? call.withHeldTime(mark()) : call;
     }
 
     /** Ends the writer, if a node answers soon. Otherwise it lapses. */
@@ -163,7 +199,8 @@ final class AutomaticWriter implements AutoCloseable, Transport.Watcher {
     }
 
     private synchronized boolean goesOn(Registration writer) {
-        if (writer.equals(registration) && !isAskedFor && millis() - lastBatchAt > idleMillis && progress.isIdle()) {
+        boolean isLeftLying = !isAskedFor && !replay.isBehind() && millis() - lastBatchAt > idleMillis;
+        if (writer.equals(registration) && isLeftLying && progress.isIdle()) {
             registration = null;
         }
         if (writer.equals(registration) && writer.isAheadOfCluster) {
@@ -183,13 +220,14 @@ final class AutomaticWriter implements AutoCloseable, Transport.Watcher {
         private final CountDownLatch replied = new CountDownLatch(1);
         private final CountDownLatch stopped = new CountDownLatch(1);
 
-        /** The cluster's clock has been set back. A mark cannot be, and keeps nothing open. */
+        /** The cluster's clock has been set back, or a restore has begun. A mark cannot move back, and keeps nothing open. */
         boolean isAheadOfCluster;
 
         private long toldMark;
         private long toldAt;
         private boolean needsNoRepeat;
-        private Writers.@Nullable Receipt lastReceipt;
+        private volatile Writers.@Nullable Receipt lastReceipt;
+        private final AtomicBoolean hasNamedReplay = new AtomicBoolean();
         private long answeredAt = millis();
         private boolean hasWarned;
 
@@ -224,7 +262,10 @@ final class AutomaticWriter implements AutoCloseable, Transport.Watcher {
                     replied.countDown();
                     awaitNews();
                 } while (goesOn(this));
-                transport.lastWord(Writers.endCall(name));
+                // Windows must wait for the program's next run, so an admin ends this writer once that has started.
+                if (isAheadOfCluster || !replay.isInterrupted()) {
+                    transport.lastWord(Writers.endCall(name));
+                }
             } catch (InterruptedException | WindlassException _) {
                 // It lapses.
             }
@@ -239,8 +280,12 @@ final class AutomaticWriter implements AutoCloseable, Transport.Watcher {
                 if (receipt.windowMs() > 0) {
                     progress.learn(new Progress.Timing(offsetAfter(receipt), receipt.windowMs(), receipt.graceMs()));
                 }
-                isAheadOfCluster = receipt.windowMs() > 0 && toldMark > receipt.clusterTime() + SIGN_OF_LIFE_MILLIS;
-                needsNoRepeat = (receipt.firstOpenWindow() + 1) * receipt.windowMs() > toldMark;
+                isAheadOfCluster = replay.isBehind()
+                        ? toldMark > replay.sentUntil()
+                        : !receipt.replaying()
+                                && receipt.windowMs() > 0
+                                && toldMark > receipt.clusterTime() + SIGN_OF_LIFE_MILLIS;
+                needsNoRepeat = receipt.replaying() || (receipt.firstOpenWindow() + 1) * receipt.windowMs() > toldMark;
             } catch (WindlassException e) {
                 warnOfFailure(String.valueOf(e.getMessage()));
                 needsNoRepeat = true;
@@ -254,9 +299,24 @@ final class AutomaticWriter implements AutoCloseable, Transport.Watcher {
                 warn("The cluster did not hear from this client in time, so links before window "
                         + receipt.promisedFromWindow() + " may be late");
             }
+            replay.learn(receipt.replaying());
+            if (lastReceipt != null && receipt.registered()) {
+                replay.noteEnded();
+            }
             lastReceipt = receipt;
             answeredAt = millis();
             hasWarned = false;
+        }
+
+        /** A cluster that closes no window fills up, and only an admin can end that. */
+        void noteOverload() {
+            Writers.Receipt receipt = lastReceipt;
+            if (receipt != null && receipt.awaitingSenders() && !hasNamedReplay.getAndSet(true)) {
+                Thread.startVirtualThread(
+                        () -> options.onWriterFailure()
+                                .accept(
+                                        "This restored cluster has no room for more links until an admin runs 'windlass replay'"));
+            }
         }
 
         @Override
@@ -281,9 +341,15 @@ final class AutomaticWriter implements AutoCloseable, Transport.Watcher {
 
         @Override
         public Call next() {
-            toldMark = Math.max(toldMark, progress.mark());
+            toldMark = Math.max(toldMark, mark());
             toldAt = millis();
-            return Writers.markCall(name, toldMark, TIMEOUT, /* sole= */ false);
+            return callFor(toldMark);
+        }
+
+        Call callFor(long mark) {
+            return replay.isReplaying() && !replay.isBehind()
+                    ? Writers.caughtUpCall(name, mark, TIMEOUT, /* sole= */ false)
+                    : Writers.markCall(name, mark, TIMEOUT, /* sole= */ false);
         }
 
         /** The cluster read its clock between the call and the reply. An estimate that fits there stays, so a slow reply spoils nothing. */
@@ -296,10 +362,11 @@ final class AutomaticWriter implements AutoCloseable, Transport.Watcher {
         /** Returns once the mark has moved, or is due to be repeated, or the writer is to end. */
         private void awaitNews() throws InterruptedException {
             long repeatAt = toldAt + (needsNoRepeat ? SIGN_OF_LIFE_MILLIS : REPEAT_MILLIS);
-            for (long now = millis(); now < repeatAt && progress.mark() <= toldMark; now = millis()) {
+            for (long now = millis(); now < repeatAt && mark() <= toldMark; now = millis()) {
                 Progress.Timing timing = progress.timing();
-                long dueAt =
-                        timing == null ? repeatAt : toldMark + timing.windowMs() + timing.slack() - timing.offset();
+                long dueAt = timing == null || replay.isBehind()
+                        ? repeatAt
+                        : toldMark + timing.windowMs() + timing.slack() - timing.offset();
                 long wakeAt = Math.min(repeatAt, Math.max(dueAt, now + LOOK_MILLIS));
                 if (stopped.await(wakeAt - now, TimeUnit.MILLISECONDS)) {
                     return;

@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * @param clusterId tells the cluster from any other, also from one that is restored from its backup; null on a new node
  * @param certificateWarning null unless the answering node's certificate will soon expire
  * @param restored whether release 0.4.0 or a later one has begun a restore here; false while {@code firstOpenWindow} is null
+ * @param replaying whether the cluster is restored and has not gone live, so that its writers' marks close its windows
+ * @param awaitingSenders whether it closes none until an admin has said that all senders are there
  * @param zoneWarnings why the loss of a zone would cost more than it should, in words
  * @param settingWarnings where nodes were started with other options than the cluster has stored, in words
  */
@@ -44,6 +46,8 @@ public record Status(
         @Nullable String clusterId,
         @Nullable String certificateWarning,
         boolean restored,
+        boolean replaying,
+        boolean awaitingSenders,
         List<String> zoneWarnings,
         List<String> settingWarnings) {
 

@@ -179,13 +179,29 @@ public final class WindlassClient implements AutoCloseable {
         return new JobClient(transport, this::send);
     }
 
-    /** Closes every window that ends at or before a time. This needs the manual clock, and never moves it back. */
+    /**
+     * Tells a restored cluster that this client has the verdicts of all its links before a time. Without this call, windows wait until the
+     * client is closed, or sends only links of the present. On any other cluster it does nothing.
+     */
+    public void replayedUntil(long time) {
+        automaticWriter.noteSentUntil(time);
+    }
+
+    /**
+     * Closes every window that ends at or before a time. This needs the manual clock, and never moves it back. In a restored cluster it
+     * needs the role admin, says that all senders are there, and is a 409 if it would pass the mark of another writer.
+     */
     public void advanceWatermark(long time) {
+        replayedUntil(time);
         transport.json(Call.postJson("/v1/watermark", Map.of("time", time)), Object.class);
     }
 
-    /** Ends a backfill: from now on the wall clock closes the windows. */
+    /**
+     * Ends a backfill or a replay: from now on the wall clock closes the windows. In a restored cluster it says that all senders are there,
+     * and is a 409 while another writer is over a minute behind.
+     */
     public void useWallClock() {
+        automaticWriter.noteCaughtUp();
         transport.json(Call.postJson("/v1/clock", Map.of("mode", "wall")), Object.class);
     }
 

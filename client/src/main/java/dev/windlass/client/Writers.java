@@ -19,6 +19,8 @@ public final class Writers {
      *
      * @param registered whether this call has registered the writer
      * @param promisedFromWindow the first window in which its links cannot be late. If that changes, the writer had lapsed.
+     * @param replaying whether it is sending what a restored cluster's backup lacks. It then does not lapse, and must not move the watermark.
+     * @param awaitingSenders whether no window closes until an admin has said that all senders are there
      */
     public record Receipt(
             long mark,
@@ -27,7 +29,9 @@ public final class Writers {
             long promisedFromWindow,
             long clusterTime,
             long windowMs,
-            long graceMs) {}
+            long graceMs,
+            boolean replaying,
+            boolean awaitingSenders) {}
 
     private record Listing(List<Writer> writers) {}
 
@@ -49,6 +53,22 @@ public final class Writers {
         return transport.json(markCall(name, time, timeout, /* sole= */ true), Receipt.class);
     }
 
+    /**
+     * Does the same for a sole writer that has just sent all that it had. A restored cluster can then go live, even if long windows or a long
+     * grace keep the mark over a minute behind the present.
+     */
+    public Receipt markAsCaughtUp(String name, long time, Duration timeout) {
+        return transport.json(caughtUpCall(name, time, timeout, /* sole= */ true), Receipt.class);
+    }
+
+    /**
+     * Tells a restored cluster that all its senders have registered, and returns those. From then on their marks close its windows. It
+     * needs the role admin.
+     */
+    public List<Writer> confirmAll() {
+        return transport.json(Call.post("/v1/replay"), Listing.class).writers();
+    }
+
     /** Ends a writer, if there is one of that name, so that no window waits for it. */
     public void end(String name) {
         transport.json(endCall(name), Object.class);
@@ -62,6 +82,12 @@ public final class Writers {
         return Call.postJson(
                 Call.WRITERS + Call.escape(name),
                 Map.of("mark", time, "timeout", timeout.toMillis() + "ms", "sole", sole));
+    }
+
+    static Call caughtUpCall(String name, long time, Duration timeout, boolean sole) {
+        return Call.postJson(
+                Call.WRITERS + Call.escape(name),
+                Map.of("mark", time, "timeout", timeout.toMillis() + "ms", "sole", sole, "caught_up", true));
     }
 
     static Call endCall(String name) {

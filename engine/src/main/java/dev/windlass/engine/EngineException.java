@@ -10,7 +10,7 @@ public final class EngineException extends RuntimeException {
         OVERLOADED,
         /** The idempotency key was used for another request. */
         KEY_REUSED,
-        /** The call needs the manual clock. */
+        /** The state of the clock rules the call out, as the wall clock does a watermark. */
         WRONG_CLOCK,
         /** The time is too far in the future to be meant. */
         TOO_FAR_AHEAD,
@@ -25,7 +25,9 @@ public final class EngineException extends RuntimeException {
         /** The change was not made, because another may have come in between. Ask again, if it is still wanted. */
         OVERTAKEN,
         /** A submission with a higher turn has taken the key. */
-        TURN_PASSED
+        TURN_PASSED,
+        /** In the cluster's present state, only an admin may make the call. */
+        NEEDS_ADMIN
     }
 
     private final Reason reason;

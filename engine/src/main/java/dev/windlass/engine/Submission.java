@@ -40,6 +40,12 @@ public record Submission(
     /** The limit on {@link Rows#encodedBytes}. */
     public static final int MAX_BYTES = 80 << 20;
 
+    /**
+     * The {@code untilTime} of a named writer that gives none. In a replay another writer may hold windows back, so this one's records
+     * are in the future only if the wall clock would say so.
+     */
+    public static final long UNTIL_PRESENT_IN_A_REPLAY = Long.MIN_VALUE + 1;
+
     /** Starts the keys of ordered submissions. No header can carry it, so no client's key does. */
     private static final String ORDERED = "\u2192";
 

@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param recentLapses how many writers have lapsed in the last 15 minutes, as far as this coordinator has seen
  */
 public record WriterSummary(
-        int writers, int holds, @Nullable Awaited awaited, int recentLapses) {
-    public static final WriterSummary NONE = new WriterSummary(0, 0, null, 0);
+        int writers, int holds, @Nullable Awaited awaited, int recentLapses, ReplayStage replay) {
+    public static final WriterSummary NONE = new WriterSummary(0, 0, null, 0, ReplayStage.NONE);
 
     /** Names the writer that keeps a due window open, unless a hold is further behind. */
     public Optional<String> awaitedWriter() {
@@ -22,6 +22,7 @@ public record WriterSummary(
      * The writer or hold with the earliest mark.
      *
      * @param leftMillis until its time-out, unless it calls
+     * @param replays whether it takes part in a replay, and so has no time-out
      */
-    public record Awaited(String name, boolean hold, boolean sole, long mark, long leftMillis) {}
+    public record Awaited(String name, boolean hold, boolean sole, long mark, long leftMillis, boolean replays) {}
 }

@@ -8,11 +8,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param timeoutMillis how long it may go without a call
  * @param sole whether it stays beyond that, until another sender's batch has been accepted since its last call
+ * @param caughtUp whether it has just sent all that it had, which ends its part in a replay even if long windows or a long grace
+ *     keep its mark far behind the present
  */
 public record WriterTerms(
-        @Nullable Long timeoutMillis, @Nullable Boolean sole) {
+        @Nullable Long timeoutMillis, @Nullable Boolean sole, boolean caughtUp) {
     public static final WriterTerms UNCHANGED = new WriterTerms(null, null);
     public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(10);
+
+    public WriterTerms(@Nullable Long timeoutMillis, @Nullable Boolean sole) {
+        this(timeoutMillis, sole, /* caughtUp= */ false);
+    }
 
     public static WriterTerms lasting(Duration timeout) {
         return new WriterTerms(timeout.toMillis(), null);

@@ -59,11 +59,6 @@ final class Beginning {
         return now;
     }
 
-    /** A cluster that is short of room is not ready either, but only its sources can close the windows that fill it. */
-    static boolean mayBeRestoring(Status cluster, BackupClient backups) {
-        return cluster.restored() && !cluster.ready() && restoredWindow(backups).isEmpty();
-    }
-
     /** Returns nothing if the restore has not ended, or the node that answers is starting. */
     static OptionalLong restoredWindow(BackupClient backups) {
         try {

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Tells the cluster what the {@link Watermark} decides: on the manual clock by closing the windows, and on the wall clock
- * by the mark of the {@link GroupWriter}. It looks at the partitions in the background, one look at a time.
+ * or in a restored cluster only by the mark of the {@link GroupWriter}. It looks at the partitions in the background, one look at a time.
  */
 final class Closer {
     private static final Duration MIN_LOOK_INTERVAL = Duration.ofMillis(100);
@@ -43,7 +43,6 @@ final class Closer {
 
     private final Keys keys;
     private final StoredHold storedHold;
-    private final Convoy convoy;
     private final ChangeDates changeDates;
     private final Duration grace;
 
@@ -55,6 +54,9 @@ final class Closer {
     private volatile long statusDueNanos = System.nanoTime();
     private volatile boolean hasLostCluster;
     private boolean hasLooked;
+
+    /** Whether the windows of a restored cluster's original closed as time passed, once that is known. */
+    private @Nullable Boolean wasOriginalLive;
 
     /** The end of the last look, or of a later outage. */
     private volatile long countedFromNanos = System.nanoTime();
@@ -92,7 +94,6 @@ final class Closer {
         writer = new GroupWriter(settings, client, commits, cluster);
         keys = new Keys(client, commits, /* tag= */ null);
         storedHold = new StoredHold(keys, watermark);
-        convoy = new Convoy(keys, client, /* mayMissGroups= */ !settings.believesOffsets());
         changeDates = new ChangeDates(clock);
     }
 
@@ -192,16 +193,9 @@ final class Closer {
                 topics.requireSameTopic(commits);
                 return true;
             }
+            learnOfReplay();
             storedHold.recall();
-            long firstOpen = firstOpenWindow(clock.millis(), waitedNanos, isStarting);
-            // A mark holds nothing on the manual clock. But other groups read it, and it must be in place when the
-            // cluster goes live.
-            writer.markAt(firstOpen, cluster);
-            if (cluster.isOnManualClock()) {
-                convoy.advance(firstOpen, watermark.holdsNothing(), cluster, this::closeBefore);
-            } else if (cluster.startOf(firstOpen) > openFrom()) {
-                statusDueNanos = System.nanoTime();
-            }
+            tell(firstOpenWindow(clock.millis(), waitedNanos, isStarting));
             writer.succeed(topics, keys);
             if (countsForGroup) {
                 storedHold.store();
@@ -214,9 +208,31 @@ final class Closer {
         }
     }
 
-    private void closeBefore(long window) {
-        if (cluster.startOf(window) > openFrom()) {
-            statusDueNanos = System.nanoTime();
+    /** A group that going live has found behind is still replaying, which only the reply to a mark tells. So the first lets nothing close. */
+    private void learnOfReplay() {
+        if (!writer.hasRegistered() && cluster.restored()) {
+            writer.markAt(0, /* isCaughtUp= */ false, cluster);
+        }
+        if (writer.isReplaying() && wasOriginalLive == null) {
+            wasOriginalLive = keys.backedUp(Readers.LIVE_KEY).number() > 0;
+        }
+        watermark.noteReplay(writer.isReplaying(), Objects.requireNonNullElse(wasOriginalLive, false));
+    }
+
+    /** Lets the windows before this one close. */
+    private void tell(long window) {
+        if (writer.isReplaying() && !isLive() && watermark.holdsNothing()) {
+            // A mark at the present would close all windows up to it, and such a topic may go on with history.
+            writer.restAt(window, cluster);
+        } else {
+            // In a backfill the mark holds nothing, but it must be in place when the cluster goes live.
+            writer.markAt(window, watermark.isCaughtUp(), cluster);
+        }
+        if (writer.isReplaying() || cluster.startOf(window) <= openFrom()) {
+            return;
+        }
+        statusDueNanos = System.nanoTime();
+        if (cluster.isOnManualClock()) {
             client.advanceWatermark(cluster.startOf(window));
         }
     }

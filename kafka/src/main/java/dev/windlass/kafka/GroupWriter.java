@@ -6,6 +6,7 @@ import dev.windlass.client.WindlassClient;
 import dev.windlass.client.Writers.Receipt;
 import java.time.Duration;
 import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,7 +30,8 @@ final class GroupWriter {
     private final String earlierHold;
     private final Duration timeout;
 
-    private long promisedFromWindow = -1;
+    private @Nullable Receipt last;
+    private boolean hasEnded;
     private long sentMark;
     private boolean hasSucceeded;
     private long renewAtNanos = System.nanoTime();
@@ -56,28 +58,68 @@ final class GroupWriter {
         return "kafka-" + plain + suffix + "." + commits.topicId();
     }
 
-    /** Says that windows before this one may close. Call it often: it asks the cluster only if that may gain something. */
-    void markAt(long window, Status cluster) {
+    boolean hasRegistered() {
+        return last != null;
+    }
+
+    /** Tells whether the group is sending a restored cluster what its backup lacks, as of the last mark. */
+    boolean isReplaying() {
+        return last != null && last.replaying();
+    }
+
+    /**
+     * Says that windows before this one may close. Call it often: it asks the cluster only if that may gain something.
+     *
+     * @param isCaughtUp whether every partition has just been read to its end
+     */
+    void markAt(long window, boolean isCaughtUp, Status cluster) {
         long mark = cluster.startOf(window);
-        // Marks are not stored, so a new coordinator must hear this one again.
-        boolean isNeeded = cluster.dueWindow() != null
+        // Outside a replay marks are not stored, so a new coordinator must hear this one again.
+        boolean isNeeded = !isReplaying()
+                && cluster.dueWindow() != null
                 && cluster.firstOpenWindow() != null
                 && cluster.firstOpenWindow() < Math.min(window, cluster.dueWindow() + 1);
-        if (mark <= sentMark && !isNeeded && System.nanoTime() - renewAtNanos < 0) {
+        if (mark <= sentMark && !isNeeded && !hasEnded && System.nanoTime() - renewAtNanos < 0) {
             return;
         }
-        Receipt receipt = client.writers().markAsSole(name, mark, timeout);
-        if (promisedFromWindow < 0) {
+        Receipt receipt = isCaughtUp && isReplaying()
+                ? client.writers().markAsCaughtUp(name, mark, timeout)
+                : client.writers().markAsSole(name, mark, timeout);
+        if (last == null) {
             // A source of release 0.4.0 leaves a hold, which nobody would move on.
             client.releaseHold(earlierHold);
-        } else if (receipt.promisedFromWindow() != promisedFromWindow) {
+            if (receipt.awaitingSenders()) {
+                LOG.info(
+                        "Registered as the writer {}. This restored cluster closes no window until an admin runs 'windlass replay'",
+                        name);
+            }
+        } else if (!hasEnded && receipt.promisedFromWindow() != last.promisedFromWindow()) {
             LOG.warn(
                     "Windows had stopped waiting for this group. Its links before window {} are late",
                     receipt.promisedFromWindow());
         }
-        promisedFromWindow = receipt.promisedFromWindow();
+        last = receipt;
+        hasEnded = false;
         sentMark = mark;
         renewAtNanos = System.nanoTime() + RENEWAL.toNanos();
+    }
+
+    /**
+     * Says that the group has no more to replay, and that its links end in this window. The writer ends until the next mark. Before an
+     * admin has seen it in the list, it stays.
+     */
+    void restAt(long window, Status cluster) {
+        if (!hasEnded || cluster.startOf(window) > sentMark) {
+            markAt(window, /* isCaughtUp= */ true, cluster);
+        } else if (System.nanoTime() - renewAtNanos < 0) {
+            return;
+        }
+        if (last != null && !last.awaitingSenders()) {
+            // It is repeated, since another source may register the group and then fail.
+            hasEnded = true;
+            client.writers().end(name);
+            renewAtNanos = System.nanoTime() + RENEWAL.toNanos();
+        }
     }
 
     /**
@@ -89,14 +131,14 @@ final class GroupWriter {
             return;
         }
         String key = Keys.prefixOf(topics.kafkaId(), commits.topic(), commits.group()) + "writer";
-        Turn last = keys.get(key);
-        if (!last.memo().equals(name)) {
+        Turn earlier = keys.get(key);
+        if (!earlier.memo().equals(name)) {
             // The other may be this one's successor.
             topics.requireSameTopic(commits);
-            if (last.number() > 0) {
-                client.writers().end(last.memo());
+            if (earlier.number() > 0) {
+                client.writers().end(earlier.memo());
             }
-            keys.offer(key, new Turn(last.number() + 1, name));
+            keys.offer(key, new Turn(earlier.number() + 1, name));
         }
         hasSucceeded = true;
     }

@@ -128,7 +128,7 @@ public final class KafkaSource {
                 Status settled = Beginning.afterAnyRestore(cluster, client, () -> {
                     if (parser.tag() == null) {
                         // Or the cluster would take the group for a sender without a name.
-                        new GroupWriter(settings, client, commits, cluster).markAt(0, cluster);
+                        new GroupWriter(settings, client, commits, cluster).markAt(0, /* isCaughtUp= */ false, cluster);
                     }
                     new Readers(keys, settings.live()).enter(0);
                 });

@@ -21,6 +21,9 @@ final class Standing {
     /** Healthy followers copy a record within milliseconds. */
     private static final Duration REPLICATION_PATIENCE = Duration.ofSeconds(1);
 
+    /** A source that keeps up with a busy partition reads all that it had at any moment within this time. */
+    private static final Duration KEEPING_UP = Duration.ofSeconds(10);
+
     /**
      * Where the partition ended at a moment.
      *
@@ -53,6 +56,10 @@ final class Standing {
     private long tipAtLastMark = Times.UNKNOWN;
     private long provenTip = Times.UNKNOWN;
     private long quietUntil = Times.UNKNOWN;
+
+    /** All that Kafka had at this moment has been read. */
+    private long readUpAt = Times.UNKNOWN;
+
     private long healthyAt = Times.UNKNOWN;
     private long recoveredAt = Times.UNKNOWN;
 
@@ -135,6 +142,11 @@ final class Standing {
         return last != null && last.isCaughtUp() && !isRecovering();
     }
 
+    /** Tells whether it has been read to an end that it had a moment ago. A busy one may never be seen with nothing to read. */
+    boolean keepsUp() {
+        return readUpAt >= seenAt - KEEPING_UP.toMillis() && !isRecovering();
+    }
+
     boolean isIdle() {
         return isCaughtUp() && hasBeenQuietUntil(seenAt);
     }
@@ -154,11 +166,6 @@ final class Standing {
     /** Tells whether a batch has had no verdict since the last sighting. */
     boolean awaitsVerdict(Sighting next) {
         return last != null && last.sending() && next.sending() && last.read().equals(next.read());
-    }
-
-    /** Tells whether a batch is out, or has had its verdict since the last sighting. */
-    boolean isUnderWay(Sighting next) {
-        return next.sending() || (last != null && !last.read().equals(next.read()));
     }
 
     private boolean hasBeenQuietUntil(long millis) {
@@ -229,6 +236,7 @@ final class Standing {
         }
         if (sighting.read().epoch() == end.epoch()
                 && sighting.read().offset() >= ahead.end().offset()) {
+            readUpAt = ahead.atMillis();
             long tip = Math.min(sighting.times().tip(), ahead.atMillis());
             if (tip >= openFromMillis) {
                 provenTip = Math.min(tipAtLastMark, tip);

@@ -16,6 +16,8 @@ import org.slf4j.LoggerFactory;
  * <p>A window closes when every partition that holds it has passed its end by the grace. A partition stops holding when it
  * is idle, or when it has kept one window waiting for the longest hold. It holds again once its links are in time again. On
  * the wall clock, time passes whether or not any partition shows it.
+ *
+ * <p>In a restored cluster's replay there is no longest hold, since the first cluster may have accepted any link that is left.
  */
 final class Watermark {
     private static final Logger LOG = LoggerFactory.getLogger(Watermark.class);
@@ -37,6 +39,9 @@ final class Watermark {
     private Duration held = Duration.ZERO;
     private boolean holding;
     private boolean holdsNothing;
+    private boolean isCaughtUp;
+    private boolean isReplaying;
+    private volatile boolean wasOriginalLive;
 
     /** The partitions that earlier sources have given up, until the first look. */
     private Set<Integer> leftByOthers = Set.of();
@@ -46,6 +51,12 @@ final class Watermark {
 
     Watermark(SourceSettings settings) {
         this.settings = settings;
+    }
+
+    /** Notes whether the group is sending what a backup lacks, and whether the first cluster's windows closed as time passed. */
+    synchronized void noteReplay(boolean isUnderWay, boolean wasLive) {
+        isReplaying = isUnderWay;
+        wasOriginalLive = wasLive;
     }
 
     /**
@@ -58,11 +69,11 @@ final class Watermark {
         long clusterFirstOpen = Objects.requireNonNullElse(cluster.firstOpenWindow(), 0L);
         moveTo(clusterFirstOpen);
         boolean waitsForCluster = sightings.stream().anyMatch(sighting -> isHeldUpByCluster(sighting, cluster));
-        held = holding ? held.plus(waitsForCluster ? Duration.ZERO : waited) : Duration.ZERO;
+        held = holding && !isReplaying ? held.plus(waitsForCluster ? Duration.ZERO : waited) : Duration.ZERO;
         if (holding && counted.window() == firstOpenWindow && counted.held().compareTo(held) > 0) {
             held = counted.held();
         }
-        boolean outOfPatience = held.compareTo(settings.maxHold()) >= 0;
+        boolean outOfPatience = !isReplaying && held.compareTo(settings.maxHold()) >= 0;
         boolean live = isLive(cluster);
         long fastest = cluster.isOnManualClock() ? -1 : windowReached(nowMillis, cluster);
         // After a long stop, or in history, too many links would be late for a lag that may be over.
@@ -109,6 +120,8 @@ final class Watermark {
         moveTo(Math.min(slowestWindow, fastest));
         holding = fastest > firstOpenWindow;
         holdsNothing = slowestWindow == Long.MAX_VALUE;
+        isCaughtUp = sightings.stream()
+                .allMatch(sighting -> standingOf(sighting.partition()).keepsUp());
         leftByOthers = Set.of();
         return firstOpenWindow;
     }
@@ -136,9 +149,14 @@ final class Watermark {
         return holdsNothing;
     }
 
+    /** Tells whether each partition had just been read to its end at the last look. */
+    synchronized boolean isCaughtUp() {
+        return isCaughtUp;
+    }
+
     /** Tells whether windows close as time passes, and not only as links show it. */
     boolean isLive(Status cluster) {
-        return settings.live() || !cluster.isOnManualClock();
+        return settings.live() || wasOriginalLive || !cluster.isOnManualClock();
     }
 
     /** Returns the latest time that any partition has reached. */
@@ -189,22 +207,18 @@ final class Watermark {
     }
 
     /**
-     * Tells whether a partition keeps the window open only because it has had no verdict since the last call, still sends what a backup
-     * has, or is on its way to links that a look ahead has found.
+     * Tells whether a partition keeps the window open only because it has had no verdict since the last call, or is on its way to links
+     * that a look ahead has found.
      */
     private boolean isHeldUpByCluster(Sighting sighting, Status cluster) {
         Standing standing = standingOf(sighting.partition());
-        boolean isReplaying = cluster.restored()
-                && cluster.isOnManualClock()
-                && sighting.times().last() < cluster.startOf(firstOpenWindow)
-                && standing.isUnderWay(sighting);
         // Such links keep the firm time exactly at their window's start, however far the others have come.
         Times times = sighting.times();
         boolean seeksLinks = sighting.sending()
                 && times.firm()
                         == cluster.startOf(firstOpenWindow) + settings.grace().toMillis()
                 && times.tip() > times.firm();
-        return (isReplaying || seeksLinks || standing.awaitsVerdict(sighting))
+        return (seeksLinks || standing.awaitsVerdict(sighting))
                 && windowReached(standing.time(), cluster) <= firstOpenWindow
                 && !leftBehind.containsKey(sighting.partition());
     }

@@ -70,7 +70,7 @@ final class ModelCluster implements AutoCloseable {
     /** The status is that of a node which is starting, and has the wrong clock. The others take batches. */
     volatile boolean isUnsure;
 
-    /** While this window is open, the cluster is not ready, and no group can store its pace. */
+    /** While this window is open, the cluster is not ready. */
     volatile long lastWindowOfShortage = -1;
 
     /** The {@code until} of each pending retraction. */
@@ -89,8 +89,14 @@ final class ModelCluster implements AutoCloseable {
     /** Whether a batch has come that names no registered writer. */
     volatile boolean hasPlainSender;
 
-    /** The writers that it lists. */
-    volatile List<Writers.Writer> otherWriters = List.of();
+    /** Whether a restored cluster has yet to hear that all senders are there. */
+    volatile boolean awaitsSenders;
+
+    /** The window of the least mark among the writers that are no Kafka groups, if a replay has any. */
+    volatile long windowOfOthers = Long.MAX_VALUE;
+
+    /** The writers of a replay that have said that they have caught up. */
+    final Set<String> caughtUp = ConcurrentHashMap.newKeySet();
 
     final Set<String> releasedHolds = ConcurrentHashMap.newKeySet();
 
@@ -106,6 +112,11 @@ final class ModelCluster implements AutoCloseable {
     private int unsureAnswers;
     private @Nullable SavedTurns backup;
     private long restoredWindow;
+    private long greatestReplayedWindow;
+
+    /** A writer stays here beyond the switch to the wall clock, until it has caught up. */
+    private final Set<String> replaying = new HashSet<>();
+
     private final Map<String, Long> heldWindows = new HashMap<>();
 
     ModelCluster() throws IOException {
@@ -134,7 +145,40 @@ final class ModelCluster implements AutoCloseable {
             firstOpenWindow =
                     Math.max(firstOpenWindow, heldWindows.values().stream().reduce(present, Math::min));
         }
+        if (isReplaying() && !awaitsSenders) {
+            long least = heldWindows.values().stream().reduce(windowOfOthers, Math::min);
+            firstOpenWindow = Math.max(firstOpenWindow, least == Long.MAX_VALUE ? greatestReplayedWindow : least);
+        }
         return firstOpenWindow;
+    }
+
+    private boolean isReplaying() {
+        return backup != null && !onWallClock;
+    }
+
+    private Writers.Receipt receiptOf(String writer, long mark) {
+        return new Writers.Receipt(
+                mark,
+                firstOpenWindow(),
+                false,
+                0,
+                time(),
+                WINDOW_MILLIS,
+                0,
+                replaying.contains(writer),
+                isReplaying() && awaitsSenders);
+    }
+
+    private void noteInReplay(String writer, long mark, boolean isCaughtUp) {
+        if (isCaughtUp) {
+            caughtUp.add(writer);
+        }
+        if (isReplaying()) {
+            replaying.add(writer);
+            greatestReplayedWindow = Math.max(greatestReplayedWindow, mark / WINDOW_MILLIS);
+        } else if (isCaughtUp) {
+            replaying.remove(writer);
+        }
     }
 
     /** A batch whose verdict a key holds. One without a turn has the number 0. */
@@ -190,6 +234,7 @@ final class ModelCluster implements AutoCloseable {
         accepted.clear();
         stamps.clear();
         heldWindows.clear();
+        greatestReplayedWindow = 0;
     }
 
     /** Does what an hour does. */
@@ -222,13 +267,6 @@ final class ModelCluster implements AutoCloseable {
                 }
                 if (body.matches("(?s)\"src\",\"dst\",\\d+,\"time\"\n.*")) {
                     reply(exchange, 400, Map.of("detail", "The header is in the wrong order"));
-                    return;
-                }
-                if (firstOpenWindow <= lastWindowOfShortage
-                        && exchange.getRequestHeaders()
-                                .getFirst("Idempotency-Key")
-                                .endsWith("-pace")) {
-                    reply(exchange, 429, Map.of());
                     return;
                 }
                 // An empty batch needs no room for input, but a node's room for keys can be full for a moment.
@@ -292,7 +330,6 @@ final class ModelCluster implements AutoCloseable {
                         new Decided("", "", 0, "", 0));
                 reply(exchange, 200, Map.of("number", known.turn(), "memo", known.memo()));
             }
-            case "/v1/writers" -> reply(exchange, 200, Map.of("writers", otherWriters));
             case "/v1/removals" -> {
                 StringBuilder csv = new StringBuilder("retraction,state,by,from,to,digest,until\n");
                 retractedUntil.forEach(until -> csv.append("r,pending,seen,0,%d,,%d\n".formatted(until, until)));
@@ -300,6 +337,7 @@ final class ModelCluster implements AutoCloseable {
                         .append('\n');
                 reply(exchange, 200, csv.toString().getBytes(UTF_8));
             }
+            case String path when path.equals("/v1/watermark") && isReplaying() -> reply(exchange, 403, Map.of());
             case "/v1/watermark" -> {
                 firstOpenWindow = Math.max(
                         firstOpenWindow, JSON.readTree(body).get("time").asLong() / WINDOW_MILLIS);
@@ -308,12 +346,13 @@ final class ModelCluster implements AutoCloseable {
             case String path
             when path.startsWith("/v1/writers/") && exchange.getRequestMethod().equals("DELETE") -> {
                 heldWindows.remove(path.substring("/v1/writers/".length()));
+                replaying.remove(path.substring("/v1/writers/".length()));
                 reply(exchange, 200, Map.of());
             }
             case String path
             when path.startsWith("/v1/writers/") && !path.startsWith("/v1/writers/kafka-") ->
                 // A test's own client holds nothing.
-                reply(exchange, 200, new Writers.Receipt(0, firstOpenWindow(), false, 0, time(), WINDOW_MILLIS, 0));
+                reply(exchange, 200, receiptOf(path, 0));
             case String path
             when path.startsWith("/v1/writers/") -> {
                 JsonNode call = JSON.readTree(body);
@@ -322,8 +361,10 @@ final class ModelCluster implements AutoCloseable {
                         time() + Long.parseLong(call.get("timeout").asString().replace("ms", ""));
                 shortestHoldMillis = Math.min(shortestHoldMillis, expiry - (mark + WINDOW_MILLIS));
                 isSole = call.get("sole").asBoolean();
-                heldWindows.merge(path.substring("/v1/writers/".length()), mark / WINDOW_MILLIS, Math::max);
-                reply(exchange, 200, new Writers.Receipt(mark, firstOpenWindow(), false, 0, time(), WINDOW_MILLIS, 0));
+                String writer = path.substring("/v1/writers/".length());
+                heldWindows.merge(writer, mark / WINDOW_MILLIS, Math::max);
+                noteInReplay(writer, mark, call.path("caught_up").asBoolean(false));
+                reply(exchange, 200, receiptOf(writer, mark));
             }
             case String path
             when path.startsWith("/v1/holds/") -> {
@@ -361,6 +402,8 @@ final class ModelCluster implements AutoCloseable {
                                 Map.entry("cluster_time", time()),
                                 Map.entry("cluster_id", id),
                                 Map.entry("restored", backup != null),
+                                Map.entry("replaying", isReplaying()),
+                                Map.entry("awaiting_senders", isReplaying() && awaitsSenders),
                                 Map.entry("restored_window", restoredWindow),
                                 Map.entry("nodes", List.of(Map.of("id", 0, "state", "up")))));
         }

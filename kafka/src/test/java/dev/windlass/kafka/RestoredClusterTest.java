@@ -124,21 +124,6 @@ class RestoredClusterTest extends SourceFixture {
     }
 
     @Test
-    void norCloseAWindowUntilAnOperatorHasStartedAllGroups() throws Exception {
-        produce(0, 0, 2, 5_500);
-        cluster.restore(0, SavedTurns.UNKNOWN);
-        Running first = start(Duration.ZERO, NEVER);
-        await(() -> cluster.held().stream().anyMatch(key -> key.memo().equals("5/true")));
-        first.stop();
-        assertThat(cluster.firstOpenWindow()).isOne();
-
-        believesOffsets = true;
-        start(Duration.ZERO, NEVER);
-
-        await(() -> cluster.firstOpenWindow() == 5);
-    }
-
-    @Test
     void linksCountAgainIfTheyWereRestampedPastTheBackupOrHaveALaterTime() throws Exception {
         restamps = true;
         produce(0, 0, 1, 0);
@@ -178,6 +163,7 @@ class RestoredClusterTest extends SourceFixture {
         produce(0, 4, 6, 5_500);
         cluster.closeBefore(1);
         restore(0, cluster.backUp(0));
+        cluster.awaitsSenders = true;
 
         start(Duration.ZERO, NEVER);
         await(() -> cluster.firstOpenWindow() > 1 || cluster.latestMarkedWindow() == 5);
@@ -185,6 +171,8 @@ class RestoredClusterTest extends SourceFixture {
         group = topic;
         reset();
         start(Duration.ZERO, NEVER);
+        await(() -> cluster.holds().size() == 2);
+        cluster.awaitsSenders = false;
 
         await(() -> committedOffsets() == 3 && cluster.firstOpenWindow() == 5);
         assertThat(cluster.accepted()).containsExactly("4", "5", "1", "2");
@@ -345,28 +333,6 @@ class RestoredClusterTest extends SourceFixture {
         assertThat(running.task().isDone()).as("whether it stopped").isTrue();
         assertThatItStops(running).hasMessageContainingAll("backup lacks", "--from offsets");
         assertThat(cluster.accepted()).isEmpty();
-    }
-
-    @Test
-    void anotherGroupOfTheTopicHoldsItsWindowsOnceItsIdleSourceHasStopped() throws Exception {
-        cluster.restore(0, SavedTurns.NONE);
-        believesOffsets = true;
-        produce(0, 0, 2, 1_500);
-        Running idle = start(Duration.ZERO, NEVER);
-        await(() -> committedOffsets() == 2
-                && cluster.held().stream().anyMatch(key -> key.memo().equals("1/true")));
-        idle.stop();
-        produce(0, 2, 4, 2_500);
-        produce(0, 4, 6, 5_500);
-        group = topic + "-devices";
-        start(Duration.ZERO, NEVER);
-        await(() -> cluster.held().stream().anyMatch(key -> key.memo().equals("5/true")));
-
-        group = topic;
-        start(Duration.ZERO, NEVER);
-
-        await(() -> committedOffsets() == 6 && cluster.firstOpenWindow() == 5);
-        assertThat(cluster.accepted()).hasSize(12);
     }
 
     /** The nodes are upgraded, and the source is not. It lists no group, and has no writer. */
@@ -593,7 +559,7 @@ class RestoredClusterTest extends SourceFixture {
     }
 
     @Test
-    void aClusterThatIsTooFullToStoreAGroupsPaceStillHasItsWindowsClosed() throws Exception {
+    void aClusterThatIsShortOfRoomStillHasItsWindowsClosed() throws Exception {
         produce(0, 0, 2, 5_500);
         cluster.restore(0, SavedTurns.NONE);
         believesOffsets = true;
@@ -602,7 +568,6 @@ class RestoredClusterTest extends SourceFixture {
         start(Duration.ZERO, NEVER);
 
         await(() -> cluster.firstOpenWindow() > 1);
-        assertThat(cluster.latestMarkedWindow()).isEqualTo(5);
         assertThat(cluster.firstOpenWindow()).isEqualTo(5);
     }
 

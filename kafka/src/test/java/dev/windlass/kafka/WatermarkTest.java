@@ -3,7 +3,6 @@ package dev.windlass.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.client.Status;
-import dev.windlass.knownbugs.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -15,11 +14,11 @@ import org.junit.jupiter.api.Test;
 class WatermarkTest {
     private static final Status CLUSTER = new Status(
             true, true, null, 0L, null, "", "manual", 10_000, 8, List.of(), List.of(), null, List.of(), null, null,
-            null, false, List.of(), List.of());
+            null, false, false, false, List.of(), List.of());
 
     private static final Status WALL_CLOCK = new Status(
             true, true, null, 98L, null, "", "wall", 10_000, 8, List.of(), List.of(), null, List.of(), null, null, null,
-            false, List.of(), List.of());
+            false, false, false, List.of(), List.of());
 
     private Status cluster = CLUSTER;
     private Watermark watermark = watermark(false);
@@ -278,45 +277,39 @@ class WatermarkTest {
     }
 
     @Test
-    void readingWhatABackupHasDoesNotUseUpTheLongestHold() {
-        assertThatAReplayHoldsItsWindow("manual");
-
-        assertThat(after(60, busy(6, 105, 1_000), lagging(1, 155))).isEqualTo(15);
+    void aReplayDoesNotUseUpTheLongestHold() {
+        assertThatAReplayHoldsWindow(0);
     }
 
     @Test
-    @KnownBug(fails = "the first open window during the replay")
     void norDoesItAfterGoLive() {
-        assertThatAReplayHoldsItsWindow("wall");
+        cluster = WALL_CLOCK;
+
+        assertThatAReplayHoldsWindow(98);
     }
 
-    private void assertThatAReplayHoldsItsWindow(String clock) {
-        cluster = new Status(
-                true,
-                true,
-                null,
-                10L,
-                null,
-                "",
-                clock,
-                10_000,
-                8,
-                List.of(),
-                List.of(),
-                null,
-                List.of(),
-                null,
-                null,
-                null,
-                /* restored= */ true,
-                List.of(),
-                List.of());
-
-        for (int second = 1; second <= 5; second++) {
-            assertThat(after(60, busy(second, second, 1_000), lagging(1, 155)))
+    private void assertThatAReplayHoldsWindow(long window) {
+        watermark.noteReplay(/* isUnderWay= */ true, /* wasLive= */ true);
+        for (int minute = 1; minute <= 5; minute++) {
+            assertThat(after(60, busy(minute, minute, 1_000), lagging(1, 1_055)))
                     .as("the first open window during the replay")
-                    .isEqualTo(10);
+                    .isEqualTo(window);
+            assertThat(watermark.isCaughtUp()).isFalse();
         }
+
+        watermark.noteReplay(/* isUnderWay= */ false, /* wasLive= */ true);
+        assertThat(after(59, busy(6, 6, 1_000), lagging(1, 1_055))).isEqualTo(window);
+        assertThat(after(1, busy(7, 7, 1_000), lagging(1, 1_055))).isEqualTo(105);
+    }
+
+    @Test
+    void aBusyGroupHasCaughtUpOnceEachPartitionIsReadToAnEndThatItHadAMomentAgo() {
+        after(0, busy(1, 5, 1_000), caughtUp(1, 5));
+        after(60, busy(1_000, 900, 1_500), caughtUp(1, 5));
+        assertThat(watermark.isCaughtUp()).isFalse();
+
+        after(2, busy(1_500, 1_060, 1_520), caughtUp(1, 5));
+        assertThat(watermark.isCaughtUp()).isTrue();
     }
 
     @Test

@@ -21,6 +21,8 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** Reads a cluster that was restored from a backup, feeds it the windows that came next, and reads those too. */
 public final class RestoredReader {
+    private static final String FAST_WRITER = "check-replay-fast";
+    private static final String SLOW_WRITER = "check-replay-slow";
     private static final int WINDOWS_AFTER = 3;
     private static final int LINKS_PER_BATCH = 10_000;
     private static final int QUICK_READS_OF_A_KIND = 40;
@@ -52,17 +54,22 @@ public final class RestoredReader {
         if (!past.all(Event.Denial.class).isEmpty()) {
             new Lists(restored, history).allowAll();
         }
+        registerWriters(backedUp);
         long last = Math.min(
                 backedUp + WINDOWS_AFTER, past.all(Event.Ended.class).getFirst().window());
         for (long window = backedUp + 1; window <= last; window++) {
+            long endMs = (window + 1) * past.run().traffic().windowMs();
+            // One writer runs ahead, and the admin tries to follow it. The other must still get its links in.
+            mark(FAST_WRITER, endMs);
+            requireRefused(
+                    Request.postJson("/v1/watermark", Map.of("time", endMs)), "a watermark past a writer's mark");
             copyLinks(window);
             for (Event.TagChanged change : past.all(Event.TagChanged.class)) {
                 if (change.window() == window) {
                     var _ = Tagger.send(restored, change.added(), change.accounts());
                 }
             }
-            long endMs = (window + 1) * past.run().traffic().windowMs();
-            restored.askUntilAnswered(Request.postJson("/v1/watermark", Map.of("time", endMs)), Reply::status);
+            mark(SLOW_WRITER, endMs);
             Request published = Request.get("/v1/windows/" + window + "?wait=1s");
             while (restored.askUntilAnswered(published, Reply::status) != 200) {
                 Thread.sleep(50);
@@ -72,6 +79,32 @@ public final class RestoredReader {
         if (!past.all(Event.RetractionsListed.class).isEmpty()) {
             history.accept(Retractor.list(restored, /* restored= */ true));
         }
+    }
+
+    /** Takes the place of the backup's writers, and says that all senders are there. */
+    private void registerWriters(long backedUp) throws InterruptedException {
+        List<String> listed = restored.askUntilAnswered(
+                Request.get("/v1/writers"),
+                reply -> reply.json().required("writers").findValuesAsString("name"));
+        mark(FAST_WRITER, 0);
+        mark(SLOW_WRITER, (backedUp + 1) * past.run().traffic().windowMs());
+        for (String name : listed) {
+            restored.askUntilAnswered(Request.delete("/v1/writers/" + name), Reply::json);
+        }
+        restored.askUntilAnswered(Request.postJson("/v1/replay", Map.of()), Reply::json);
+    }
+
+    private void mark(String writer, long timeMs) throws InterruptedException {
+        // Outside a replay, it would lapse between any two calls.
+        Map<String, Object> body = Map.of("mark", timeMs, "timeout", "1ms");
+        restored.askUntilAnswered(Request.postJson("/v1/writers/" + writer, body), Reply::json);
+    }
+
+    private void requireRefused(Request request, String what) throws InterruptedException {
+        restored.askUntilAnswered(request, reply -> {
+            Reply.require(reply.status() == 409, what + " got " + reply.status() + ", and not 409");
+            return true;
+        });
     }
 
     private void read(long window, Set<ReadKind> exports) throws InterruptedException {
@@ -95,7 +128,10 @@ public final class RestoredReader {
         for (int from = 0; from < links.size(); from += LINKS_PER_BATCH) {
             String body = String.join("\n", links.subList(from, Math.min(from + LINKS_PER_BATCH, links.size())));
             Request batch = Request.post("/v1/links", "application/x-ndjson", body.getBytes(StandardCharsets.UTF_8));
-            restored.askUntilAnswered(batch.with("Idempotency-Key", "again-" + window + "-" + from), Reply::json);
+            restored.askUntilAnswered(
+                    batch.with("Idempotency-Key", "again-" + window + "-" + from)
+                            .with("Windlass-Writer", SLOW_WRITER),
+                    Reply::json);
         }
     }
 

@@ -134,7 +134,7 @@ public final class BackupCommands {
             cluster.finishRestore(backup.id(), json);
             System.out.println("Restored window " + description.window());
             err().println("The cluster takes input from " + endOf(description)
-                    + " on. 'windlass go-live' switches it to the wall clock.");
+                    + " on. Start every sender, then run 'windlass replay', and then 'windlass go-live'.");
         }
     }
 

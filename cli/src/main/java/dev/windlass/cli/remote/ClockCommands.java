@@ -1,14 +1,22 @@
 package dev.windlass.cli.remote;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.windlass.client.Status;
 import dev.windlass.client.WindlassClient;
+import dev.windlass.client.WindlassException;
+import dev.windlass.client.Writers;
 import dev.windlass.text.CommandFailure;
 import dev.windlass.text.Durations;
+import dev.windlass.text.Excerpts;
 import dev.windlass.text.Times;
+import java.net.HttpURLConnection;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** The commands for a cluster on the manual clock. */
@@ -29,8 +37,51 @@ public final class ClockCommands {
     }
 
     @Command(
+            name = "replay",
+            description =
+                    "Tell a restored cluster that all senders have started, so that their marks close its windows."
+                            + " Prints each writer and its mark.")
+    public static final class Replay extends RemoteCommand {
+        @Option(names = "--list", description = "Only print the writers, to check that none is missing.")
+        private boolean onlyLists;
+
+        @Option(
+                names = "--end",
+                paramLabel = "NAME",
+                description =
+                        "Only end a writer that will not come back, so that no window waits for it. May be repeated.")
+        private List<String> ended = List.of();
+
+        @Override
+        int run(WindlassClient client) {
+            Writers writers = client.writers();
+            if (!ended.isEmpty()) {
+                List<String> known =
+                        writers.list().stream().map(Writers.Writer::name).toList();
+                ended.stream().filter(name -> !known.contains(name)).findFirst().ifPresent(name -> {
+                    throw new CommandFailure(
+                            "there is no writer " + Excerpts.quote(name) + ". 'windlass replay --list' prints all");
+                });
+                ended.forEach(writers::end);
+            }
+            boolean confirms = !onlyLists && ended.isEmpty();
+            List<Writers.Writer> found = confirms ? writers.confirmAll() : writers.list();
+            found.forEach(writer -> System.out.println(writer.name() + "  " + Instant.ofEpochMilli(writer.mark())));
+            if (found.isEmpty()) {
+                err().println("No writer is registered.");
+            }
+            if (confirms) {
+                err().println(
+                                "Windows now close as the writers pass them. 'windlass go-live' waits for that, and switches to the wall clock.");
+            }
+            return 0;
+        }
+    }
+
+    @Command(
             name = "go-live",
-            description = "End a backfill: switch to the wall clock for good, and wait until history is published.")
+            description =
+                    "End a backfill or a replay: switch to the wall clock for good, and wait until history is published.")
     public static final class GoLive extends RemoteCommand {
         /** The cluster refuses for now while its watermark is up to a minute ahead of the present. */
         private static final Duration PATIENCE = Duration.ofSeconds(90);
@@ -48,19 +99,67 @@ public final class ClockCommands {
             var _ = client.recentStatus();
             try (WindlassClient patient = connect(PATIENCE)) {
                 awaitBackfills(patient);
-                patient.useWallClock();
+                switchOnceAllowed(patient);
                 awaitHistory(patient);
             }
             return 0;
         }
 
-        /** The switch would make the rest of their files late. */
+        /** After the switch, an {@code ingest} that is interrupted could not be run again. A restored cluster sees to that itself. */
         private void awaitBackfills(WindlassClient client) throws InterruptedException {
-            for (boolean isTold = false; RunningBackfill.isAnyOn(client); isTold = true) {
+            for (boolean isTold = false; hasBackfill(client); isTold = true) {
                 if (!isTold) {
                     err().println("Waiting until every 'windlass ingest' has ended");
                 }
                 Thread.sleep(POLL);
+            }
+        }
+
+        private static boolean hasBackfill(WindlassClient client) {
+            return client.writers().list().stream().anyMatch(writer -> IngestName.isOne(writer.name()))
+                    && !sureStatus(client).restored();
+        }
+
+        /** A restored cluster refuses while its writers are behind, and names them. */
+        private void switchOnceAllowed(WindlassClient client) throws InterruptedException {
+            long reportAtNanos = System.nanoTime();
+            while (true) {
+                Status before = sureStatus(client);
+                try {
+                    client.useWallClock();
+                    return;
+                } catch (WindlassException e) {
+                    if (e.status() != HttpURLConnection.HTTP_CONFLICT
+                            || !before.replaying()
+                            || hasClosedPresent(before)) {
+                        throw e;
+                    }
+                    if (System.nanoTime() - reportAtNanos >= 0) {
+                        reportAtNanos = System.nanoTime() + BETWEEN_REPORTS.toNanos();
+                        err().println("Waiting. " + e.getMessage());
+                    }
+                }
+                Thread.sleep(POLL);
+            }
+        }
+
+        private static boolean hasClosedPresent(Status cluster) {
+            return cluster.startOf(Objects.requireNonNull(cluster.firstOpenWindow()))
+                    > Objects.requireNonNull(cluster.clusterTime());
+        }
+
+        /** A node that is starting or cut off does not know whether the cluster was restored. */
+        private static Status sureStatus(WindlassClient client) {
+            long start = System.nanoTime();
+            while (true) {
+                Status status = client.recentStatus();
+                if (status.firstOpenWindow() != null && status.clusterTime() != null) {
+                    return status;
+                }
+                if (System.nanoTime() - start > PATIENCE.toNanos()) {
+                    throw new CommandFailure("the cluster is not ready: " + status.blockedBy());
+                }
+                Uninterruptibles.sleepUninterruptibly(POLL);
             }
         }
 

@@ -1,6 +1,7 @@
 package dev.windlass.cli.remote;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.windlass.client.ClientOptions;
 import dev.windlass.client.JobClient;
 import dev.windlass.client.Status;
 import dev.windlass.client.WindlassClient;
@@ -13,6 +14,7 @@ import dev.windlass.files.SortedRows;
 import dev.windlass.files.Tally;
 import dev.windlass.text.CommandFailure;
 import dev.windlass.text.InputColumns;
+import java.io.File;
 import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.List;
@@ -73,6 +75,7 @@ public final class IngestCommand extends RemoteCommand {
     private LateRows.Choice late = LateRows.Choice.REJECT;
 
     private LateRows lateRows = LateRows.rejected();
+    private boolean isNamedWriter;
 
     @Mixin
     private FileOptions options;
@@ -80,22 +83,50 @@ public final class IngestCommand extends RemoteCommand {
     @Override
     int run(WindlassClient impatient) throws InterruptedException {
         Status cluster = statusOnceReady(impatient, new Tally(err()));
+        Optional<String> name = nameOfWriter(impatient, cluster);
+        isNamedWriter = name.isPresent();
         try (WindlassClient client = connect(patience);
-                RunningBackfill backfill =
-                        cluster.isOnManualClock() ? new RunningBackfill(impatient, client, cluster) : null) {
-            return ingest(impatient, client, Optional.ofNullable(backfill), Duration.ofMillis(cluster.windowMs()));
+                IngestWriter writer = name.map(own -> new IngestWriter(own, impatient, client, err()::println))
+                        .orElse(null)) {
+            return ingest(impatient, client, Optional.ofNullable(writer), Duration.ofMillis(cluster.windowMs()));
         }
     }
 
-    private int ingest(
-            WindlassClient impatient, WindlassClient client, Optional<RunningBackfill> backfill, Duration window)
+    /** On the wall clock the client is a writer by itself, unless this resumes a run that was killed during a replay. */
+    private Optional<String> nameOfWriter(WindlassClient client, Status cluster) {
+        if (!cluster.isOnManualClock() && !cluster.restored()) {
+            return Optional.empty();
+        }
+        if (cluster.restored()) {
+            // A mistyped name would leave a writer that no run resumes.
+            files.stream()
+                    .filter(file -> !file.equals("-") && !new File(file).exists())
+                    .findFirst()
+                    .ifPresent(file -> {
+                        throw new CommandFailure(file + ": no such file or directory");
+                    });
+        }
+        String name = IngestName.of(files, optionsOfMixin("options"));
+        return Optional.of(name)
+                .filter(_ -> cluster.isOnManualClock()
+                        || client.writers().list().stream()
+                                .anyMatch(writer -> writer.name().equals(name)));
+    }
+
+    /** A second writer, with a name that no later run has, would hold a restored cluster's windows for good. */
+    @Override
+    ClientOptions adjust(ClientOptions given) {
+        return given.withAutomaticHolds(!isNamedWriter);
+    }
+
+    private int ingest(WindlassClient impatient, WindlassClient client, Optional<IngestWriter> writer, Duration window)
             throws InterruptedException {
         JobClient.Description job = impatient.job().describe();
         Tally tally = new Tally(err());
         try {
             // From this it learns the other nodes, while the one in --url is known to answer. Reading may take long.
             client.recentStatus();
-            Optional<LongConsumer> watermark = backfill.map(running -> running::advance);
+            Optional<LongConsumer> watermark = writer.map(named -> named::advance);
             Horizon horizon = job.takesLinks()
                     ? sendLinks(client, watermark, window, tally)
                     : sendRecords(client, watermark, window, job, tally);
@@ -106,6 +137,7 @@ public final class IngestCommand extends RemoteCommand {
             if (closes) {
                 watermark.orElseThrow().accept(Pipeline.endOf(cluster, lastWindow.orElseThrow()));
             }
+            writer.ifPresent(IngestWriter::finish);
             tally.sayDenials();
             System.out.println(tally.summary());
             if (lateRows.restamped() > 0) {
@@ -118,10 +150,7 @@ public final class IngestCommand extends RemoteCommand {
                                 : "A late link was not added by this run. An earlier run of the same file may have added it.");
             }
             explainMostlyLate(cluster, tally);
-            if (backfill.filter(RunningBackfill::isAheadOfGroups).isPresent()) {
-                tally.say(
-                        "The windows of this restored cluster stay open for its Kafka sources. Start them, and then run 'windlass go-live'.");
-            } else if (closes && tally.accepted() > 0) {
+            if (closes && tally.accepted() > 0) {
                 awaitPublication(client, lastWindow.orElseThrow(), job.takesLinks(), tally);
             }
             Optional<String> stranded = horizon.adviceOnStranded();

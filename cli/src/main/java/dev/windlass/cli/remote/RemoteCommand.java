@@ -10,6 +10,7 @@ import java.io.PrintWriter;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLong;
 import picocli.CommandLine.Model.CommandSpec;
@@ -81,6 +82,14 @@ abstract class RemoteCommand implements Callable<Integer> {
                 throw new CommandFailure(option + " does not go with " + beside);
             }
         }
+    }
+
+    /** Returns the options that the command line gives to one of the command's mixins, each as {@code NAME=VALUE}. */
+    final List<String> optionsOfMixin(String field) {
+        return Objects.requireNonNull(spec.mixins().get(field)).options().stream()
+                .flatMap(option ->
+                        option.originalStringValues().stream().map(value -> option.longestName() + "=" + value))
+                .toList();
     }
 
     final PrintWriter err() {

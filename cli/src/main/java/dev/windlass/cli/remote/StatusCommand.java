@@ -25,6 +25,9 @@ public final class StatusCommand extends RemoteCommand {
         // A node that is starting or cut off may have missed the switch to the wall clock.
         String clock = status.isOnManualClock() && status.firstOpenWindow() == null ? "unknown" : status.clock();
         print("clock", clock + ", windows of " + Durations.format(Duration.ofMillis(status.windowMs())));
+        if (status.replaying()) {
+            print("replaying", status.awaitingSenders() ? "waiting for 'windlass replay'" : "until 'windlass go-live'");
+        }
         print("published", Objects.toString(status.published(), "none known"));
         status.behind()
                 .filter(Duration::isPositive)

@@ -95,7 +95,8 @@ class OpenApiIT {
     @TestFactory
     Stream<DynamicTest> eachExampleGetsTheReplyThatIsDescribed() {
         return operations()
-                .filter(operation -> !operation.pattern.startsWith("/v1/restore"))
+                .filter(operation ->
+                        !operation.pattern.startsWith("/v1/restore") && !operation.pattern.equals("/v1/replay"))
                 .map(operation -> dynamicTest(operation.name(), () -> {
                     if (operation.pattern.startsWith("/v1/stores")) {
                         otherJob.publish(0);
@@ -161,6 +162,11 @@ class OpenApiIT {
                 }
             }
             checkPost(node, "/v1/restore/finish", BodyPublishers.ofString(description));
+            node.post("/v1/writers/feed", "{\"mark\": 0}").text();
+            check(
+                    node.request("/v1/replay").POST(BodyPublishers.noBody()),
+                    200,
+                    document.at("/paths/~1v1~1replay/post/responses/200"));
         }
     }
 

@@ -48,6 +48,7 @@ class BackupFolderTest {
             List.of(),
             IdRule.LITERAL,
             SavedTurns.NONE,
+            List.of(),
             new TreeMap<>(),
             List.of("Node 1 started with --expire never"));
 

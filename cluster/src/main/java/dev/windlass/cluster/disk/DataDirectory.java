@@ -32,7 +32,7 @@ import java.util.regex.Pattern;
  */
 public final class DataDirectory implements Closeable {
     private static final int OLDEST_FORMAT = 1;
-    private static final int FORMAT = 7;
+    private static final int FORMAT = 8;
     private static final Pattern MARKER = Pattern.compile("windlass-format-(\\d{1,9})\\.(.+)");
 
     /** An earlier release, or a copy, may have left these open to all. The directory itself may hold other things, and is left alone. */

@@ -88,11 +88,25 @@ public interface Engine {
         return OptionalLong.empty();
     }
 
-    /** Closes every window that ends at or before {@code time}. Needs the manual clock. */
+    /**
+     * Closes every window that ends at or before {@code time}. Needs the manual clock. In a restored cluster it first {@linkplain
+     * #confirmSenders confirms the senders}, and is refused if it would pass a writer's mark.
+     */
     void advanceWatermark(long time);
 
-    /** Switches to the wall clock for good. */
+    /** Like {@link #advanceWatermark}, for a caller that is no admin. A restored cluster refuses it. */
+    default void advanceWatermarkAsSender(long time) {
+        advanceWatermark(time);
+    }
+
+    /**
+     * Switches to the wall clock for good. A restored cluster first {@linkplain #confirmSenders confirms the senders}, and refuses
+     * while a writer is over a minute behind the present.
+     */
     void useWallClock();
+
+    /** Says that every sender of a restored cluster has registered as a writer. From then on their marks close its windows. */
+    void confirmSenders();
 
     /**
      * Registers or renews a named writer, which says that each of its records before {@code mark} has its verdict. Until it ends or

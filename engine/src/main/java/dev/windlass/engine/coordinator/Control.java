@@ -1,6 +1,7 @@
 package dev.windlass.engine.coordinator;
 
 import dev.windlass.engine.ClockMode;
+import dev.windlass.engine.ReplayStage;
 import dev.windlass.engine.closing.Delays;
 import dev.windlass.engine.log.Attachment;
 import dev.windlass.engine.platform.Metadata;
@@ -44,7 +45,7 @@ record Control(
     }
 
     static Control initial(Shape shape, ClockMode clock) {
-        OpenWindows all = new OpenWindows(new Watermark(clock, 0, List.of()), null, Holds.NONE);
+        OpenWindows all = new OpenWindows(new Watermark(clock, 0, List.of()), null, Holds.NONE, Replay.NOT_BEGUN);
         return new Control(Office.NEVER_HELD, Plan.none(shape), all, Results.NONE, null);
     }
 
@@ -80,6 +81,17 @@ record Control(
 
     Holds holds() {
         return open.holds();
+    }
+
+    Replay replay() {
+        return open.replay();
+    }
+
+    ReplayStage replayStage() {
+        if (!progress().isReplaying()) {
+            return ReplayStage.NONE;
+        }
+        return replay().knowsAllSenders() ? ReplayStage.FOLLOWING_MARKS : ReplayStage.AWAITING_SENDERS;
     }
 
     History history() {
@@ -155,6 +167,16 @@ record Control(
 
     Control withWatermark(Watermark next) {
         return with(open.with(next));
+    }
+
+    Control withReplay(Replay next) {
+        return with(open.withReplay(next));
+    }
+
+    Control onWallClockFrom(long time) {
+        return withWatermark(new Watermark(
+                        ClockMode.WALL, watermark().firstOpen(), watermark().closings()))
+                .withReplay(replay().endedAt(time));
     }
 
     Control withHolds(Holds next) {

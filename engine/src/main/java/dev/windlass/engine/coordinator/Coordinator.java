@@ -69,6 +69,7 @@ final class Coordinator {
     private final Queue<UnaryOperator<Control>> proposals = new ArrayDeque<>();
     private final WallClosing closing;
     private final WriterHandlers writers;
+    private final ReplayClosing replay;
     private final FailureWatch failures;
     private Committer committer;
 
@@ -143,6 +144,7 @@ final class Coordinator {
         this.decided = new Signal(fibers);
         this.decidedFirstOpen = cell.value().watermark().firstOpen();
         this.writers = new WriterHandlers(node, this, rounds, roster, directives, closing, overtaken);
+        this.replay = new ReplayClosing(node.settings(), writers);
     }
 
     /** Returns once this node hears too few voters to go on, or throws {@link EngineException} when it has been deposed. */
@@ -231,6 +233,10 @@ final class Coordinator {
 
     WriterHandlers writers() {
         return writers;
+    }
+
+    ReplayClosing replay() {
+        return replay;
     }
 
     FailureWatch failures() {
@@ -344,7 +350,7 @@ final class Coordinator {
                 committer.batch(),
                 planner.failure(),
                 planner.isCancelled(),
-                writers.summary(cell.value().watermark()),
+                writers.summary(cell.value()),
                 closing.reasonToWait(),
                 closing.remarkOnClock(cell.value()),
                 budget.reserves(cell.value(), placement.unprotected(), placement.zoneWarnings()),
@@ -363,6 +369,7 @@ final class Coordinator {
         long build = node.catalog().job().build();
         planner.setCancelled(next.isCancelled(build), next.plan());
         next = next.withCancelled(planner.isCancelled(), build);
+        next = replay.advance(next, clusterTime());
         next = closing.advance(next, writers.firstHeld())
                 .withVoters(voterCount.after(stored.knownVoters(), node.lineup().voters()));
         decidedFirstOpen = next.watermark().firstOpen();

@@ -3,6 +3,7 @@ package dev.windlass.engine.coordinator;
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.Failure;
+import dev.windlass.engine.ReplayStage;
 import dev.windlass.engine.WriterSummary;
 import dev.windlass.engine.calls.ClusterStatus;
 import dev.windlass.engine.calls.ClusterStatus.NodeState;
@@ -268,6 +269,17 @@ record Diagnosis(
                     ? "Window " + window + " is closed, and about to be run or committed"
                     : "The nodes have been told to run window " + window;
         }
+        if (writers.replay() == ReplayStage.AWAITING_SENDERS) {
+            return "Window " + window + " is open until all senders are there, since this cluster is restored. It has "
+                    + writers.writers() + (writers.writers() == 1 ? " writer" : " writers")
+                    + ". Start every sender, and then run 'windlass replay'";
+        }
+        if (writers.replay() == ReplayStage.FOLLOWING_MARKS) {
+            return writers.awaited() != null
+                    ? "Window " + window + " is held open by " + inWords(writers.awaited())
+                    : "Window " + window
+                            + " is open until it has ended and a writer's mark has passed it, or until 'windlass go-live'";
+        }
         if (control.watermark().clock() == ClockMode.MANUAL) {
             return "Window " + window + " is open until the watermark reaches "
                     + Instant.ofEpochMilli(settings.startOf(window + 1));
@@ -286,7 +298,13 @@ record Diagnosis(
         if (awaited.hold()) {
             return subject + ", which expires in " + leftSeconds + " s unless it is renewed";
         }
-        return subject + ", whose mark is " + Instant.ofEpochMilli(awaited.mark()) + ". Unless it calls, it lapses "
+        String marked = subject + ", whose mark is " + Instant.ofEpochMilli(awaited.mark());
+        if (awaited.replays()) {
+            return marked
+                    + ". It does not lapse before its replay is over. If it will not come back, run 'windlass replay --end "
+                    + awaited.name() + "'";
+        }
+        return marked + ". Unless it calls, it lapses "
                 + (awaited.sole() ? "once another sender's batch is accepted, and no sooner than " : "") + "in "
                 + leftSeconds + " s";
     }

@@ -8,16 +8,20 @@ import org.jspecify.annotations.Nullable;
  *
  * @param delays what they wait for, once there has been a plan on the wall clock
  */
-record OpenWindows(Watermark watermark, Delays.@Nullable Saved delays, Holds holds) {
+record OpenWindows(Watermark watermark, Delays.@Nullable Saved delays, Holds holds, Replay replay) {
     OpenWindows with(Watermark next) {
-        return new OpenWindows(next, delays, holds);
+        return new OpenWindows(next, delays, holds, replay);
     }
 
     OpenWindows withDelays(Delays.@Nullable Saved next) {
-        return new OpenWindows(watermark, next, holds);
+        return new OpenWindows(watermark, next, holds, replay);
     }
 
     OpenWindows withHolds(Holds next) {
-        return new OpenWindows(watermark, delays, next);
+        return new OpenWindows(watermark, delays, next, replay);
+    }
+
+    OpenWindows withReplay(Replay next) {
+        return new OpenWindows(watermark, delays, holds, next);
     }
 }

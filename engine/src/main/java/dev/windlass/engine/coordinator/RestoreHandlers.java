@@ -105,7 +105,10 @@ final class RestoreHandlers {
 
     private static Control withFirstCommit(Control control, Commit commit) {
         Watermark watermark = control.watermark();
-        return control.withWatermark(
+        long dueAt = (commit.last() + 1) * control.plan().shape().windowMillis()
+                + Objects.requireNonNullElse(commit.graceMillis(), 0L);
+        return control.withReplay(Replay.after(/* wasLive= */ commit.watermarkAt() == dueAt))
+                .withWatermark(
                         watermark.firstOpen() > commit.last()
                                 ? watermark
                                 : watermark.closedBelow(commit.last() + 1, commit.watermarkAt(), commit.closedAt()))

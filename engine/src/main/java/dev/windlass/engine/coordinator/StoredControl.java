@@ -4,6 +4,7 @@ import dev.windlass.engine.closing.Delays;
 import dev.windlass.engine.protocol.Origin;
 import dev.windlass.engine.protocol.Plan;
 import dev.windlass.engine.protocol.Voters;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Control} record as it is stored. */
@@ -19,7 +20,8 @@ record StoredControl(
         Results.Underway underway,
         Holds holds,
         @Nullable Origin origin,
-        @Nullable Voters voters) {
+        @Nullable Voters voters,
+        @Nullable Replay replay) {
     static StoredControl of(Control control) {
         Office office = control.office();
         OpenWindows open = control.open();
@@ -36,14 +38,15 @@ record StoredControl(
                 results.underway(),
                 open.holds(),
                 control.origin(),
-                office.voters());
+                office.voters(),
+                open.replay());
     }
 
     Control toControl() {
         return new Control(
                 new Office(term, coordinator, aliveAt, voters),
                 plan,
-                new OpenWindows(watermark, delays, holds),
+                new OpenWindows(watermark, delays, holds, Objects.requireNonNullElse(replay, Replay.NOT_BEGUN)),
                 new Results(history, lastWithInput, underway),
                 origin);
     }

@@ -2,6 +2,7 @@ package dev.windlass.engine.coordinator;
 
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.EngineException;
+import dev.windlass.engine.ReplayStage;
 import dev.windlass.engine.WriterMark;
 import dev.windlass.engine.WriterState;
 import dev.windlass.engine.WriterSummary;
@@ -105,14 +106,31 @@ final class WriterHandlers implements Writers.Office {
         return isOpen ? writers.firstHeld() : Long.MIN_VALUE;
     }
 
-    WriterSummary summary(Watermark watermark) {
-        return writers.summary(watermark.clock() == ClockMode.WALL ? watermark.firstOpen() : Long.MAX_VALUE);
+    /** Returns the window before which the writers of a replay have sent everything. */
+    long firstNotReplayed() {
+        return isOpen ? writers.firstNotReplayed() : Long.MIN_VALUE;
+    }
+
+    /** The writers must have been {@linkplain #awaitOpen read}. */
+    List<WriterMark> marksBefore(long time) {
+        return writers.marksWhere(writer -> writer.mark() < time);
+    }
+
+    /** The writers must have been {@linkplain #awaitOpen read}. */
+    List<WriterMark> notCaughtUpSince(long time) {
+        return writers.marksWhere(writer -> writer.mark() < time && writer.caughtUpAt() < time);
+    }
+
+    WriterSummary summary(Control control) {
+        ReplayStage replay = control.replayStage();
+        boolean followsMarks = control.watermark().clock() == ClockMode.WALL || replay == ReplayStage.FOLLOWING_MARKS;
+        return writers.summary(followsMarks ? control.watermark().firstOpen() : Long.MAX_VALUE, replay);
     }
 
     Marks marks() {
         awaitOpen();
         awaitRecalled();
-        return new Marks(writers.marks());
+        return new Marks(writers.marksWhere(_ -> true));
     }
 
     Outcomes serve(Relay relay) {
@@ -145,6 +163,14 @@ final class WriterHandlers implements Writers.Office {
     @Override
     public long clusterTime() {
         return directives.clusterTime();
+    }
+
+    @Override
+    public long replayEndsAt() {
+        Control control = coordinator.stored();
+        return control.progress().isReplaying()
+                ? Writers.NOT_ENDED
+                : control.replay().liveAt();
     }
 
     @Override
@@ -245,7 +271,7 @@ final class WriterHandlers implements Writers.Office {
     }
 
     /** Returns with the lease, so that a change can follow without a wait. */
-    private void awaitOpen() {
+    void awaitOpen() {
         if (!opened.await(() -> isOpen, PATIENCE_MILLIS)) {
             throw EngineException.unavailable("The coordinator has not read its writers yet");
         }
@@ -293,9 +319,16 @@ final class WriterHandlers implements Writers.Office {
                     coordinator.decidedFirstOpen(),
                     registered,
                     writer.fromWindow(),
-                    clusterTime());
+                    clusterTime(),
+                    replayStageOf(writer));
             return new Outcome(state, null, writer.registration());
         };
+    }
+
+    /** A writer that the switch to the wall clock has found behind goes on with its replay. */
+    private ReplayStage replayStageOf(Writer writer) {
+        ReplayStage stage = coordinator.stored().replayStage();
+        return stage == ReplayStage.NONE && writers.isReplaying(writer) ? ReplayStage.FOLLOWING_MARKS : stage;
     }
 
     private Answer end(Order order) {

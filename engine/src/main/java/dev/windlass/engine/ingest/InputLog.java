@@ -495,6 +495,9 @@ public final class InputLog implements AutoCloseable {
         long first = isOrdered ? orderedWindows.windowFor(submission) : progress.firstOpen();
         long current =
                 manual || isOrdered ? first : settings.windowOf(node.view().latestTime());
+        if (submission.untilTime() == Submission.UNTIL_PRESENT_IN_A_REPLAY && progress.isReplaying()) {
+            current = Math.max(current, settings.windowOf(node.view().latestTime()));
+        }
         long untilTime =
                 Math.max(settings.startOf(current + settings.futureWindows() + 1), manual ? submission.untilTime() : 0);
         if (submission.restamps()) {

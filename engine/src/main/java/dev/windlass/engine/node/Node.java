@@ -205,7 +205,19 @@ public final class Node implements Engine {
 
     @Override
     public void advanceWatermark(long time) {
-        fibers.enter(() -> context.router().callCoordinator(new CoordinatorCalls.AdvanceWatermark(time)));
+        fibers.enter(() ->
+                context.router().callCoordinator(new CoordinatorCalls.AdvanceWatermark(time, /* isByAdmin= */ true)));
+    }
+
+    @Override
+    public void advanceWatermarkAsSender(long time) {
+        fibers.enter(() ->
+                context.router().callCoordinator(new CoordinatorCalls.AdvanceWatermark(time, /* isByAdmin= */ false)));
+    }
+
+    @Override
+    public void confirmSenders() {
+        fibers.enter(() -> context.router().callCoordinator(new CoordinatorCalls.ConfirmSenders()));
     }
 
     @Override

@@ -28,9 +28,12 @@ public final class CoordinatorCalls {
     public record ReadStatus(boolean recent) implements Request<ClusterStatus> {}
 
     /** Answered once no node accepts input for the windows that end by that time. */
-    public record AdvanceWatermark(long time) implements Request<Request.Done> {}
+    public record AdvanceWatermark(long time, boolean isByAdmin) implements Request<Request.Done> {}
 
     public record UseWallClock() implements Request<Request.Done> {}
+
+    /** Says that every sender of a restored cluster has registered. Answered once that is stored. */
+    public record ConfirmSenders() implements Request<Request.Done> {}
 
     /** Cancelling is answered once a new plan has ended the running attempt. */
     public record SetCancelled(boolean cancelled, Orders.Basis basis) implements Request<Request.Done> {}

@@ -43,6 +43,11 @@ public record Progress(
         return origin != null && origin.window() > published;
     }
 
+    /** Tells whether the cluster has begun a restore, and has not gone live since. */
+    public boolean isReplaying() {
+        return origin != null && origin.announced() && clock == ClockMode.MANUAL;
+    }
+
     /** Tells whether the cluster has been set aside for that backup. */
     public boolean comesFrom(long backup) {
         return origin != null && origin.empty() && origin.backup() == backup;

@@ -30,6 +30,7 @@ public final class Writer {
      * @param silentMillis how much of its time-out is used up; unless that is 0, it has made no call since this was stored
      * @param calledAt the cluster's time of its last call
      * @param registration the call that registered it
+     * @param replays whether it has called during a restored cluster's replay, and has not caught up since that ended
      */
     record Saved(
             WriterId id,
@@ -39,7 +40,8 @@ public final class Writer {
             boolean sole,
             long silentMillis,
             long calledAt,
-            long registration) {}
+            long registration,
+            boolean replays) {}
 
     private final WriterId id;
     private final long fromWindow;
@@ -48,6 +50,10 @@ public final class Writer {
     private long mark;
     private long timeoutMillis;
     private boolean sole;
+    private boolean replays;
+
+    /** When it last said that it had sent all that it had, by the cluster's clock. It says so again, so this is not stored. */
+    private long caughtUpAt = Long.MIN_VALUE;
 
     /** Its last call, by the {@link LapseClock} and by the cluster's clock. */
     private long heardAt;
@@ -65,13 +71,17 @@ public final class Writer {
         this.mark = saved.mark();
         this.timeoutMillis = saved.timeoutMillis();
         this.sole = saved.sole();
+        this.replays = saved.replays();
         this.heardAt = heardAt;
         this.calledAt = saved.calledAt();
         this.savedSilenceMillis = saved.silentMillis();
     }
 
     static Writer register(WriterId id, long mark, long fromWindow, long call) {
-        return new Writer(new Saved(id, mark, fromWindow, UNNAMED, /* sole= */ false, 0, 0, call), State.NEW, 0);
+        return new Writer(
+                new Saved(id, mark, fromWindow, UNNAMED, /* sole= */ false, 0, 0, call, /* replays= */ false),
+                State.NEW,
+                0);
     }
 
     /** {@code heardAt} is by this coordinator's {@link LapseClock}. */
@@ -80,7 +90,8 @@ public final class Writer {
     }
 
     Saved save() {
-        return new Saved(id, mark, fromWindow, timeoutMillis, sole, savedSilenceMillis, calledAt, registration);
+        return new Saved(
+                id, mark, fromWindow, timeoutMillis, sole, savedSilenceMillis, calledAt, registration, replays);
     }
 
     public WriterId id() {
@@ -89,6 +100,22 @@ public final class Writer {
 
     public long mark() {
         return mark;
+    }
+
+    public long caughtUpAt() {
+        return caughtUpAt;
+    }
+
+    void noteCaughtUp(long clusterTime) {
+        caughtUpAt = clusterTime;
+    }
+
+    boolean replays() {
+        return replays;
+    }
+
+    void setReplays(boolean value) {
+        replays = value;
     }
 
     public long fromWindow() {

@@ -33,7 +33,7 @@ final class WriterPages {
 
     private static final StoredFormat<Stored> FORMAT = new StoredFormat<>("writers", Stored.class, "WriterPage");
 
-    private record Stored(long term, List<Writer.Saved> writers) {}
+    private record Stored(long term, List<Writer.Saved> writers, long greatestReplayedMark) {}
 
     private static final class Page {
         final int number;
@@ -63,6 +63,9 @@ final class WriterPages {
     private final List<Page> pages = new ArrayList<>();
     private final Map<WriterId, Place> places = new HashMap<>();
 
+    /** Every page is written with it, so it is stored no later than the end of the writer that gave it. */
+    private long greatestReplayedMark;
+
     /** {@code storeCount} returns once the control record counts so many pages, and {@code onGone} is told of each ended writer. */
     WriterPages(
             Fibers fibers, Metadata metadata, Scope scope, long term, IntConsumer storeCount, Consumer<Writer> onGone) {
@@ -80,12 +83,23 @@ final class WriterPages {
         while (pages.size() < count) {
             addPage();
         }
-        fibers.forEach(
-                pages,
-                page -> claim(page).value().writers().forEach(saved -> {
-                    page.writers.put(saved.id(), recall.apply(saved));
-                    places.put(saved.id(), new Place(page, 0));
-                }));
+        fibers.forEach(pages, page -> {
+            Stored stored = claim(page).value();
+            noteReplayedMark(stored.greatestReplayedMark());
+            for (Writer.Saved saved : stored.writers()) {
+                page.writers.put(saved.id(), recall.apply(saved));
+                places.put(saved.id(), new Place(page, 0));
+            }
+        });
+    }
+
+    /** Returns the greatest mark that any writer of a replay has given, or 0. */
+    long greatestReplayedMark() {
+        return greatestReplayedMark;
+    }
+
+    void noteReplayedMark(long mark) {
+        greatestReplayedMark = Math.max(greatestReplayedMark, mark);
     }
 
     /** Has a writer stored as it is now. One that takes another's name takes its page too, so that no name is stored twice. */
@@ -145,7 +159,7 @@ final class WriterPages {
                 .filter(writer -> !writer.isEnding())
                 .map(Writer::save)
                 .toList();
-        Objects.requireNonNull(page.cell).update(_ -> new Stored(term, staying));
+        Objects.requireNonNull(page.cell).update(_ -> new Stored(term, staying, greatestReplayedMark));
         page.storedChanges = changes;
         for (Writer writer : ending) {
             if (page.writers.remove(writer.id(), writer)) {
@@ -159,13 +173,13 @@ final class WriterPages {
     private Cell<Stored> claim(Page page) {
         while (true) {
             Cell<Stored> cell = fibers.retry(
-                    () -> Cell.read(fibers, metadata, "writers-" + page.number, FORMAT, new Stored(0, List.of())),
+                    () -> Cell.read(fibers, metadata, "writers-" + page.number, FORMAT, new Stored(0, List.of(), 0)),
                     _ -> {});
             if (cell.value().term() > term) {
                 throw EngineException.unavailable("The cluster has changed its coordinator");
             }
             try {
-                cell.update(found -> new Stored(term, found.writers()));
+                cell.update(found -> new Stored(term, found.writers(), found.greatestReplayedMark()));
                 page.cell = cell;
                 return cell;
             } catch (EngineException _) {

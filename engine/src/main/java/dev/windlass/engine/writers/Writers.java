@@ -4,6 +4,7 @@ import static dev.windlass.engine.protocol.WriterCalls.MAX_WRITERS;
 
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.EngineSettings;
+import dev.windlass.engine.ReplayStage;
 import dev.windlass.engine.WriterMark;
 import dev.windlass.engine.WriterSummary;
 import dev.windlass.engine.WriterTerms;
@@ -25,6 +26,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,11 +41,16 @@ import org.slf4j.LoggerFactory;
  *   <li>A writer lapses after its time-out by the {@link LapseClock}. A long silence is stored, or changes of coordinator would keep
  *       a dead writer for ever, and so the call that breaks it must be stored too.
  *   <li>One that has named no time-out also stays while its next call may be meeting one absent node after another.
+ *   <li>One that calls during a restored cluster's replay has its mark stored, and does not lapse. That lasts beyond the switch to
+ *       the wall clock, until its mark has passed that moment or it says that it has caught up.
  * </ol>
  *
  * <p>A hold differs only in that its mark is stored, since its client may not call again for an hour.
  */
 public final class Writers {
+    /** The end of a replay that is under way. */
+    public static final long NOT_ENDED = Long.MAX_VALUE;
+
     private static final Logger LOG = LoggerFactory.getLogger(Writers.class);
     private static final long TICK_MILLIS = 100;
 
@@ -64,6 +71,9 @@ public final class Writers {
     /** What the writers need of the coordinator. */
     public interface Office {
         long clusterTime();
+
+        /** Returns when the cluster switched to the wall clock, or {@link #NOT_ENDED} during a replay. */
+        long replayEndsAt();
 
         /** Tells whether a writer's calls get through, and its batches get their verdicts. */
         boolean isHearing();
@@ -133,6 +143,18 @@ public final class Writers {
                 : settings.windowOf(byMark.first().mark());
     }
 
+    /** Returns the window of the least mark, or with no writer left that of the greatest which a replay has had. Holds only hold. */
+    public long firstNotReplayed() {
+        return byName.size() > holds
+                ? firstHeld()
+                : Math.min(firstHeld(), settings.windowOf(pages.greatestReplayedMark()));
+    }
+
+    /** Tells whether a writer is still sending what a backup lacks, so that it must not lapse. */
+    public boolean isReplaying(Writer writer) {
+        return writer.replays() && writer.mark() < office.replayEndsAt();
+    }
+
     public Optional<Writer> find(WriterId id) {
         return Optional.ofNullable(byName.get(id)).filter(writer -> !writer.isEnding());
     }
@@ -141,12 +163,25 @@ public final class Writers {
     public Writer mark(WriterId id, long mark, WriterTerms terms, long firstOpen, long call) {
         Writer known = find(id).orElse(null);
         Writer writer = known == null ? register(id, mark, firstOpen, call) : known;
-        if (known == null || writer.wouldChange(terms) || (id.hold() && mark > writer.mark())) {
+        boolean replays =
+                !id.hold() && (office.replayEndsAt() == NOT_ENDED || (isReplaying(writer) && !terms.caughtUp()));
+        boolean storesMark = id.hold() || replays;
+        if (known == null
+                || writer.wouldChange(terms)
+                || replays != writer.replays()
+                || (storesMark && mark > writer.mark())) {
             pages.store(writer);
         }
         writer.take(terms);
+        writer.setReplays(replays);
+        if (terms.caughtUp()) {
+            writer.noteCaughtUp(office.clusterTime());
+        }
         renew(writer);
         raiseMark(writer, mark);
+        if (replays) {
+            pages.noteReplayedMark(mark);
+        }
         return writer;
     }
 
@@ -197,27 +232,30 @@ public final class Writers {
         return pages.changed().await(stored, timeoutMillis);
     }
 
-    public List<WriterMark> marks() {
+    /** Lists some of the writers by name, and no hold. */
+    public List<WriterMark> marksWhere(Predicate<Writer> wanted) {
         return byName.values().stream()
-                .filter(writer -> !writer.id().hold())
+                .filter(writer -> !writer.id().hold() && wanted.test(writer))
                 .map(writer -> new WriterMark(writer.id().name(), writer.mark()))
                 .toList();
     }
 
     /** {@code closable} is the first window that would be due if the clock allowed, or {@link Long#MAX_VALUE} for none. */
-    public WriterSummary summary(long closable) {
+    public WriterSummary summary(long closable, ReplayStage replay) {
         lapsedAt.removeIf(time -> fibers.now() - time > RECENT_MILLIS);
         WriterSummary.Awaited awaited = null;
-        if (closable < firstNotDue() && firstHeld() <= closable) {
+        boolean isDue = replay == ReplayStage.FOLLOWING_MARKS || closable < firstNotDue();
+        if (isDue && firstHeld() <= closable) {
             Writer first = byMark.first();
             awaited = new WriterSummary.Awaited(
                     first.id().name(),
                     first.id().hold(),
                     first.isSole(),
                     first.mark(),
-                    first.leftMillis(lapseClock.time()));
+                    first.leftMillis(lapseClock.time()),
+                    isReplaying(first));
         }
-        return new WriterSummary(byName.size() - holds, holds, awaited, lapsedAt.size());
+        return new WriterSummary(byName.size() - holds, holds, awaited, lapsedAt.size(), replay);
     }
 
     private Writer register(WriterId id, long mark, long firstOpen, long call) {
@@ -288,7 +326,7 @@ public final class Writers {
         Senders senders = office.senders();
         int lapses = 0;
         for (Writer writer : byName.values()) {
-            if (writer.isEnding()) {
+            if (writer.isEnding() || isReplaying(writer)) {
                 continue;
             }
             boolean isAlone =

@@ -32,6 +32,7 @@ import tools.jackson.databind.node.ObjectNode;
  * @param firstTokens the hashes of all first tokens that the cluster has known. Before format 7 it is empty, and tells nothing
  * @param ids the doubtful ids that the cluster took, which were all before format 5
  * @param topics how far Kafka sources had read, which is not known before format 6
+ * @param writers the names of those that were registered. None before format 7
  * @param limits the cluster's other settings by their options, such as {@code --keep}. None before format 6
  * @param settingWarnings where nodes had other options than the cluster had stored. It may be missing
  */
@@ -52,6 +53,7 @@ public record Description(
         List<String> firstTokens,
         IdRule ids,
         SavedTurns topics,
+        List<String> writers,
         SortedMap<String, Long> limits,
         List<String> settingWarnings) {
     public static final int FORMAT = 7;
@@ -67,6 +69,7 @@ public record Description(
 
     private static final String WARNINGS = "setting_warnings";
     private static final String TOPICS = "topics";
+    private static final String WRITERS = "writers";
 
     private static final JsonMapper MAPPER = JsonMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
@@ -108,6 +111,7 @@ public record Description(
             if (format < 7) {
                 tree.withArrayProperty(FIRST_TOKENS);
             }
+            tree.withArrayProperty(WRITERS);
             tree.withObjectProperty(LIMITS);
             tree.withArrayProperty(REVOKED);
             tree.withArrayProperty(WARNINGS);
@@ -137,7 +141,7 @@ public record Description(
             tree.remove(List.of(TOPICS, LIMITS));
         }
         if (format < 7) {
-            tree.remove(FIRST_TOKENS);
+            tree.remove(List.of(FIRST_TOKENS, WRITERS));
         }
         if (revokedTokens.isEmpty()) {
             tree.remove(REVOKED);
@@ -166,6 +170,7 @@ public record Description(
                 firstTokens,
                 ids,
                 topics,
+                writers,
                 limits,
                 settingWarnings);
     }
@@ -173,6 +178,11 @@ public record Description(
     /** Returns nothing if the backup does not tell. */
     public Optional<List<String>> knownFirstTokens() {
         return format < 7 ? Optional.empty() : Optional.of(firstTokens);
+    }
+
+    /** Returns the writers that a restored cluster waits for. Format 6 lists only Kafka groups, among their places. */
+    public List<String> awaitedWriters() {
+        return format < 7 ? topics.writersAwaitedBy(window() + 1) : writers;
     }
 
     public SavedLists lists() {

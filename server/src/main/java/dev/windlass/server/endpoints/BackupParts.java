@@ -15,6 +15,7 @@ import dev.windlass.server.backup.Description;
 import dev.windlass.server.backup.PageFile;
 import dev.windlass.server.backup.SavedLists;
 import dev.windlass.server.backup.SavedTurns;
+import dev.windlass.server.backup.SavedWriters;
 import dev.windlass.server.backup.TopicPlaces;
 import dev.windlass.server.http.Call;
 import dev.windlass.server.http.Json;
@@ -72,6 +73,7 @@ public record BackupParts(Backend backend) {
         Head head = backend.backups().head(backend.windowFor(call));
         SavedLists lists = lists().map(kept -> kept.save(call)).orElse(SavedLists.NONE);
         List<ColumnPlaces.Place> columns = backend.columns().read().places();
+        List<WriterMark> writers = backend.engine().writers();
         Description description = new Description(
                 Description.FORMAT,
                 backend.job().name(),
@@ -91,13 +93,14 @@ public record BackupParts(Backend backend) {
                 backend.revocations().save(),
                 backend.revocations().firstTokens(),
                 backend.ids(),
-                topicsAt(head.window()),
+                topicsAt(head.window(), writers),
+                SavedWriters.of(writers),
                 backend.stored().limits(),
                 backend.stored().differences());
         reply.body(Json.MEDIA_TYPE).write(description.toJson());
     }
 
-    private SavedTurns topicsAt(long window) {
+    private SavedTurns topicsAt(long window, List<WriterMark> writers) {
         Engine engine = backend.engine();
         SavedTurns inherited =
                 backend.restoredWindow().isPresent() ? backend.savedTurns().read() : SavedTurns.NONE;
@@ -110,7 +113,7 @@ public record BackupParts(Backend backend) {
                         engine::stateOf, window, backend.settings().window().toMillis())
                 .save(
                         isOld ? inherited.withUnlistedTags() : inherited,
-                        engine.writers().stream().map(WriterMark::name).collect(Collectors.toSet()));
+                        writers.stream().map(WriterMark::name).collect(Collectors.toSet()));
     }
 
     void page(Call call, Reply reply) throws IOException {
@@ -131,6 +134,8 @@ public record BackupParts(Backend backend) {
     void beginRestore(Call call, Reply reply) throws InterruptedException {
         Description description = description(call);
         requireFit(description);
+        var _ = Problem.onBadInput(() ->
+                description.awaitedWriters().stream().map(Writing::checkName).toList());
         Optional<BackedUpLists.Step> restoreLists = lists().map(kept -> kept.prepareRestore(description.lists(), call));
         backend.revocations().requireSpared(call.user(), description.revokedTokens());
         if (!backend.backups().hasBegunRestore()) {
@@ -151,6 +156,11 @@ public record BackupParts(Backend backend) {
             store(description, restoreLists, call);
             return null;
         });
+        SavedWriters.restore(
+                description.awaitedWriters(),
+                backend.settings().startOf(description.window() + 1),
+                backend.engine(),
+                whileRestoring);
         reply.json(Map.of("window", description.window()));
     }
 

@@ -27,14 +27,16 @@ record BatchTerms(
 
     static BatchTerms of(CallHead call) {
         Optional<String> key = call.header(Ingest.KEY_HEADER, Ingest::checkKey);
+        Optional<String> writer = call.header(Sender.WRITER_HEADER, Writing::checkName);
+        long usualUntil = writer.isPresent() ? Submission.UNTIL_PRESENT_IN_A_REPLAY : Long.MIN_VALUE;
         return new BatchTerms(
                 key.orElseGet(() -> UUID.randomUUID().toString()),
                 key.isPresent(),
                 Turns.of(call, key.isPresent()).orElse(null),
                 // A link in microseconds would let a watermark in microseconds through.
-                Math.min(call.parameter("until", Times::parseMillis).orElse(Long.MIN_VALUE), DateRange.END_MILLIS),
+                Math.min(call.parameter("until", Times::parseMillis).orElse(usualUntil), DateRange.END_MILLIS),
                 Ingest.heldTime(call).orElse(null),
-                call.header(Sender.WRITER_HEADER, Writing::checkName),
+                writer,
                 asks(call, "denied", "counts"),
                 asks(call, "late", "restamp"));
     }

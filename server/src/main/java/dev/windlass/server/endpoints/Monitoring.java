@@ -10,6 +10,7 @@ import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.Failure;
+import dev.windlass.engine.ReplayStage;
 import dev.windlass.engine.budget.Resource;
 import dev.windlass.engine.budget.Room;
 import dev.windlass.engine.calls.ClusterStatus;
@@ -54,6 +55,8 @@ record Monitoring(Backend backend) {
             boolean restoring,
             boolean restored,
             @Nullable Long restoredWindow,
+            boolean replaying,
+            boolean awaitingSenders,
             long emptyBefore,
             @Nullable Long published,
             @Nullable Long firstOpenWindow,
@@ -182,6 +185,8 @@ record Monitoring(Backend backend) {
         boolean hidden = (!cluster.jobFailure().isEmpty() || stopped.matches()) && !call.tryReading();
         Long due = dueWindow(cluster, clusterTime);
         Long published = cluster.published();
+        ReplayStage replay =
+                published == null ? ReplayStage.NONE : cluster.writers().replay();
         Runtime runtime = Runtime.getRuntime();
         reply.json(new Status(
                 cluster.ready(),
@@ -189,6 +194,8 @@ record Monitoring(Backend backend) {
                 backend.isRestoring(),
                 cluster.restored(),
                 restoredWindow(),
+                replay != ReplayStage.NONE,
+                replay == ReplayStage.AWAITING_SENDERS,
                 cluster.firstOpenWindow() == null ? 0 : backend.engine().emptyBefore(),
                 cluster.published(),
                 cluster.firstOpenWindow(),

@@ -5,8 +5,11 @@ import static dev.windlass.server.endpoints.Routes.get;
 import static dev.windlass.server.endpoints.Routes.post;
 import static dev.windlass.server.http.Access.ANY_ROLE;
 import static dev.windlass.server.http.Access.INGEST;
+import static dev.windlass.server.http.Access.INGEST_OR_ADMIN;
 
 import dev.windlass.engine.EngineSettings;
+import dev.windlass.engine.ReplayStage;
+import dev.windlass.engine.WriterMark;
 import dev.windlass.engine.WriterState;
 import dev.windlass.engine.WriterTerms;
 import dev.windlass.engine.memory.Use;
@@ -34,7 +37,7 @@ record Writing(Backend backend) {
     /** A writer in the list, as it arrives from the coordinator. */
     private static final int BYTES_PER_WRITER = 384;
 
-    /** With the last three, a writer can keep its marks without reading the status. */
+    /** With the cluster's time, the window's length and the grace, a writer can keep its marks without reading the status. */
     record Shown(
             String name,
             long mark,
@@ -43,7 +46,9 @@ record Writing(Backend backend) {
             long promisedFromWindow,
             long clusterTime,
             long windowMs,
-            long graceMs) {}
+            long graceMs,
+            boolean replaying,
+            boolean awaitingSenders) {}
 
     private static final class Body {
         @Nullable
@@ -54,6 +59,8 @@ record Writing(Backend backend) {
 
         @Nullable
         Boolean sole;
+
+        boolean caughtUp;
     }
 
     /** Windows wait for these calls, so no others can crowd them out. */
@@ -61,7 +68,7 @@ record Writing(Backend backend) {
         Lane marks = new Lane("calls of writers", 1_024, Use.CONTROL, _ -> {}, backend::beginCallOf);
         return List.of(
                 post(Sender.WRITER_PATH, INGEST, marks, this::mark).withBody(),
-                delete(Sender.WRITER_PATH, INGEST, marks, this::end),
+                delete(Sender.WRITER_PATH, INGEST_OR_ADMIN, marks, this::end),
                 get("/v1/writers", ANY_ROLE, lanes.lists(), this::list));
     }
 
@@ -69,13 +76,19 @@ record Writing(Backend backend) {
         String name = call.argument(Writing::checkName);
         Body body = new Body();
         call.jsonFields(Map.of(
-                "mark", value -> body.mark = JsonValues.time("mark", value),
-                "timeout", value -> body.timeoutMillis = timeoutMillis(value),
-                "sole", value -> body.sole = flag("sole", value)));
+                "mark",
+                value -> body.mark = JsonValues.time("mark", value),
+                "timeout",
+                value -> body.timeoutMillis = timeoutMillis(value),
+                "sole",
+                value -> body.sole = flag("sole", value),
+                "caught_up",
+                value -> body.caughtUp = flag("caught_up", value)));
         if (body.mark == null) {
             throw Problem.badRequest("The body needs the field mark");
         }
-        WriterState state = backend.engine().mark(name, body.mark, new WriterTerms(body.timeoutMillis, body.sole));
+        WriterState state =
+                backend.engine().mark(name, body.mark, new WriterTerms(body.timeoutMillis, body.sole, body.caughtUp));
         EngineSettings settings = backend.settings();
         reply.json(new Shown(
                 name,
@@ -85,7 +98,9 @@ record Writing(Backend backend) {
                 state.promisedFromWindow(),
                 state.clusterTime(),
                 settings.window().toMillis(),
-                settings.grace().toMillis()));
+                settings.grace().toMillis(),
+                state.replay() != ReplayStage.NONE,
+                state.replay() == ReplayStage.AWAITING_SENDERS));
     }
 
     void end(Call call, Reply reply) {
@@ -95,8 +110,12 @@ record Writing(Backend backend) {
     }
 
     void list(Call call, Reply reply) {
+        reply.json(listing(call));
+    }
+
+    Map<String, List<WriterMark>> listing(Call call) {
         call.room().take((long) WriterCalls.MAX_WRITERS * BYTES_PER_WRITER);
-        reply.json(Map.of("writers", backend.engine().writers()));
+        return Map.of("writers", backend.engine().writers());
     }
 
     static boolean isName(String name) {

@@ -29,6 +29,7 @@ public final class Problem extends RuntimeException {
     public static Problem of(EngineException failure) {
         int status = switch (failure.reason()) {
             case TOO_FAR_AHEAD -> 400;
+            case NEEDS_ADMIN -> 403;
             case NOT_PUBLISHED -> 404;
             case WRONG_CLOCK, CANNOT_RESTORE, TURN_PASSED -> 409;
             case NO_LONGER_KEPT -> 410;

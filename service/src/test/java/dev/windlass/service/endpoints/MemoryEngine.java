@@ -12,6 +12,7 @@ import dev.windlass.engine.InputWindows;
 import dev.windlass.engine.Keeping;
 import dev.windlass.engine.Kept;
 import dev.windlass.engine.KeyState;
+import dev.windlass.engine.ReplayStage;
 import dev.windlass.engine.Submission;
 import dev.windlass.engine.Turn;
 import dev.windlass.engine.Verdict;
@@ -167,13 +168,18 @@ final class MemoryEngine implements Engine {
     }
 
     @Override
+    public void confirmSenders() {
+        throw new EngineException(EngineException.Reason.WRONG_CLOCK, "This cluster was not restored");
+    }
+
+    @Override
     public void useWallClock() {
         throw EngineException.unavailable("There is no wall clock here");
     }
 
     @Override
     public synchronized WriterState mark(String writer, long mark, WriterTerms terms) {
-        return new WriterState(writer, mark, firstOpen, /* registered= */ true, firstOpen, 0);
+        return new WriterState(writer, mark, firstOpen, /* registered= */ true, firstOpen, 0, ReplayStage.NONE);
     }
 
     @Override

@@ -55,8 +55,11 @@ class BackupTest {
     private static final int RETRACTIONS_PER_WINDOW = 3;
 
     /** A backup, with what its cluster answered and the input that it was given, by window. */
-    private record Backup(
-            Workload workload, Head head, List<Map<Long, byte[]>> pages, List<String> answers, List<Rows> input) {}
+    record Backup(Workload workload, Head head, List<Map<Long, byte[]>> pages, List<String> answers, List<Rows> input) {
+        Backup with(Head other) {
+            return new Backup(workload, other, pages, answers, input);
+        }
+    }
 
     static IntStream seeds() {
         return IntStream.range(0, 12);
@@ -509,7 +512,7 @@ class BackupTest {
     }
 
     /** Pages are tiny, so that every table takes several. */
-    private static Scenario scenario(long seed, Workload workload) {
+    static Scenario scenario(long seed, Workload workload) {
         Scenario s = new Scenario(seed);
         s.workload = workload;
         s.partitions = 6;
@@ -518,7 +521,7 @@ class BackupTest {
     }
 
     /** Copies a window while later ones are run. Window 3 has no input. */
-    private static Backup backUp(long seed, Workload workload, int window) {
+    static Backup backUp(long seed, Workload workload, int window) {
         Scenario s = scenario(seed, workload);
         List<Backup> made = new ArrayList<>();
         s.run(() -> {
@@ -548,7 +551,7 @@ class BackupTest {
         return pages;
     }
 
-    private static void restore(Scenario s, Backup backup) {
+    static void restore(Scenario s, Backup backup) {
         begin(s, backup);
         // Two operators at once, so that every page also arrives twice.
         List<CompletableFuture<Void>> loads = IntStream.range(0, 2 * s.partitions)
@@ -592,7 +595,7 @@ class BackupTest {
     }
 
     /** Kills or pauses a process a few times while the work runs. */
-    private static void during(Scenario s, Runnable work) {
+    static void during(Scenario s, Runnable work) {
         CompletableFuture<Void> done = s.world.fork(work);
         for (int fault = 0;
                 fault < 5 && !s.world.await(done, s.world.random().nextInt(1 << (4 + 2 * fault)));
@@ -615,7 +618,7 @@ class BackupTest {
         restartAll(s);
     }
 
-    private static void restartAll(Scenario s) {
+    static void restartAll(Scenario s) {
         s.cluster.nodes().forEach(node -> s.crash(s.cluster.process(node), 100));
         s.world.sleep(200);
         s.await("restart", () -> call(s, Node::status).fullyReplicated());
@@ -704,7 +707,7 @@ class BackupTest {
         return new Submission(key, 0, records, new byte[0]);
     }
 
-    private static void assertRefused(Scenario s, String cause, Function<Node, ?> request) {
+    static void assertRefused(Scenario s, String cause, Function<Node, ?> request) {
         assertThat(settle(s, request).exceptionNow()).hasMessageContaining(cause);
     }
 
@@ -713,7 +716,7 @@ class BackupTest {
     }
 
     /** Tries random nodes until one answers, or refuses for good. */
-    private static <T> CompletableFuture<T> settle(Scenario s, Function<Node, T> request) {
+    static <T> CompletableFuture<T> settle(Scenario s, Function<Node, T> request) {
         CompletableFuture<T> answer = attempt(s, request);
         for (int tries = 0; !answer.isDone() || isUnavailable(answer); tries++) {
             assertThat(tries).as("tries, of which the last gave %s", answer).isLessThan(MAX_TRIES);
@@ -725,7 +728,8 @@ class BackupTest {
 
     private static boolean isUnavailable(CompletableFuture<?> answer) {
         return answer.isCompletedExceptionally()
-                && ((EngineException) answer.exceptionNow()).reason() == EngineException.Reason.UNAVAILABLE;
+                && List.of(EngineException.Reason.UNAVAILABLE, EngineException.Reason.OVERTAKEN)
+                        .contains(((EngineException) answer.exceptionNow()).reason());
     }
 
     private static <T> CompletableFuture<T> attempt(Scenario s, Function<Node, T> request) {
