@@ -331,12 +331,16 @@ abstract class SourceFixture {
         }
     }
 
+    /** Throws why a source has stopped, unless the condition holds after that. So a test may wait for a source to stop. */
     void await(Callable<Boolean> condition) throws Exception {
-        while (!condition.call()) {
-            for (Running running : sources) {
-                if (running.task().isDone()) {
-                    running.task().get();
-                }
+        while (true) {
+            List<Running> stopped =
+                    sources.stream().filter(running -> running.task().isDone()).toList();
+            if (condition.call()) {
+                return;
+            }
+            for (Running running : stopped) {
+                running.task().get();
             }
             Thread.sleep(20);
         }
