@@ -16,6 +16,8 @@ OWN_CORES_TAG = '@Tag("own-cores")'
 OWN_CORES = 4
 # Nodes use cores in bursts, and one that waits too long for a core counts as failed.
 HEADROOM_FOR_NODES = 1.5
+# Below this much processor time, the JVM's optimising compiler costs a class more than it saves: up to half of all.
+CORE_SECONDS_TO_OPTIMISE = 80
 UNMEASURED_TEST = Cost(seconds=20, cores=2, gib=1.5)
 UNMEASURED_IT = Cost(seconds=120, cores=2, gib=4)
 
@@ -51,8 +53,10 @@ class TestClass:
         logs = LOGS / self.name
         libraries = (folder / "target/test-classpath").read_text()
         flags = [ROOT / ".mvn/test.flags", *folder.glob("src/test/test.flags")]
+        is_brief = measured and not self.starts_nodes and measured.seconds * measured.cores < CORE_SECONDS_TO_OPTIMISE
         command = [
             *java,
+            *(["-XX:TieredStopAtLevel=1"] if is_brief else []),
             f"-Dwindlass.repository={repository_of(libraries)}",
             *(f"@{file}" for file in flags),
             *("-cp", os.pathsep.join([f"{folder}/target/test-classes", f"{folder}/target/classes", libraries])),
