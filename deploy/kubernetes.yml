@@ -92,7 +92,7 @@ spec:
             - {name: CREDENTIALS_ARCHIVE, value: /run/secrets/windlass/node.tar.gz}
             - {name: CREDENTIALS_FOLDER, value: /run/windlass}
             # A pod returns at a new address, and the JVM would remember the old one for 30 s.
-            - {name: WINDLASS_JAVA_OPTS, value: -Dsun.net.inetaddr.ttl=2 -Dsun.net.inetaddr.negative.ttl=1}
+            - {name: WINDLASS_JAVA_OPTS, value: -Dsun.net.inetaddr.ttl=2}
           ports:
             - {name: https, containerPort: 7400}
           resources:

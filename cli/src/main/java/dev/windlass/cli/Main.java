@@ -35,6 +35,7 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
+import java.security.Security;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
@@ -105,6 +106,9 @@ public final class Main {
             thread.getThreadGroup().uncaughtException(thread, error);
             System.exit(CommandLine.ExitCode.SOFTWARE);
         });
+        // A pod's name is missing for a moment whenever the pod is replaced, and the JDK would remember that for 10 s.
+        Security.setProperty(
+                "networkaddress.cache.negative.ttl", System.getProperty("sun.net.inetaddr.negative.ttl", "1"));
         System.exit(execute(arguments));
     }
 

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -82,6 +83,24 @@ class NetworkSettingsIT {
             awaitConnectionFrom(source);
 
             assertThat(source.stderr()).content().contains("windlass.launcher").doesNotContain("preferIPv4Stack");
+        }
+    }
+
+    /** By default a JVM remembers for 10 s that a name was missing. */
+    @Test
+    void aNameThatWasMissingIsSoonLookedUpAgain() throws Exception {
+        Path hosts = Files.writeString(directory.resolve("hosts"), "127.0.0.1 localhost\n");
+
+        try (Launch status =
+                start("-Djdk.net.hosts.file=" + hosts, "status", "--url", "http://pod.test:" + peer.getLocalPort())) {
+            while (Files.readString(status.stderr()).isEmpty()) {
+                Thread.sleep(20);
+            }
+            Files.writeString(hosts, "127.0.0.1 localhost pod.test\n");
+            long added = System.nanoTime();
+            awaitConnectionFrom(status);
+
+            assertThat(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - added)).isLessThan(6_000);
         }
     }
 
