@@ -492,8 +492,11 @@ class KafkaSourceTest extends SourceFixture {
         }
         producer.flush();
 
-        readUpTo(Batch.SAFE_LINKS);
+        // The links have the present time. If a batch is slow, the source reads ahead and sees that, and then waits for
+        // the empty partitions unless they may count as idle.
+        start(Duration.ZERO, NEVER);
 
+        await(() -> committedOffsets() == Batch.SAFE_LINKS);
         assertThat(cluster.accepted()).hasSize(Batch.SAFE_LINKS);
     }
 
