@@ -1,5 +1,7 @@
 # A store that goes back by less than a generation
 
+**Superseded by [receipts on a fourth node](receipts-on-a-fourth-node.md),** which mend both losses from four nodes on, without the voters.
+
 ## Problem
 
 A store and the catalog raise their generation within 2 s of a change. A store that loses less than that, or only the end of a file, has the same bytes as one that never got those entries. Only the other copies know better.

@@ -59,7 +59,8 @@ final class CatalogDriver implements MetadataClientDriver {
 
     @Override
     public LedgerManagerFactory getLedgerManagerFactory() {
-        return new Managers(ClientSettings.attached(settings, Catalog.class));
+        return new Managers(
+                ClientSettings.attached(settings, Catalog.class), ClientSettings.attached(settings, Peers.class));
     }
 
     @Override
@@ -145,7 +146,7 @@ final class CatalogDriver implements MetadataClientDriver {
         public void close() {}
     }
 
-    private record Managers(Catalog catalog) implements LedgerManagerFactory {
+    private record Managers(Catalog catalog, Peers peers) implements LedgerManagerFactory {
         @Override
         public LedgerIdGenerator newLedgerIdGenerator() {
             return new RandomIds(new SecureRandom());
@@ -153,7 +154,7 @@ final class CatalogDriver implements MetadataClientDriver {
 
         @Override
         public LedgerManager newLedgerManager() {
-            return new CatalogLedgerManager(catalog);
+            return new CatalogLedgerManager(catalog, peers);
         }
 
         @Override

@@ -13,14 +13,17 @@ import org.apache.zookeeper.AsyncCallback.VoidCallback;
 /** The {@link Catalog} as BookKeeper sees it. It offers no way to list or watch all ledgers, which would not scale. */
 class CatalogLedgerManager implements LedgerManager {
     private final Catalog catalog;
+    private final Peers peers;
 
-    CatalogLedgerManager(Catalog catalog) {
+    CatalogLedgerManager(Catalog catalog, Peers peers) {
         this.catalog = catalog;
+        this.peers = peers;
     }
 
     @Override
     public CompletableFuture<Versioned<LedgerMetadata>> createLedgerMetadata(long ledgerId, LedgerMetadata metadata) {
-        return catalog.create(metadata);
+        return catalog.create(
+                LedgerRecords.withNotary(metadata, peers.chooseNotary(LedgerRecords.lastNodes(metadata)), -1));
     }
 
     @Override

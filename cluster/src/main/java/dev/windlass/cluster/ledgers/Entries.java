@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.util.ReferenceCounted;
+import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import org.apache.bookkeeper.client.BKException;
 import org.apache.bookkeeper.client.BookKeeper;
@@ -25,10 +26,15 @@ final class Entries {
     /** The two ids, the last confirmed entry, the ledger's size and the checksum. */
     private static final int HEAD_BYTES = DigestManager.METADATA_LENGTH + Integer.BYTES;
 
+    private static final byte[] KEY = deriveKey();
+
     static final long NO_LEDGER_ID = 0;
 
     /** A ledger that is in no catalog, to which anyone may write to see whether a bookie answers. */
     static final long PROBE_LEDGER_ID = 1;
+
+    /** That ledger's entry with this id holds {@link Receipts}. */
+    static final long RECEIPTS_ENTRY_ID = 1;
 
     static final long FIRST_LEDGER_ID = PROBE_LEDGER_ID + 1;
 
@@ -37,6 +43,12 @@ final class Entries {
      * {@link StoreGeneration}. It denies the entry as it would any other, once it has compared the two.
      */
     static final long GENERATION_ZERO_ID = 1L << 32;
+
+    /**
+     * To ask for this one plus an entry's id asks a {@link Notary} whether it has a receipt for that entry. If so it answers as
+     * a copy that has forgotten the entry, and otherwise it denies it.
+     */
+    static final long RECEIPT_ZERO_ID = 1L << 62;
 
     /** An entry's bytes, and the total size of the ledger up to its end, which BookKeeper stores with it. */
     record Entry(long id, long ledgerBytes, byte[] data) {
@@ -56,6 +68,10 @@ final class Entries {
 
     /** Ledgers have no password. This is the key that BookKeeper derives from an empty one. */
     static byte[] key() {
+        return KEY.clone();
+    }
+
+    private static byte[] deriveKey() {
         try {
             return DigestManager.generateMasterKey(new byte[0]);
         } catch (GeneralSecurityException e) {
@@ -69,6 +85,15 @@ final class Entries {
 
     static long entryIdOf(ByteBuf stored) {
         return stored.getLong(stored.readerIndex() + Long.BYTES);
+    }
+
+    static boolean holdsReceipts(ByteBuf stored) {
+        return ledgerIdOf(stored) == PROBE_LEDGER_ID && entryIdOf(stored) == RECEIPTS_ENTRY_ID;
+    }
+
+    /** Returns an entry's own bytes, without a copy. */
+    static ByteBuffer dataOf(ByteBuf stored) {
+        return stored.nioBuffer(stored.readerIndex() + HEAD_BYTES, stored.readableBytes() - HEAD_BYTES);
     }
 
     /** Returns the last entry that had been confirmed when this one was written. */

@@ -96,7 +96,10 @@ final class GuardedBookie extends MinimalBookie {
 
     @Override
     public void recoveryAddEntry(ByteBuf entry, WriteCallback callback, Object connection, byte[] key) {
-        new Add(entry, callback, (BookieRequestHandler) connection).run(() -> store.restore(entry));
+        Add add = new Add(entry, callback, (BookieRequestHandler) connection);
+        add.run(() -> Entries.holdsReceipts(entry)
+                ? store.takeReceipts(entry, add.connection.ctx().executor())
+                : store.restore(entry));
     }
 
     @Override
@@ -107,13 +110,19 @@ final class GuardedBookie extends MinimalBookie {
     /** For a missing entry, the kind of exception tells a {@link Survey} how far it can rely on that. The protocol has no more room. */
     @Override
     public ByteBuf readEntry(long ledgerId, long entryId) throws IOException, BookieException {
+        if (entryId >= Entries.RECEIPT_ZERO_ID) {
+            if (store.ends().fence(ledgerId) >= entryId - Entries.RECEIPT_ZERO_ID) {
+                throw new BookieException.BookieUnauthorizedAccessException();
+            }
+            throw new NoEntryException(ledgerId, entryId);
+        }
         if (entryId >= Entries.GENERATION_ZERO_ID) {
             generation.compareWith(entryId - Entries.GENERATION_ZERO_ID);
         }
         try {
             return entryId == BookieProtocol.LAST_ADD_CONFIRMED ? readLast(ledgerId) : readOrReport(ledgerId, entryId);
         } catch (NoLedgerException | NoEntryException missing) {
-            if (generation.hasForgotten(ledgerId)) {
+            if (generation.hasForgotten(ledgerId) || store.hasLostEnd(ledgerId, entryId)) {
                 throw new BookieException.BookieUnauthorizedAccessException();
             }
             throw unwitnessed.contains(ledgerId) ? new NoLedgerException(ledgerId) : missing;

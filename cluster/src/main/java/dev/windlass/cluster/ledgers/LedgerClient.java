@@ -61,6 +61,7 @@ final class LedgerClient implements AutoCloseable {
     private final StallWatch stallWatch;
     private final SoleCopies soleCopies;
     private final Sealer sealer;
+    private final Receipts receipts;
     private final StrayBarrier strayBarrier;
 
     LedgerClient(Peers peers, Catalog catalog) throws IOException, InterruptedException {
@@ -80,6 +81,7 @@ final class LedgerClient implements AutoCloseable {
         poolsByBookie = poolsOf(bookies);
         soleCopies = new SoleCopies(catalog, bookies, BookKeeperLedgers.directoryOf(peers.config()));
         sealer = new Sealer(peers, catalog, bookies, this::store);
+        receipts = new Receipts(this::store, callbacks);
         strayBarrier = new StrayBarrier(peers, catalog);
         stallWatch = new StallWatch(peers, this::probe, this::disconnect, this::afterTick);
         peers.config().known().onChange(this::leaveOldAddresses);
@@ -92,6 +94,10 @@ final class LedgerClient implements AutoCloseable {
 
     StallWatch stallWatch() {
         return stallWatch;
+    }
+
+    Notary notaryOf(LedgerMetadata ledger) {
+        return new Notary(peers, catalog, receipts, ledger);
     }
 
     void noteLocalFault(ReadFault fault) {

@@ -35,6 +35,12 @@ final class LedgerRecords {
     /** Each {@link StandIn}, as three numbers. */
     private static final String STAND_INS = "stand-ins-1";
 
+    /** The ledger's {@link Notary}, if it has one. */
+    private static final String NOTARY = "notary";
+
+    /** The entry that was being confirmed when the notary last changed. */
+    private static final String CONFIRMED = "confirmed";
+
     private static final Pattern COMMA = Pattern.compile(",");
     private static final LedgerMetadataSerDe FORMAT = new LedgerMetadataSerDe();
 
@@ -64,7 +70,31 @@ final class LedgerRecords {
     }
 
     static Optional<String> owner(LedgerMetadata metadata) {
-        return Optional.ofNullable(metadata.getCustomMetadata().get(OWNER)).map(note -> new String(note, US_ASCII));
+        return textOf(metadata, OWNER);
+    }
+
+    static Optional<Integer> notary(LedgerMetadata metadata) {
+        return textOf(metadata, NOTARY).map(Integer::valueOf);
+    }
+
+    /** Returns the last entry for which the record itself is the receipt, or -1. */
+    static long confirmed(LedgerMetadata metadata) {
+        return textOf(metadata, CONFIRMED).map(Long::valueOf).orElse(-1L);
+    }
+
+    /** Names the notary for the entries after {@code confirmed}, which is -1 in a new ledger. */
+    static LedgerMetadata withNotary(LedgerMetadata metadata, Optional<Integer> notary, long confirmed) {
+        Map<String, byte[]> notes = new HashMap<>(metadata.getCustomMetadata());
+        notes.remove(NOTARY);
+        notary.ifPresent(node -> notes.put(NOTARY, node.toString().getBytes(US_ASCII)));
+        if (confirmed >= 0) {
+            notes.put(CONFIRMED, Long.toString(confirmed).getBytes(US_ASCII));
+        }
+        return LedgerMetadataBuilder.from(metadata).withCustomMetadata(notes).build();
+    }
+
+    private static Optional<String> textOf(LedgerMetadata metadata, String name) {
+        return Optional.ofNullable(metadata.getCustomMetadata().get(name)).map(note -> new String(note, US_ASCII));
     }
 
     /** Brings our notes up to date with the rest of the metadata. */

@@ -41,6 +41,7 @@ final class LedgerStore implements AutoCloseable {
 
     private final Path directory;
     private final Syncer syncer;
+    private final KnownEnds ends;
     private final StoreJournal journal;
     private final LongAdder additions = new LongAdder();
     private final Map<Long, StoredLedger> ledgers = new ConcurrentHashMap<>();
@@ -62,7 +63,8 @@ final class LedgerStore implements AutoCloseable {
         DurableFiles.createDirectories(directory);
         this.directory = directory;
         this.syncer = new Syncer(device);
-        this.journal = new StoreJournal(directory, syncer);
+        this.ends = new KnownEnds(directory, syncer);
+        this.journal = new StoreJournal(directory, syncer, ends);
     }
 
     static boolean mayHoldEntries(String fileName) {
@@ -82,6 +84,7 @@ final class LedgerStore implements AutoCloseable {
         for (long ledgerId : ledgersIn(directory)) {
             var _ = ledger(ledgerId);
         }
+        ends.load();
         journal.replayInto(this);
     }
 
@@ -118,6 +121,26 @@ final class LedgerStore implements AutoCloseable {
         return makeDurable(ledger, entry, Runnable::run);
     }
 
+    /** Takes an entry of {@link Receipts}, and completes once they are durable. It is refused if a seal has asked about one of their ledgers. */
+    CompletableFuture<Void> takeReceipts(ByteBuf entry, Executor afterBurst) throws LedgerFencedException {
+        if (!ends.take(Entries.dataOf(entry))) {
+            throw new LedgerFencedException();
+        }
+        return journal.append(entry, afterBurst);
+    }
+
+    KnownEnds ends() {
+        return ends;
+    }
+
+    /** Tells whether an entry that this store does not show lies in an end of its ledger that the store has lost. */
+    boolean hasLostEnd(long ledgerId, long entryId) throws IOException {
+        long known = ends.lastEntryOf(ledgerId);
+        return entryId >= 0
+                && entryId <= known
+                && (!ledgers.containsKey(ledgerId) || lastEntryBefore(ledgerId, known + 1) < known);
+    }
+
     /** Tells whether every try to {@link #restore} an entry of some ledger has failed for so long. */
     boolean refusesRestoresFor(Duration span) {
         return refusals.values().stream().anyMatch(tries -> tries.lastNanos() - tries.firstNanos() >= span.toNanos());
@@ -125,6 +148,10 @@ final class LedgerStore implements AutoCloseable {
 
     /** Like {@link #restore}, but the entry is durable only after the next {@link #checkpoint}. */
     void load(ByteBuf entry) throws IOException {
+        if (Entries.holdsReceipts(entry)) {
+            var _ = ends.take(Entries.dataOf(entry));
+            return;
+        }
         StoredLedger ledger = ledger(Entries.ledgerIdOf(entry));
         ledger.restore(entry);
         noteUse(ledger);
@@ -191,6 +218,7 @@ final class LedgerStore implements AutoCloseable {
         StoredLedger ledger = ledger(ledgerId);
         refusals.remove(ledgerId);
         ledger.delete();
+        ends.forget(ledgerId);
         ledgers.remove(ledgerId, ledger);
         inUse.invalidate(ledger);
     }

@@ -10,11 +10,11 @@ import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.apache.bookkeeper.client.BKException;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
 import org.apache.bookkeeper.client.api.WriteHandle;
@@ -29,8 +29,10 @@ final class LedgerWriter extends LedgerReader implements Ledgers.Writer, StallWa
     private final WriteHandle handle;
     private final Executor inOrder;
 
-    /** Present if there is no other copy to show that this one has lost its end. See {@link SoleCopies}. */
-    private final Optional<GroupCommit> confirmedEnd;
+    private final Notary notary;
+
+    /** Records how far the ledger reaches outside its copies: with its notary, or for {@link SoleCopies} in the catalog. */
+    private final GroupCommit confirmedEnd;
 
     private final AtomicLong started = new AtomicLong();
     private final AtomicLong finished = new AtomicLong();
@@ -42,9 +44,14 @@ final class LedgerWriter extends LedgerReader implements Ledgers.Writer, StallWa
         this.handle = handle;
         this.inOrder = MoreExecutors.newSequentialExecutor(client.callbacks());
         LedgerMetadata ledger = handle.getLedgerMetadata();
-        this.confirmedEnd = LedgerRecords.hasOneCopy(ledger)
-                ? Optional.of(new GroupCommit(entryId -> catalog.noteConfirmed(ledger, entryId)))
-                : Optional.empty();
+        this.notary = client.notaryOf(ledger);
+        this.confirmedEnd = new GroupCommit(entryId -> {
+            if (LedgerRecords.hasOneCopy(ledger)) {
+                return catalog.noteConfirmed(ledger, entryId);
+            }
+            // No seal ends a ledger before its header.
+            return entryId < Entries.FIRST_ENTRY_ID ? DONE : notary.record(entryId, nodes());
+        });
     }
 
     static CompletableFuture<Ledgers.Writer> create(LedgerClient client, Catalog catalog, String owner) {
@@ -86,9 +93,8 @@ final class LedgerWriter extends LedgerReader implements Ledgers.Writer, StallWa
         ByteBuf entry = DirectBuffers.POOL.directBuffer(length);
         parts.forEach(entry::writeBytes);
         return send(entry)
+                .thenCompose(confirmedEnd::include)
                 .whenComplete((_, _) -> finished.incrementAndGet())
-                .thenCompose(
-                        entryId -> confirmedEnd.map(end -> end.include(entryId)).orElse(DONE))
                 .exceptionallyCompose(failure -> {
                     close();
                     boolean sealed = BKException.getExceptionCode(failure) == BKException.Code.LedgerFencedException;
@@ -131,6 +137,11 @@ final class LedgerWriter extends LedgerReader implements Ledgers.Writer, StallWa
     @Override
     public List<Integer> nodes() {
         return LedgerRecords.lastNodes(handle.getLedgerMetadata());
+    }
+
+    @Override
+    public List<Integer> awaited() {
+        return Stream.concat(nodes().stream(), notary.node().stream()).toList();
     }
 
     /** The client replaces only a bookie that has failed, so it is told just that, on the thread that owns the handle. */

@@ -274,6 +274,28 @@ final class Peers {
                 .filter(node -> !config.known().lineup().wouldStrand(node, holders));
     }
 
+    /**
+     * Chooses the {@link Notary} of a ledger that this node writes. That is this node if it has no copy, since then no further one can
+     * hold the writer up, and otherwise the next in order, so that many ledgers share one. It is on another host than the copies if it can be.
+     */
+    synchronized Optional<Integer> chooseNotary(List<Integer> holders) {
+        int size = config.known().list().size();
+        if (size <= holders.size()) {
+            return Optional.empty();
+        }
+        Set<String> usedHosts = holders.stream().map(this::hostOf).collect(Collectors.toSet());
+        return layout().keepers().stream()
+                .filter(node -> mayBeNotary(node, holders))
+                .min(Comparator.<Integer, Boolean>comparing(node -> usedHosts.contains(hostOf(node)))
+                        .thenComparingInt(node -> Math.floorMod(node - self(), size)));
+    }
+
+    synchronized boolean mayBeNotary(int node, List<Integer> holders) {
+        return !holders.contains(node)
+                && isHealthy(node)
+                && config.known().list().is(node, NodeList.State.MEMBER);
+    }
+
     /** Chooses a healthy node in one of some zones. One that has had a copy of the ledger may still have it. */
     synchronized Optional<Integer> chooseIn(List<String> zones, Set<Integer> formerHolders) {
         List<Integer> candidates =

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.apache.bookkeeper.client.BKException;
@@ -131,6 +132,7 @@ final class Sealer {
             Survey survey = surveys.remove();
             Optional<Found> found = decide(ledgerId, survey, tip.isEmpty() && end > 0, hasSpares, weakEnd.isPresent());
             if (found.isEmpty()) {
+                requireNoReceipt(ledger, end, survey.answers());
                 break;
             }
             // Readers will rely on the entry as on one that was confirmed.
@@ -262,6 +264,34 @@ final class Sealer {
         }
     }
 
+    /** The copies that deny an entry may have gone back by a moment, which only its receipt shows. */
+    private void requireNoReceipt(LedgerMetadata ledger, long entryId, Map<Integer, Answer> answers)
+            throws IOException, InterruptedException {
+        if (entryId > LedgerRecords.confirmed(ledger) && !notaryHasReceipt(ledger, entryId)) {
+            return;
+        }
+        Map<Integer, Answer> corrected = new TreeMap<>(answers);
+        corrected.replaceAll((_, answer) -> switch (answer) {
+            case DENIES, DENIES_AFTER_A_START -> Answer.FORGOTTEN;
+            case PENDING -> Answer.UNREACHABLE;
+            default -> answer;
+        });
+        throw new IOException(whyUndecided(ledger.getLedgerId(), corrected));
+    }
+
+    /** A notary is given up as soon as a copy would be. The cluster is to carry on without any two nodes, or a zone. */
+    private boolean notaryHasReceipt(LedgerMetadata ledger, long entryId) throws InterruptedException {
+        Optional<Integer> notary = LedgerRecords.notary(ledger);
+        if (notary.isEmpty()) {
+            return false;
+        }
+        Survey survey = Survey.ofReceipt(bookies, notary.get(), ledger.getLedgerId(), entryId);
+        while (survey.answers().containsValue(Answer.PENDING) && !isGivenUp(notary.get(), survey.age())) {
+            survey.awaitNews();
+        }
+        return survey.answers().containsValue(Answer.FORGOTTEN);
+    }
+
     /** A process that was put back from a snapshot takes itself for a witness, until it is told how far it had come. */
     private void requireCurrentMemory(int witness, long ledgerId) throws IOException, InterruptedException {
         long generation = Futures.await(catalog.glanceAtGenerationOf(witness));
@@ -303,12 +333,13 @@ final class Sealer {
             case UNREACHABLE -> Optional.of(silent(node, hasLasted(silence)));
             case PENDING -> {
                 peers.asked(node);
-                boolean givenUp = peers.isAvoided(node)
-                        || peers.isSlow(node)
-                        || waited.compareTo(Crowding.stretch(SILENT_AFTER)) > 0;
-                yield Optional.of(givenUp ? silent(node, peers.isLong(waited)) : Vote.AWAITED);
+                yield Optional.of(isGivenUp(node, waited) ? silent(node, peers.isLong(waited)) : Vote.AWAITED);
             }
         };
+    }
+
+    private boolean isGivenUp(int node, Duration waited) {
+        return peers.isAvoided(node) || peers.isSlow(node) || waited.compareTo(Crowding.stretch(SILENT_AFTER)) > 0;
     }
 
     private Vote silent(int node, boolean forLong) {

@@ -102,8 +102,9 @@ final class SoleCopies {
         String entry = "entry %d of ledger %d%s".formatted(entryId, ledger.getLedgerId(), owner);
         switch (code) {
             case BKException.Code.OK -> {}
-            case BKException.Code.NoSuchLedgerExistsException, BKException.Code.NoSuchEntryException ->
-                throw loss(ledger, entry + " is missing");
+            case BKException.Code.NoSuchLedgerExistsException,
+                    BKException.Code.NoSuchEntryException,
+                    BKException.Code.UnauthorizedAccessException -> throw loss(ledger, entry + " is missing");
             default -> {
                 if (code != BKException.Code.ReadException || fault == null) {
                     throw new IOException(BKException.create(code));

@@ -39,6 +39,11 @@ final class StallWatch {
         /** Returns the nodes to which it writes now. */
         List<Integer> nodes();
 
+        /** Returns those, and any other whose answer an append needs. */
+        default List<Integer> awaited() {
+            return nodes();
+        }
+
         /** Has another node take this one's place, for the entries that are not confirmed yet and all later ones. */
         void replace(int node);
     }
@@ -124,7 +129,7 @@ final class StallWatch {
             writers.replace(writer, new Progress(finished, now));
             return;
         }
-        for (int node : writer.nodes()) {
+        for (int node : writer.awaited()) {
             if (peers.isAvoided(node) && peers.canSpare(node)) {
                 // The coordinator has waited for it already, and a window may be waiting for this append.
                 givenUp.add(node);

@@ -23,6 +23,7 @@ final class StoreJournal {
 
     private final Path directory;
     private final Syncer syncer;
+    private final KnownEnds ends;
     private final List<Path> leftOver;
     private List<ByteBuf> unwritten = new ArrayList<>();
     private CompletableFuture<Void> nextDurable = new CompletableFuture<>();
@@ -30,7 +31,8 @@ final class StoreJournal {
     private RecordFile file;
     private Set<StoredLedger> changed = new HashSet<>();
 
-    StoreJournal(Path directory, Syncer syncer) throws IOException {
+    StoreJournal(Path directory, Syncer syncer, KnownEnds ends) throws IOException {
+        this.ends = ends;
         this.directory = directory;
         this.syncer = syncer;
         leftOver = DurableFiles.list(directory).stream()
@@ -63,6 +65,11 @@ final class StoreJournal {
      */
     synchronized CompletableFuture<Void> append(StoredLedger ledger, ByteBuf entry, Executor writer) {
         noteChange(ledger);
+        return append(entry, writer);
+    }
+
+    /** Does the same for receipts, which the {@link KnownEnds} have just taken. */
+    synchronized CompletableFuture<Void> append(ByteBuf entry, Executor writer) {
         CompletableFuture<Void> durable = nextDurable;
         unwritten.add(entry.retainedSlice());
         if (unwritten.size() == 1) {
@@ -97,14 +104,14 @@ final class StoreJournal {
     }
 
     /**
-     * Begins a new file, and deletes the last once the ledgers that it covers are synced. They are synced one after another, so
+     * Begins a new file, and deletes the last once the ledgers that it covers, and the known ends, are synced. The ledgers are synced one after another, so
      * that appends find a free thread. If this fails, the file stays for the next run.
      */
     void checkpoint() throws IOException, InterruptedException {
         RecordFile full;
         Set<StoredLedger> covered;
         synchronized (this) {
-            if (changed.isEmpty()) {
+            if (changed.isEmpty() && ends.isSaved()) {
                 return;
             }
             full = file;
@@ -114,8 +121,12 @@ final class StoreJournal {
         }
         full.close();
         for (StoredLedger ledger : covered) {
-            ledger.checkpoint();
+            long lastSynced = ledger.checkpoint();
+            if (ledger.id() != Entries.PROBE_LEDGER_ID) {
+                ends.note(ledger.id(), lastSynced);
+            }
         }
+        ends.save();
         full.delete();
     }
 

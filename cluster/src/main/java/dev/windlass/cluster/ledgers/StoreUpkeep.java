@@ -1,5 +1,6 @@
 package dev.windlass.cluster.ledgers;
 
+import com.google.common.collect.Lists;
 import dev.windlass.cluster.KnownNodes;
 import dev.windlass.cluster.NodeConfig;
 import dev.windlass.cluster.OutOfStepException;
@@ -8,10 +9,13 @@ import dev.windlass.engine.platform.Crowding;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.apache.bookkeeper.client.api.LedgerMetadata;
+import org.apache.bookkeeper.versioning.Versioned;
 import org.slf4j.LoggerFactory;
 
 /** Takes a store's checkpoints on one thread. Another, which may wait for the voters, deletes the files of deleted ledgers and raises its generation. */
@@ -20,6 +24,7 @@ final class StoreUpkeep implements AutoCloseable {
     private static final Duration CHECKPOINT_INTERVAL = Duration.ofSeconds(5);
     private static final Duration COLLECTION_INTERVAL = Duration.ofSeconds(2);
     private static final int MAX_LOOKUPS_PER_ROUND = 1_000;
+    static final int ENDS_AT_ONCE = 100;
 
     private final RareLog failures = RareLog.afterAWhile(LoggerFactory.getLogger(StoreUpkeep.class));
     private final CountDownLatch closed = new CountDownLatch(1);
@@ -33,6 +38,7 @@ final class StoreUpkeep implements AutoCloseable {
     private final Thread collections;
     private long checkpointedAtNanos = System.nanoTime();
     private Catalog.Index index = Catalog.Index.UNREAD;
+    private int openEnds;
 
     private Changes witnessed = new Changes(-1, -1);
 
@@ -86,6 +92,7 @@ final class StoreUpkeep implements AutoCloseable {
         try {
             index = Futures.await(catalog.index(node, index));
             collect();
+            forgetFinalEnds();
             Changes now = new Changes(index.version(), store.additions());
             if (!now.equals(witnessed)) {
                 generation.advance();
@@ -114,6 +121,28 @@ final class StoreUpkeep implements AutoCloseable {
                 failures.warn("The file of deleted ledger " + ledgerId + " cannot be removed yet: " + e);
             }
         }
+    }
+
+    /** A closed ledger's record says where it ends. The voters are asked only when the known ends have doubled. */
+    private void forgetFinalEnds() throws IOException, InterruptedException {
+        List<Long> ledgerIds = store.ends().ledgerIds();
+        if (ledgerIds.size() < 2 * openEnds + ENDS_AT_ONCE) {
+            return;
+        }
+        for (List<Long> some : Lists.partition(ledgerIds, ENDS_AT_ONCE)) {
+            Map<Long, Versioned<LedgerMetadata>> records = Futures.await(catalog.readFound(some));
+            List<Long> unfound =
+                    some.stream().filter(id -> !records.containsKey(id)).toList();
+            if (!unfound.isEmpty()) {
+                Futures.await(catalog.deletedAmong(unfound)).forEach(store.ends()::forget);
+            }
+            records.forEach((ledgerId, record) -> {
+                if (record.getValue().isClosed()) {
+                    store.ends().forget(ledgerId);
+                }
+            });
+        }
+        openEnds = store.ends().ledgerIds().size();
     }
 
     private Thread repeating(String name, Supplier<Duration> interval, Chore chore) {

@@ -89,12 +89,14 @@ final class StoredLedger {
         return file.sync();
     }
 
-    /** Waits until all entries so far are durable, and notes that in the file. */
-    void checkpoint() throws IOException, InterruptedException {
+    /** Waits until all entries so far are durable, and notes that in the file. Returns the highest id among this run's, or -1. */
+    long checkpoint() throws IOException, InterruptedException {
+        long highestId;
         ByteBuf note;
         CompletableFuture<Void> synced;
         synchronized (this) {
-            note = Records.syncedNote(highestIdOfRun(), runStart, file.end());
+            highestId = highestIdOfRun();
+            note = Records.syncedNote(highestId, runStart, file.end());
             synced = file.sync();
         }
         Futures.await(synced);
@@ -106,6 +108,7 @@ final class StoredLedger {
                     file.close();
                 }
             }
+            return file.isDeleted() ? -1 : highestId;
         }
     }
 

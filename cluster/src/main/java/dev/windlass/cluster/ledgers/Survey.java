@@ -56,6 +56,15 @@ final class Survey {
 
     /** {@link BookieProtocol#LAST_ADD_CONFIRMED} asks for the last entry that each has. */
     static Survey begin(BookieClient bookies, List<Integer> nodes, long ledgerId, long entryId) {
+        return ask(bookies, nodes, ledgerId, entryId, BookieProtocol.FLAG_DO_FENCING);
+    }
+
+    /** Asks a {@link Notary} whether it has a receipt for an entry. Its fence needs no file, unlike that of a copy. */
+    static Survey ofReceipt(BookieClient bookies, int notary, long ledgerId, long entryId) {
+        return ask(bookies, List.of(notary), ledgerId, Entries.RECEIPT_ZERO_ID + entryId, BookieProtocol.FLAG_NONE);
+    }
+
+    private static Survey ask(BookieClient bookies, List<Integer> nodes, long ledgerId, long entryId, int flags) {
         Survey survey = new Survey(nodes);
         for (int node : nodes) {
             bookies.readEntry(
@@ -64,7 +73,7 @@ final class Survey {
                     entryId,
                     (code, _, _, stored, _) -> survey.take(node, Answer.of(code), stored),
                     null,
-                    BookieProtocol.FLAG_DO_FENCING | BookieProtocol.FLAG_HIGH_PRIORITY,
+                    flags | BookieProtocol.FLAG_HIGH_PRIORITY,
                     Entries.key());
         }
         return survey;

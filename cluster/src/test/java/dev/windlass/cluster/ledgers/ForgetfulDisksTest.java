@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.Sets;
 import dev.windlass.engine.platform.Ledgers;
 import dev.windlass.engine.platform.Ledgers.Copies;
-import dev.windlass.knownbugs.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -51,7 +50,6 @@ class ForgetfulDisksTest {
     }
 
     @Test
-    @KnownBug(fails = "the entries that the seal has kept")
     void twoDisksThatAreAMomentOldDoNotOutvoteAThirdThatStaysAwayForLong() throws Exception {
         try (TestCluster cluster =
                 new TestCluster(root, 3).givingUpAfter(Duration.ZERO).startAll()) {

@@ -210,7 +210,10 @@ class LedgerStoreTest {
             assertThat(synced).containsExactlyInAnyOrder(directory, fileOf(LEDGER), directory.resolve("1.journal"));
 
             store.checkpoint();
-            assertThat(DurableFiles.list(directory)).hasSize(9).allMatch(synced::contains);
+            assertThat(DurableFiles.list(directory))
+                    .hasSize(10)
+                    .contains(directory.resolve("1.ends"))
+                    .allMatch(synced::contains);
         }
     }
 

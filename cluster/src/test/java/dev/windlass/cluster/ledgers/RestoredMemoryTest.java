@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.windlass.cluster.disk.Mark;
-import dev.windlass.knownbugs.KnownBug;
+import dev.windlass.engine.platform.Ledgers;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -46,19 +46,24 @@ class RestoredMemoryTest {
         }
     }
 
-    @Test
-    @KnownBug(fails = "the entries that the seal has kept")
-    void aSnapshotOfItsLastMomentLosesNothing() throws Exception {
+    /** The eleventh entry gives the ledger a notary, so its receipt is in the catalog. That of the twelfth is with the notary. */
+    @ParameterizedTest
+    @ValueSource(ints = {11, 12})
+    void aSnapshotOfItsLastMomentLosesNothing(int confirmed) throws Exception {
         try (TestCluster cluster =
                 new TestCluster(root, 5).givingUpAfter(Duration.ofMinutes(10)).startAll()) {
-            long ledgerId = cluster.writeOn(10, 0, 3, 4).id();
-            cluster.storeOnlyOn(3, ledgerId, 10);
-            cluster.storeOnlyOn(4, ledgerId, 10);
+            Ledgers.Writer writer = cluster.writeOn(10, 0, 3, 4);
+            while (writer.size() < confirmed) {
+                Samples.append(writer, 1);
+            }
             cluster.stop(3, 4);
+            cluster.forgetLastEntryWhileRunning(0, writer.id());
 
-            assertThat(cluster.awaitSeal(1, ledgerId).size())
-                    .as("the entries that the seal has kept")
-                    .isEqualTo(11);
+            cluster.node(1).seal(writer.id()).exceptionally(_ -> null).join();
+            cluster.start(3, 4);
+
+            assertHolds(cluster.awaitSeal(1, writer.id()), confirmed);
+            cluster.awaitComplete();
         }
     }
 

@@ -11,6 +11,7 @@ import dev.windlass.cluster.disk.DurableFiles;
 import dev.windlass.cluster.metadata.ZooKeeperClient;
 import dev.windlass.engine.platform.Ledgers;
 import dev.windlass.ports.FreePorts;
+import io.netty.buffer.ByteBuf;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -39,6 +40,7 @@ import org.apache.bookkeeper.client.LedgerMetadataBuilder;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
 import org.apache.bookkeeper.versioning.Versioned;
 import org.apache.commons.io.FileUtils;
+import org.apache.commons.lang3.reflect.FieldUtils;
 import org.apache.zookeeper.ZKUtil;
 import org.apache.zookeeper.server.ServerCnxnFactory;
 import org.apache.zookeeper.server.ZooKeeperServer;
@@ -264,6 +266,27 @@ final class TestCluster implements AutoCloseable {
             byte[] bytes = Files.readAllBytes(file);
             Files.write(file, Arrays.copyOf(bytes, (int) (share * bytes.length)));
         }
+    }
+
+    /** Leaves a running node's memory and files as they were just before it took a ledger's last entry. */
+    void forgetLastEntryWhileRunning(int node, long ledgerId) throws Exception {
+        LedgerStore store = storeOf(node);
+        List<ByteBuf> earlier = new ArrayList<>();
+        for (long entryId = 0; entryId < store.highestIdOfRun(ledgerId); entryId++) {
+            earlier.add(store.read(ledgerId, entryId));
+        }
+        // A checkpoint that is under way would note the last entry once more.
+        await("the last entry is in a checkpoint", () -> store.ends().lastEntryOf(ledgerId) == earlier.size());
+        store.delete(ledgerId);
+        for (ByteBuf entry : earlier) {
+            store.restore(entry).join();
+            entry.release();
+        }
+    }
+
+    LedgerStore storeOf(int node) throws ReflectiveOperationException {
+        Object run = FieldUtils.readField(FieldUtils.readField(node(node), "supervisor", true), "run", true);
+        return ((LocalBookie) FieldUtils.readField(run, "bookie", true)).store();
     }
 
     /** Flips one bit in a stopped node's ledgers, at some distance from given bytes, and returns the file. */

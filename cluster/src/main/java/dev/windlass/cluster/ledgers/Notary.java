@@ -1,0 +1,73 @@
+package dev.windlass.cluster.ledgers;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.apache.bookkeeper.client.BKException;
+import org.apache.bookkeeper.client.api.LedgerMetadata;
+
+/**
+ * The node that keeps one open ledger's {@link Receipts}, as its writer knows it. It has no copy of the ledger's end, and the ledger's
+ * record names it, so that a seal knows whom to ask.
+ *
+ * <p>If it fails, or is given a copy, the writer names another in the record. That write is itself the receipt for all entries so far,
+ * and fails once a seal has begun. While no fourth node is well, the ledger has no notary, and goes on without receipts.
+ */
+final class Notary {
+    private static final CompletableFuture<Void> DONE = CompletableFuture.completedFuture(null);
+
+    private final Peers peers;
+    private final Catalog catalog;
+    private final Receipts receipts;
+    private final long ledgerId;
+    private volatile Optional<Integer> node;
+
+    Notary(Peers peers, Catalog catalog, Receipts receipts, LedgerMetadata ledger) {
+        this.peers = peers;
+        this.catalog = catalog;
+        this.receipts = receipts;
+        this.ledgerId = ledger.getLedgerId();
+        this.node = LedgerRecords.notary(ledger);
+    }
+
+    Optional<Integer> node() {
+        return node;
+    }
+
+    /** Completes once an entry that these holders have synced may be confirmed. One call is under way at a time. */
+    CompletableFuture<Void> record(long entryId, List<Integer> holders) {
+        Optional<Integer> current = node;
+        if (current.isEmpty()) {
+            return peers.chooseNotary(holders).isEmpty() ? DONE : replace(entryId, holders);
+        }
+        if (!peers.mayBeNotary(current.get(), holders)) {
+            return replace(entryId, holders);
+        }
+        return receipts.leave(current.get(), ledgerId, entryId).exceptionallyCompose(failure -> {
+            if (BKException.getExceptionCode(failure) != BKException.Code.LedgerFencedException) {
+                peers.failed(current.get());
+            }
+            return replace(entryId, holders);
+        });
+    }
+
+    private CompletableFuture<Void> replace(long entryId, List<Integer> holders) {
+        Optional<Integer> next = peers.chooseNotary(holders);
+        return catalog.read(ledgerId).thenCompose(record -> {
+            LedgerMetadata ledger = record.getValue();
+            if (ledger.isClosed() && ledger.getLastEntryId() >= entryId) {
+                return DONE;
+            }
+            if (ledger.getState() != LedgerMetadata.State.OPEN) {
+                return CompletableFuture.failedFuture(new BKException.BKLedgerFencedException());
+            }
+            return catalog.update(LedgerRecords.withNotary(ledger, next, entryId), record.getVersion(), Set.of())
+                    .thenRun(() -> node = next)
+                    .exceptionallyCompose(failure ->
+                            BKException.getExceptionCode(failure) == BKException.Code.MetadataVersionException
+                                    ? replace(entryId, holders)
+                                    : CompletableFuture.failedFuture(failure));
+        });
+    }
+}
