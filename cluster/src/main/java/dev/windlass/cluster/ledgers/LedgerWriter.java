@@ -96,8 +96,11 @@ final class LedgerWriter extends LedgerReader implements Ledgers.Writer, StallWa
                 .thenCompose(confirmedEnd::include)
                 .whenComplete((_, _) -> finished.incrementAndGet())
                 .exceptionallyCompose(failure -> {
+                    // The client hears of a seal from a bookie, or from the catalog when it tries to replace one.
+                    int code = BKException.getExceptionCode(failure);
+                    boolean sealed = code == BKException.Code.LedgerFencedException
+                            || (code == BKException.Code.LedgerClosedException && !closed);
                     close();
-                    boolean sealed = BKException.getExceptionCode(failure) == BKException.Code.LedgerFencedException;
                     return failedFuture(
                             sealed ? new LedgerSealed("Ledger " + id() + " is sealed: " + failure) : failure);
                 });

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.windlass.cluster.DirectBuffers;
+import dev.windlass.engine.platform.LedgerSealed;
 import dev.windlass.engine.platform.Ledgers;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
@@ -49,6 +50,20 @@ class NodeFailureTest {
             assertThat(cluster.holders(writer.id())).containsExactlyInAnyOrder(0, 1, 2);
             assertHolds(cluster.node(2).seal(writer.id()).join(), 60);
             assertThat(cluster.temporaryDirectory()).isEmptyDirectory();
+        }
+    }
+
+    @Test
+    void aWriterThatLearnsOfASealFromTheCatalogFailsAsSealed() throws Exception {
+        try (TestCluster cluster = new TestCluster(root, 6).startAll()) {
+            cluster.node(0).avoidSlow(Set.of(0, 1, 2));
+            Ledgers.Writer writer = write(cluster.node(0), 5);
+            cluster.node(0).avoidSlow(Set.of());
+            assertThat(cluster.holders(writer.id())).containsOnly(3, 4, 5);
+            cluster.awaitSeal(1, writer.id());
+            cluster.stop(3, 4, 5);
+
+            assertThatThrownBy(writer.append(new byte[1])::join).hasCauseInstanceOf(LedgerSealed.class);
         }
     }
 
