@@ -1,5 +1,7 @@
 # Running the tests side by side
 
+**The lanes are superseded by [one queue for all classes](one-queue-of-test-classes.md).** The rest still holds.
+
 **Problem.** Most of the suite's time goes to starting real nodes. The server's integration tests alone add up to over
 seven minutes, on a machine with 32 cores.
 
