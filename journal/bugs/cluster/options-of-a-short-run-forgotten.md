@@ -15,6 +15,8 @@ the nodes, and a copy that still has such a value counts as older. A start that 
 
 I considered two other ways. The files' times do not survive a copy of the directory. Writing the new settings into the nodes' copies loses the fact that a default has yet to be named.
 
-**What is left.** If a run never gets ready, and all its nodes are then restarted by hand with exactly the old value, the next run uses that run's value.
+**The other way round.** If a run never got ready, and all its nodes were then restarted by hand with exactly the old value, the next run used that run's value. So a mistaken short `--keep` or `--expire` came back after it had been undone.
+A copy with the old value looks the same whether its node has started since or not. So a node now leaves an empty `settings.current` beside its copy, and each run of `windlass cluster` deletes those. If every node has one, their copies count
+(`PendingOptionsTest.soDoesTheOldValue…`, which failed before).
 
 **Tests.** `ChangedSettingsIT.theOptionsOfARunThatWasStoppedBeforeItWasReadyHoldInTheNext` failed for both causes before the fix. `PendingOptionsTest` covers several short runs in a row, and changes by hand.

@@ -19,6 +19,6 @@ The batch is cut there, and gets a milestone for that window before it is sent. 
 
 **Cost.** One call at the start of a source with `--late restamp` on a restored cluster. The records only suggest what the first cluster did. If something else held its window for longer than `--grace`, a link that was written meanwhile and was out of order had been removed, and now counts.
 
-**What is left.** A record whose timestamp is its link's time does not tell when it came, and its verdict is lost with the first cluster (`RestoredRetractionsTest.soIsOneWhoseRecord…`). Two histories then have the same backup and the same log, and only one of them had the link.
+**What is left.** A record whose timestamp is its link's time does not tell when it came, and its verdict is lost with the first cluster. Two histories then have the same backup and the same log, and only one of them had the link. Such a link [now gets a letter](../../decisions/kafka/no-silent-guesses-in-a-restore.md).
 
 **Tests.** `RestoredRetractionsTest`.

@@ -16,8 +16,14 @@ The first version reached the tokens through a part that only `components` has, 
 
 **Test.** `RestoredTokensIT`, which was an expected failure before, and `RevocationsTest`.
 
-**Cost.** Nothing can tell a new cluster of a revocation that came after the backup, or before the restore has begun. The manual says to give it new credentials.
+**Cost.** Nothing can tell a new cluster of a revocation that came after the backup, or before the restore has begun.
 
 **Why a later revocation cannot be carried over.** A restore has the backup and the folder of credentials, and the original may be gone. Both have the same bytes whether a token was revoked after the backup or not.
 So a restore can only keep all the first tokens that were valid at the backup, or none. The manual of 0.5.0 lets programs go on with theirs, and the restore itself usually runs on `first-admin`.
-Nodes could note a revocation in their own folders, but those are read-only on Kubernetes, and new machines get theirs from the operator's copy. `RevocationsTest.aFirstTokenThatWasRevokedAfter…` shows it, and is expected to fail.
+Nodes could note a revocation in their own folders, but those are read-only on Kubernetes, and new machines get theirs from the operator's copy.
+
+**So the restore now asks.** From format 7 on, a backup lists the hashes of all first tokens that its cluster has known. A restore refuses a cluster that knows any of them, as long as a first token works there, unless it has `--keep-tokens`.
+Replaced tokens count, since the replacement may have happened in the original after the backup. An older backup lists nothing, so any secured cluster has to give that word.
+
+Revoking all first tokens but the caller's would need no option, but the caller's may be the revoked one, and every client would be shut out after a drill. Comparing the tokens' dates with the backup's would refuse a standby site whose credentials were made in advance.
+What no backup can recognize is a whole new set of credentials that the original got afterwards. `RevocationsTest.theOriginalsCredentialsAreRefused…` and the three after it cover this, and `RestoredTokensIT` the command.

@@ -27,12 +27,21 @@ final class ChangeDates {
         startMillis = clock.millis();
     }
 
+    /** Returns a time in the window that a change must wait for in a replay, or 0 if its timestamp tells nothing. */
+    long dateOf(Entry change, long openFrom) {
+        long written = writtenAt(change);
+        return written - openFrom <= MAX_HISTORY_MILLIS ? Math.max(0, written) : 0;
+    }
+
+    private long writtenAt(Entry change) {
+        return change.timestamp() > clock.millis() + MAX_CLOCK_LEAD_MILLIS ? startMillis : change.timestamp();
+    }
+
     boolean isDue(Entry change, Status cluster, long openFrom) {
-        long written = change.timestamp() > clock.millis() + MAX_CLOCK_LEAD_MILLIS ? startMillis : change.timestamp();
-        if (!cluster.restored() || !cluster.isOnManualClock() || written < openFrom + cluster.windowMs()) {
+        if (!cluster.restored() || !cluster.isOnManualClock() || writtenAt(change) < openFrom + cluster.windowMs()) {
             return true;
         }
-        boolean isComparable = written - openFrom <= MAX_HISTORY_MILLIS;
+        boolean isComparable = dateOf(change, openFrom) > 0;
         if (!hasTold) {
             hasTold = true;
             LOG.info(

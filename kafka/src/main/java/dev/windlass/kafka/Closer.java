@@ -44,9 +44,10 @@ final class Closer {
     private final Keys keys;
     private final StoredHold storedHold;
     private final ChangeDates changeDates;
+    private final TagMarks tagMarks;
     private final Duration grace;
 
-    /** No window waits for changes of a tag, which have no time. */
+    /** Outside a replay, no window waits for changes of a tag. */
     private final boolean sendsLinks;
 
     private volatile Status cluster;
@@ -95,6 +96,7 @@ final class Closer {
         keys = new Keys(client, commits, /* tag= */ null);
         storedHold = new StoredHold(keys, watermark);
         changeDates = new ChangeDates(clock);
+        tagMarks = new TagMarks(client, keys.prefix());
     }
 
     /** A node that is starting or cut off answers too, but leaves out what only the coordinator knows. */
@@ -178,12 +180,24 @@ final class Closer {
             long waitedNanos = Math.min(System.nanoTime() - countedFromNanos, MAX_COUNTED_INTERVAL.toNanos());
             boolean isStarting = feeds.stream().anyMatch(feed -> !feed.hasCommitted() && isAwaited(feed));
             countsForGroup |= feeds.stream().anyMatch(Feed::hasCommitted);
-            look = background.submit(() -> look(waitedNanos, isStarting));
+            List<TagMarks.Unsent> changes =
+                    sendsLinks ? List.of() : feeds.stream().map(this::unsentIn).toList();
+            look = background.submit(() -> look(waitedNanos, isStarting, changes));
         }
     }
 
+    private TagMarks.Unsent unsentIn(Feed feed) {
+        return new TagMarks.Unsent(
+                feed.partition(),
+                feed.bookmark().offset(),
+                feed.firstChange().stream()
+                        .mapToLong(change -> changeDates.dateOf(change, openFrom()))
+                        .findFirst());
+    }
+
     /** Lets the windows close that all partitions have passed. It returns false if the cluster's status is not sure. */
-    private boolean look(long waitedNanos, boolean isStarting) throws InterruptedException {
+    private boolean look(long waitedNanos, boolean isStarting, List<TagMarks.Unsent> changes)
+            throws InterruptedException {
         try {
             if (System.nanoTime() - statusDueNanos >= 0 && !renewStatus()) {
                 return false;
@@ -191,6 +205,14 @@ final class Closer {
             if (!sendsLinks) {
                 lookIntervalNanos = MAX_COUNTED_INTERVAL.toNanos();
                 topics.requireSameTopic(commits);
+                if (tagMarks.areNeededIn(cluster)) {
+                    lookIntervalNanos = MIN_LOOK_INTERVAL.toNanos();
+                    if (tagMarks.tend(changes, topics.sightings(commits), cluster) && !cluster.awaitingSenders()) {
+                        // The whole replay may be waiting for this source to see that a window is open.
+                        lookIntervalNanos = HASTY_LOOK_INTERVAL.toNanos();
+                        statusDueNanos = System.nanoTime();
+                    }
+                }
                 return true;
             }
             learnOfReplay();

@@ -124,6 +124,11 @@ final class Feed {
         return bookmark;
     }
 
+    /** Returns the first change of a tag that has no verdict, if that has been fetched and parsed. */
+    Optional<Entry> firstChange() {
+        return parsed.stream().filter(entry -> entry.change() != null).findFirst();
+    }
+
     /** Returns the batch that has no verdict yet. */
     Optional<Parcel> parcel() {
         return Optional.ofNullable(parcel);

@@ -76,6 +76,12 @@ record MissedLinks(Takeover.Means means, TopicPartition partition, Memos memos, 
         if (!readings.isEmpty() && readings.getLast().parts().equals(own)) {
             return;
         }
+        if (readings.isEmpty() && read.offset() > read.knownFrom()) {
+            LOG.warn(
+                    "No source has noted with which fields of --link {} was read up to offset {}. If you have corrected a name, the links that it left out get no letters",
+                    partition,
+                    read.offset());
+        }
         long until = Math.min(readUntil, NamedField.OFFSETS_WITHOUT_PROOF);
         StringBuilder later = new StringBuilder();
         for (Reading reading : readings.reversed()) {

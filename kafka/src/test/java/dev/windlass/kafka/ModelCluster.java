@@ -119,6 +119,9 @@ final class ModelCluster implements AutoCloseable {
 
     private final Map<String, Long> heldWindows = new HashMap<>();
 
+    /** Unlike the writers in {@link #heldWindows}, holds close no window of a replay. */
+    private final Map<String, Long> windowsOfHolds = new HashMap<>();
+
     ModelCluster() throws IOException {
         server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         server.createContext("/", this::handle);
@@ -134,7 +137,7 @@ final class ModelCluster implements AutoCloseable {
         return List.copyOf(accepted);
     }
 
-    /** Returns {@code SRC@TIME} for every accepted link, with the time at which it counts. */
+    /** Returns {@code SRC@TIME} for every accepted link and change, with the time at which it counts. */
     synchronized List<String> stamps() {
         return List.copyOf(stamps);
     }
@@ -147,7 +150,9 @@ final class ModelCluster implements AutoCloseable {
         }
         if (isReplaying() && !awaitsSenders) {
             long least = heldWindows.values().stream().reduce(windowOfOthers, Math::min);
-            firstOpenWindow = Math.max(firstOpenWindow, least == Long.MAX_VALUE ? greatestReplayedWindow : least);
+            long replayed = least == Long.MAX_VALUE ? greatestReplayedWindow : least;
+            firstOpenWindow =
+                    Math.max(firstOpenWindow, windowsOfHolds.values().stream().reduce(replayed, Math::min));
         }
         return firstOpenWindow;
     }
@@ -196,7 +201,7 @@ final class ModelCluster implements AutoCloseable {
     }
 
     synchronized boolean isHeld() {
-        return !heldWindows.isEmpty();
+        return !heldWindows.isEmpty() || !windowsOfHolds.isEmpty();
     }
 
     synchronized Set<String> holds() {
@@ -234,6 +239,7 @@ final class ModelCluster implements AutoCloseable {
         accepted.clear();
         stamps.clear();
         heldWindows.clear();
+        windowsOfHolds.clear();
         greatestReplayedWindow = 0;
     }
 
@@ -316,6 +322,7 @@ final class ModelCluster implements AutoCloseable {
                         .toList();
                 takeTurn(exchange, "of=tags", String.join("", changes), () -> {
                     accepted.addAll(changes);
+                    changes.forEach(change -> stamps.add(change + "@" + firstOpenWindow() * WINDOW_MILLIS));
                     return Map.of("window", firstOpenWindow());
                 });
             }
@@ -329,6 +336,11 @@ final class ModelCluster implements AutoCloseable {
                                 + path.substring("/v1/keys/".length()),
                         new Decided("", "", 0, "", 0));
                 reply(exchange, 200, Map.of("number", known.turn(), "memo", known.memo()));
+            }
+            case "/v1/writers" -> {
+                List<Writers.Writer> writers = new ArrayList<>();
+                heldWindows.forEach((name, window) -> writers.add(new Writers.Writer(name, window * WINDOW_MILLIS)));
+                reply(exchange, 200, Map.of("writers", writers));
             }
             case "/v1/removals" -> {
                 StringBuilder csv = new StringBuilder("retraction,state,by,from,to,digest,until\n");
@@ -368,7 +380,14 @@ final class ModelCluster implements AutoCloseable {
             }
             case String path
             when path.startsWith("/v1/holds/") -> {
-                releasedHolds.add(path.substring("/v1/holds/".length()));
+                String hold = path.substring("/v1/holds/".length());
+                if (exchange.getRequestMethod().equals("DELETE")) {
+                    releasedHolds.add(hold);
+                    windowsOfHolds.keySet().removeIf(name -> name.equals(hold) || name.startsWith(hold + "."));
+                } else {
+                    String time = exchange.getRequestURI().getQuery().replaceAll(".*time=([0-9]+).*", "$1");
+                    windowsOfHolds.merge(hold, Long.parseLong(time) / WINDOW_MILLIS, Math::max);
+                }
                 reply(exchange, 200, Map.of());
             }
             case String _

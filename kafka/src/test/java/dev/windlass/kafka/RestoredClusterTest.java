@@ -488,6 +488,7 @@ class RestoredClusterTest extends SourceFixture {
                     .get();
         }
         cluster.restore(0, SavedTurns.NONE.ofLiveCluster());
+        cluster.windowOfOthers = 1;
 
         start(NEVER, NEVER);
         await(() -> committedOffsets() >= 1);

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.windlass.server.backup.SavedTurns;
 import java.time.Duration;
 import java.util.List;
-import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -23,15 +22,9 @@ class RestoredRetractionsTest extends SourceFixture {
         write(500, 500);
         readUpTo(written);
         cluster.closeBefore(1);
-        // Another group keeps the restored cluster's first window open.
-        SavedTurns.Saved other = new SavedTurns.Saved("kafka-readers-0", 1, "other-/other");
-        List<SavedTurns.Saved> places = cluster.backUp(0).turns().stream()
-                .filter(saved -> !saved.name().startsWith("kafka-readers-"))
-                .toList();
-        cluster.restore(
-                0,
-                new SavedTurns(
-                        true, Stream.concat(Stream.of(other), places.stream()).toList()));
+        // Another sender keeps the restored cluster's first window open.
+        cluster.windowOfOthers = 1;
+        cluster.restore(0, cluster.backUp(0));
         cluster.retractedUntil = List.of(5_000L);
         resetTo(0);
     }

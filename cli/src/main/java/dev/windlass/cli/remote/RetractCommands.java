@@ -162,8 +162,10 @@ public final class RetractCommands {
             try {
                 return client.retractions().submit(removal, ownKey);
             } catch (WindlassException e) {
-                // After any other failure the retraction may have been made.
-                if (!REFUSALS.contains(e.status())) {
+                // After any other failure the retraction may have been made. A command that has taken the key meanwhile
+                // may have denied the same accounts.
+                if (!REFUSALS.contains(e.status())
+                        || client.retractions().madeUnder(ownKey).isPresent()) {
                     throw new CommandFailure(e.getMessage() + ". The accounts stay on the deny-list", e);
                 }
                 if (!newlyDenied.isEmpty()) {

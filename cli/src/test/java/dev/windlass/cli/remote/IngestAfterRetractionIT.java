@@ -3,7 +3,10 @@ package dev.windlass.cli.remote;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.cli.CommandRun;
+import dev.windlass.client.Removal;
+import dev.windlass.client.WindlassClient;
 import java.io.IOException;
+import java.net.URI;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -140,6 +143,26 @@ class IngestAfterRetractionIT extends ReplayedCluster {
 
         assertThat(run("deny-list").out()).doesNotContain("g2");
         applyRetractions();
+    }
+
+    @Test
+    void aCommandThatLosesItsKeyToAnotherAllowsNothingThatBothHaveDenied() throws IOException {
+        try (WindlassClient other = new WindlassClient(URI.create("http://127.0.0.1:" + cluster.port()));
+                HttpProxy proxy = new HttpProxy(cluster.port(), 403, (path, _) -> {
+                    if (path.equals("/v1/retractions")) {
+                        var _ = other.retractions().submit(Removal.ofAccounts(List.of("k1")), "raced");
+                    }
+                    return true;
+                })) {
+            CommandRun loser =
+                    CommandRun.of("retract", "--deny", "--key", "raced", "--account", "k1", "k2", "--url", proxy.url());
+
+            assertThat(run("deny-list").out()).contains("k1");
+            assertThat(loser.err()).contains("stay on the deny-list");
+        } finally {
+            run("deny-list --remove k1 k2");
+            applyRetractions();
+        }
     }
 
     @Test

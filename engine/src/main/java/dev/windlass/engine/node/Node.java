@@ -141,9 +141,21 @@ public final class Node implements Engine {
 
     @Override
     public Submission dated(Submission submission) {
+        if (Submission.isOrdered(submission.key()) && !Submission.isCovering(submission.key())) {
+            return submission.from(Math.max(submission.notBefore(), fibers.enter(this::firstOpenOfReplay)));
+        }
         boolean needsWindow = Submission.isCovering(submission.key())
                 && stateOf(submission.key()).verdict() == null;
         return needsWindow ? submission.from(fibers.enter(() -> search.windowFor(submission))) : submission;
+    }
+
+    /** A replay closes many windows at once, and a client may hear of that before the node that dates its change. Returns 0 outside one. */
+    private long firstOpenOfReplay() {
+        return context.view().progress().isReplaying()
+                ? context.router()
+                        .callCoordinator(new CoordinatorCalls.ReadProgress())
+                        .firstOpen()
+                : 0;
     }
 
     @Override

@@ -21,7 +21,7 @@ public record SavedTurns(boolean complete, List<Saved> turns) {
 
     static final String UNKNOWN_PLACE = "?";
 
-    /** Starts the names of the groups that a restored cluster waits for. Each memo is {@code PREFIX/WRITER}. */
+    /** Starts the names under which groups are listed. Each memo is {@code PREFIX/WRITER}. */
     static final String READERS = "kafka-readers-";
 
     /** Is among them if the cluster's windows closed as time passed. */
@@ -58,16 +58,12 @@ public record SavedTurns(boolean complete, List<Saved> turns) {
         return backup.commit().watermarkAt() == due ? backup.topics().ofLiveCluster() : backup.topics();
     }
 
-    /** Returns the writers of the groups that need a window of the restored cluster, if they have not started. */
+    /** Returns the writers of the groups that need a window of the restored cluster. Only a backup of format 6 lists them here. */
     public List<String> writersAwaitedBy(long window) {
-        return awaitedBy(window).map(SavedTurns::writerIn).toList();
-    }
-
-    /** Whoever has closed a group's first window has given up on it. */
-    Stream<String> awaitedBy(long window) {
         return turns.stream()
                 .filter(saved -> saved.name().startsWith(READERS) && saved.window() >= window)
-                .map(Saved::memo);
+                .map(saved -> writerIn(saved.memo()))
+                .toList();
     }
 
     static String writerIn(String reader) {

@@ -9,7 +9,6 @@ import dev.windlass.engine.Verdict;
 import dev.windlass.server.backup.SavedTurns.Saved;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -87,7 +86,7 @@ public record TopicPlaces(Function<String, KeyState> keys, long window, long win
     }
 
     /**
-     * Returns what a backup of the window keeps: each partition's place, a group of each topic, and the list of the groups that windows wait for.
+     * Returns what a backup of the window keeps: each partition's place, and a group of each topic.
      *
      * @param inherited what this cluster's own backup kept
      * @param writers the names of those that are registered
@@ -100,9 +99,6 @@ public record TopicPlaces(Function<String, KeyState> keys, long window, long win
                 .limit(MAX_PARTITIONS)
                 .toList();
         Map<String, Saved> all = new LinkedHashMap<>();
-        for (String entry : awaited(readers, inherited, writers)) {
-            all.put(READERS + all.size(), new Saved(READERS + all.size(), window + 1, entry));
-        }
         partitions.stream()
                 .gather(Gatherers.mapConcurrent(PARTITIONS_AT_ONCE, this::savedOf))
                 .flatMap(List::stream)
@@ -152,17 +148,6 @@ public record TopicPlaces(Function<String, KeyState> keys, long window, long win
     private static boolean listsAll(List<Reader> readers, Set<String> writers) {
         Set<String> listed = readers.stream().map(Reader::writer).collect(Collectors.toSet());
         return writers.stream().filter(WRITER_OF_A_GROUP.asMatchPredicate()).allMatch(listed::contains);
-    }
-
-    /** A restored cluster also waits for its backup's groups, until it has closed a window. */
-    private Set<String> awaited(List<Reader> readers, SavedTurns inherited, Set<String> writers) {
-        Set<String> entries = new LinkedHashSet<>();
-        readers.stream()
-                .filter(reader -> !reader.readsTags() && writers.contains(reader.writer()))
-                .map(Reader::entry)
-                .forEach(entries::add);
-        inherited.awaitedBy(window + 1).forEach(entries::add);
-        return entries;
     }
 
     private Stream<Reader> readers(boolean ofTags) {

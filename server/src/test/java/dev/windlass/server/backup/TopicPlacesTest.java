@@ -6,6 +6,7 @@ import dev.windlass.engine.KeyState;
 import dev.windlass.engine.Turn;
 import dev.windlass.engine.Verdict;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -45,11 +46,11 @@ class TopicPlacesTest {
     }
 
     @Test
-    void onlyGroupsWhoseWritersAreRegisteredAreListed() {
-        put("kafka-readers-0", 2, "old-/ended", 0);
-        put("kafka-readers-1", 2, "g-/writer", 0);
+    void aBackupOfFormat6TellsWhichWritersAWindowWaitsFor() {
+        var saved = new SavedTurns(true, List.of(new SavedTurns.Saved("kafka-readers-0", 8, "g-/writer")));
 
-        assertThat(save(7).turns()).containsExactly(new SavedTurns.Saved("kafka-readers-0", 8, "g-/writer"));
+        assertThat(saved.writersAwaitedBy(8)).containsExactly("writer");
+        assertThat(saved.writersAwaitedBy(9)).isEmpty();
     }
 
     @Test

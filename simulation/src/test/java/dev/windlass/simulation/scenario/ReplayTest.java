@@ -59,6 +59,38 @@ class ReplayTest {
         });
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4})
+    void anOrderedChangeGetsNoWindowThatAStatusHasShownAsClosed(int seed) {
+        s = BackupTest.scenario(seed, workload);
+        afterRestore(() -> {
+            mark("feed", 1_000);
+            call(s, doing(Node::confirmSenders));
+            // In a new cluster the coordinator itself dates these changes.
+            s.crash(s.cluster.process(Objects.requireNonNull(status().coordinator())), 5_000);
+            s.world.sleep(60_000);
+            for (int step = 1; step < s.nodes; step++) {
+                // One node after another, and so the one that dates the change, hears late of the close.
+                int coordinator = Objects.requireNonNull(status().coordinator());
+                List<Integer> deaf = List.of((coordinator + step) % s.nodes);
+                int other = (coordinator + step % (s.nodes - 1) + 1) % s.nodes;
+                long time = (step + 1) * 1_000L;
+                s.cluster.site().topology().cut(List.of(coordinator), deaf);
+                s.world.after(400_000, () -> s.cluster.site().topology().mend(List.of(coordinator), deaf));
+                callAt(other, node -> node.mark("feed", time, BRIEF));
+                s.world.sleep(200);
+                assertThat(callAt(other, Node::recentStatus).firstOpenWindow()).isEqualTo(step + 1);
+                Rows change = new Rows(s.cluster.plan().inputWidth());
+                workload.addRecord(change, 0, s.world.random());
+                var submission = Submission.ordered("change-" + step, 0, change, new byte[0]);
+
+                assertThat(callAt(other, node -> node.submit(submission)).fromTime())
+                        .isEqualTo(time);
+                s.world.sleep(20_000);
+            }
+        });
+    }
+
     @Test
     void marksAreStoredAndNeverLapse() {
         afterRestore(() -> {
@@ -231,6 +263,13 @@ class ReplayTest {
             mark(name, time + 1_000);
         }
         call(s, doing(node -> node.endWriter(name)));
+    }
+
+    private <T> T callAt(int node, Function<Node, T> request) {
+        CompletableFuture<T> answer = new CompletableFuture<>();
+        s.cluster.process(node).start(() -> answer.complete(request.apply(s.cluster.engine(node))));
+        s.await("an answer", answer::isDone);
+        return answer.join();
     }
 
     private void afterRestore(Runnable script) {
