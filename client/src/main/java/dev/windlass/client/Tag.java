@@ -9,6 +9,22 @@ public final class Tag {
     /** This many ids always fit one request. */
     private static final int ACCOUNTS_AT_ONCE = 10_000;
 
+    /** For a key that is to last, and is used for one change only. */
+    public static final Turn ONLY_TURN = new Turn(1, "once");
+
+    /** An account, and from when it has the tag, in milliseconds since 1970. */
+    public record Dated(String account, long time) {}
+
+    /**
+     * What became of dated accounts.
+     *
+     * @param window the first that the change could get. Accounts with earlier times have the tag from this one on.
+     * @param future the indexes of those whose times are too far ahead, and which did not get the tag
+     */
+    public record Dating(long window, List<Integer> future) {}
+
+    private record DatedList(List<String> accounts, List<Long> times) {}
+
     private record Changed(long window) {}
 
     private final Transport transport;
@@ -31,11 +47,28 @@ public final class Tag {
 
     /** Makes one change of up to 100,000 accounts under a key that lasts, as {@link Batch#inTurn} describes. Returns its window. */
     public long changeInTurn(String key, Turn turn, boolean adds, Collection<String> accounts) {
-        Call call = AccountList.post(path + (adds ? "/add" : "/remove"), accounts)
-                .withHeader("Idempotency-Key", key)
+        Call call = AccountList.post(path + (adds ? "/add" : "/remove"), accounts);
+        return transport.json(inTurn(call, key, turn), Changed.class).window();
+    }
+
+    /**
+     * Gives up to 100,000 accounts the tag, each from the window of its time on, as in a backfill. The key lasts, so a repeat changes nothing.
+     *
+     * @param holding as for {@link Batch#holding}
+     * @param until as for {@link Batch#acceptedUntil}
+     */
+    public Dating addDated(String key, List<Dated> accounts, long holding, long until) {
+        DatedList body = new DatedList(
+                accounts.stream().map(Dated::account).toList(),
+                accounts.stream().map(Dated::time).toList());
+        Call call = Call.postJson(path + "/add", body).with("until", until).withHeader("Windlass-Holding", holding);
+        return transport.json(inTurn(call, key, ONLY_TURN), Dating.class);
+    }
+
+    private static Call inTurn(Call call, String key, Turn turn) {
+        return call.withHeader("Idempotency-Key", key)
                 .withHeader("Windlass-Turn", turn.number())
                 .withHeader("Windlass-Memo", turn.memo());
-        return transport.json(call, Changed.class).window();
     }
 
     /** Returns the turn that such a key holds. All tags share their keys, which are apart from those of links. */

@@ -59,17 +59,7 @@ public record Submission(
      * submissions.
      */
     public static Submission ordered(String key, long fingerprint, Rows records, byte[] note) {
-        return new Submission(
-                orderedKey(key),
-                fingerprint,
-                records,
-                note,
-                Long.MIN_VALUE,
-                Verdict.NO_READING,
-                // They get the room of their own window. That of the next one would not come back before it has closed.
-                /* heldTime= */ null,
-                null,
-                /* restamps= */ true);
+        return ordered(key, fingerprint, records, note, Long.MIN_VALUE);
     }
 
     /**
@@ -95,6 +85,24 @@ public record Submission(
     /** Tells whether a key is that of an {@link #ordered} submission. */
     public static boolean isOrdered(String key) {
         return key.startsWith(ORDERED);
+    }
+
+    /**
+     * Like {@link #ordered}, for records that may have times of their own. One that is later than that window keeps its time, and holds
+     * back no other submission. Those at or after the verdict's {@code untilTime} are not accepted.
+     */
+    public static Submission ordered(String key, long fingerprint, Rows records, byte[] note, long untilTime) {
+        return new Submission(
+                orderedKey(key),
+                fingerprint,
+                records,
+                note,
+                untilTime,
+                Verdict.NO_READING,
+                // They get the room of their own window. That of the next one would not come back before it has closed.
+                /* heldTime= */ null,
+                null,
+                /* restamps= */ true);
     }
 
     /** Returns this submission with a key that lasts, unless the turn is null. */

@@ -1,5 +1,6 @@
 package dev.windlass.files;
 
+import dev.windlass.components.link.AccountId;
 import dev.windlass.text.CommandFailure;
 import dev.windlass.text.Doubt;
 import dev.windlass.text.Excerpts;
@@ -37,6 +38,14 @@ final class DoubtfulIds {
                     + " Export ids as text, or add --literal-ids to take them as they are spelled");
         }
         throw new IllegalArgumentException(doubt.refusalOf(id));
+    }
+
+    /** Like {@link #check}, for a cell that may hold an integer, or no valid id at all. */
+    static void checkAny(Row row, int column, FileOptions options) {
+        if (!AccountId.parse(row.text(column)).isInteger()) {
+            row.requireDecoded(column);
+            check(row, column, options);
+        }
     }
 
     private static Optional<Doubt> about(Row row, int column) {

@@ -142,6 +142,9 @@ public final class FileOptions {
     /** The columns of accounts that {@code lookup} was given. */
     List<String> accounts = List.of();
 
+    /** Whether they were given for other files, which must have a use for them. */
+    private boolean areBorrowed;
+
     /** Returns the links that each row has, or null if it has the one of {@code --src} and {@code --dst}. */
     @Nullable
     LinkRules linkRules() {
@@ -181,7 +184,24 @@ public final class FileOptions {
         }
     }
 
+    /** Returns the options for a file of tags that comes beside files with these. */
+    FileOptions forTags() {
+        FileOptions tags = new FileOptions();
+        tags.accounts = List.of("account");
+        tags.time = Role.TIME.word();
+        tags.op = NO_COLUMN.equals(op) ? op : null;
+        tags.literalIds = literalIds;
+        tags.dateOrder = dateOrder;
+        tags.zone = zone;
+        tags.encoding = encoding;
+        tags.areBorrowed = true;
+        return tags;
+    }
+
     void refuseOptionsOfText() {
+        if (areBorrowed) {
+            return;
+        }
         String reason = "Parquet, which is no text";
         refuse("--skip-lines", skipLines != 0, reason);
         refuse("--separator", separator != null, reason);

@@ -122,10 +122,8 @@ public final class LookupFile implements AutoCloseable {
     }
 
     private static byte[] checked(String id, String prefix, Row row, int column, FileOptions options) {
-        if (!AccountId.parse(id).isInteger()) {
-            row.requireDecoded(column);
-            DoubtfulIds.check(row, column, options);
-        }
+        var _ = AccountId.parse(id);
+        DoubtfulIds.checkAny(row, column, options);
         return AccountId.parse(prefix + id).toString().getBytes(UTF_8);
     }
 

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -80,6 +81,9 @@ public final class IngestCommand extends RemoteCommand {
     @Mixin
     private FileOptions options;
 
+    @Mixin
+    private TagUploads tags;
+
     @Override
     int run(WindlassClient impatient) throws InterruptedException {
         Status cluster = statusOnceReady(impatient, new Tally(err()));
@@ -99,14 +103,17 @@ public final class IngestCommand extends RemoteCommand {
         }
         if (cluster.restored()) {
             // A mistyped name would leave a writer that no run resumes.
-            files.stream()
+            Stream.concat(files.stream(), tags.files().stream())
                     .filter(file -> !file.equals("-") && !new File(file).exists())
                     .findFirst()
                     .ifPresent(file -> {
                         throw new CommandFailure(file + ": no such file or directory");
                     });
         }
-        String name = IngestName.of(files, optionsOfMixin("options"));
+        String name = IngestName.of(
+                Stream.concat(files.stream(), tags.files().stream()).toList(),
+                Stream.concat(optionsOfMixin("options").stream(), tags.names().stream())
+                        .toList());
         return Optional.of(name)
                 .filter(_ -> cluster.isOnManualClock()
                         || client.writers().list().stream()
@@ -140,6 +147,7 @@ public final class IngestCommand extends RemoteCommand {
             writer.ifPresent(IngestWriter::finish);
             tally.sayDenials();
             System.out.println(tally.summary());
+            tags.report();
             if (lateRows.restamped() > 0) {
                 tally.say(lateRows.restamped() + " of them were late, and have got a later time.");
             }
@@ -150,12 +158,12 @@ public final class IngestCommand extends RemoteCommand {
                                 : "A late link was not added by this run. An earlier run of the same file may have added it.");
             }
             explainMostlyLate(cluster, tally);
-            if (closes && tally.accepted() > 0) {
+            if (closes && (tally.accepted() > 0 || tags.anyAccepted())) {
                 awaitPublication(client, lastWindow.orElseThrow(), job.takesLinks(), tally);
             }
             Optional<String> stranded = horizon.adviceOnStranded();
             stranded.ifPresent(tally::say);
-            return stranded.isPresent() ? Tally.SOME_REFUSED : tally.exitCode();
+            return stranded.isPresent() || tags.anyRefused() ? Tally.SOME_REFUSED : tally.exitCode();
         } catch (WindlassException e) {
             tally.say("Stopped after " + tally.accepted() + " accepted links. Run the same command again to finish.");
             throw new CommandFailure(String.valueOf(e.getMessage()), e);
@@ -179,10 +187,13 @@ public final class IngestCommand extends RemoteCommand {
             throws InterruptedException {
         try (SortedRows links = LinkFile.read(files, options, LinkFile.Timing.REQUIRED, window, tally)) {
             Status cluster = statusOnceReady(client, tally);
+            tags.read(options, links, client, cluster, err());
             Horizon horizon = prepareFor(client, cluster, tally);
             new Upload(client, () -> statusOnceReady(client, tally), patience, horizon, links, tally, lateRows)
-                    .run(cluster, watermark, asNew);
+                    .run(cluster, watermark, asNew, tags);
             return horizon;
+        } finally {
+            tags.close();
         }
     }
 
@@ -193,6 +204,7 @@ public final class IngestCommand extends RemoteCommand {
             JobClient.Description job,
             Tally tally)
             throws InterruptedException {
+        refuse("a job whose records are no links", "--tags");
         RecordFile records = new RecordFile(files, options, window, InputColumns.ofTexts(job.input()), tally);
         Status cluster = statusOnceReady(client, tally);
         Horizon horizon = prepareFor(client, cluster, tally);

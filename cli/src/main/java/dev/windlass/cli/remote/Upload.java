@@ -46,18 +46,25 @@ final class Upload {
     }
 
     /** Leaves the last window open. */
-    void run(Status cluster, Optional<LongConsumer> watermark, boolean areNew) throws InterruptedException {
+    void run(Status cluster, Optional<LongConsumer> watermark, boolean areNew, TagUploads tags)
+            throws InterruptedException {
         FileBatches.followEarlierRelease(links, client);
         RetractedRows retracted = new RetractedRows(
                 client, links.hasNext() ? cluster.startOf(Math.max(0, links.nextWindow())) : Long.MAX_VALUE);
         CountingLinks counting = countingBy(retracted);
         LastCheck lastCheck = new LastCheck(client, links, status, patience);
         ChangedFiles changed = new ChangedFiles(client, cluster, links, areNew);
-        FileBatches batches = new FileBatches(links, (window, count) -> horizon.note(window, count, links.size()));
+        FileBatches.Listener listener = (window, count) -> horizon.note(window, count, links.size());
+        if (tags.areGiven()) {
+            tags.survey(links, horizon);
+            listener = (_, _) -> {};
+        }
+        FileBatches batches = new FileBatches(links, listener);
         Rejudging sender = Rejudging.ofLinks(client, changed.log());
         try (Pipeline pipeline = new Pipeline(watermark, cluster, horizon)) {
             while (batches.hasNext()) {
                 Cut cut = batches.next();
+                tags.addThrough(cut.firstWindow(), pipeline, horizon);
                 BitSet known = changed.knownIn(cut);
                 BitSet late = new BitSet();
                 pipeline.add(
@@ -78,6 +85,7 @@ final class Upload {
                             lastCheck.note(Verdicts.accepted(verdict, cut.links()), late);
                         });
             }
+            tags.addThrough(Long.MAX_VALUE, pipeline, horizon);
             pipeline.finish(horizon.lastToClose().orElse(0));
         }
         lastCheck.run(retracted, this::countingBy, (rows, verdict) -> {

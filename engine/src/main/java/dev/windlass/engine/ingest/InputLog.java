@@ -131,7 +131,7 @@ public final class InputLog implements AutoCloseable {
                 Logged logged = records.get(place);
                 InputRecord record = decoded.get(place);
                 addRestored(record, logged.span());
-                noteWindowOf(record.decision().key(), record.accepted());
+                noteWindowOf(record.decision().key(), record.decision().verdict(), record.accepted());
                 if (logged.span().start() >= checkpointPosition && !record.isCheckpoint()) {
                     index(record, logged.span(), logged.bytes().length);
                 }
@@ -445,7 +445,7 @@ public final class InputLog implements AutoCloseable {
                 new InFlight(parts.isEmpty() ? Long.MAX_VALUE : parts.getFirst().firstWindow(), logged));
         onLogged.accept(firstOpen);
         inFlightBytes += heldBytes(parts);
-        noteWindowOf(submission.key(), parts);
+        noteWindowOf(submission.key(), verdict, parts);
         var judged = new InputWriter.Judged(
                 Decision.on(submission, verdict, decisions.now(), parts),
                 parts,
@@ -459,9 +459,10 @@ public final class InputLog implements AutoCloseable {
         return logged;
     }
 
-    private void noteWindowOf(String key, List<Part> accepted) {
+    /** Records with later times of their own must not put off the changes that follow. */
+    private void noteWindowOf(String key, Verdict verdict, List<Part> accepted) {
         if (!accepted.isEmpty()) {
-            orderedWindows.note(key, accepted.getFirst().firstWindow());
+            orderedWindows.note(key, node.settings().windowOf(verdict.fromTime()));
         }
     }
 

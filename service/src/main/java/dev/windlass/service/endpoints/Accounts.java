@@ -199,7 +199,7 @@ record Accounts(Backend backend, Components components) {
                 .collect(Collectors.toCollection(LinkedHashSet::new));
     }
 
-    private static List<AccountIds> readIds(JsonParser array) {
+    static List<AccountIds> readIds(JsonParser array) {
         if (array.currentToken() != JsonToken.START_ARRAY) {
             throw new IllegalArgumentException("accounts must be an array of ids");
         }

@@ -20,15 +20,25 @@ import dev.windlass.server.http.Call;
 import dev.windlass.server.http.Problem;
 import dev.windlass.server.http.Reply;
 import dev.windlass.server.http.Route;
+import dev.windlass.server.input.JsonValues;
 import dev.windlass.service.lists.TagNames;
+import dev.windlass.text.DateRange;
+import dev.windlass.text.Times;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
 
-/** Gives accounts a tag, or takes it away. A change is input, as links are, and shows from the window that the engine gives it. */
+/** Gives accounts a tag, or takes it away. A change is input, as links are, and shows from the window that the engine gives it, or from that of its own time if this is later. */
 record Tagging(Backend backend, Components components) {
     /** The rows, and their frame on its way to another node. */
     private static final int COPIES = 2;
@@ -43,12 +53,14 @@ record Tagging(Backend backend, Components components) {
                                 INGEST_OR_ADMIN,
                                 lanes.tags(),
                                 (call, reply) -> change(call, reply, /* added= */ true))
+                        .taking("until")
                         .withBody(),
                 post(
                                 "/v1/tags/{name}/remove",
                                 INGEST_OR_ADMIN,
                                 lanes.tags(),
                                 (call, reply) -> change(call, reply, /* added= */ false))
+                        .taking("until")
                         .withBody());
     }
 
@@ -59,29 +71,80 @@ record Tagging(Backend backend, Components components) {
         String tag = call.argument(TagRows::checkName);
         Optional<String> givenKey = call.header(Ingest.KEY_HEADER, Ingest::checkKey);
         Turn turn = Turns.of(call, givenKey.isPresent()).orElse(null);
-        Rows rows = rowsOf(call, tag, added);
+        long until = Math.min(call.parameter("until", Times::parseMillis).orElse(Long.MIN_VALUE), DateRange.END_MILLIS);
+        Body body = new Body(call);
+        Rows rows = rowsOf(call, tag, added, body);
         String key = givenKey.orElseGet(() -> UUID.randomUUID().toString());
         Submission change = OrderedChanges.holding(
                 call,
-                Submission.ordered(key, fingerprintOf(rows), rows, new byte[0]).inTurn(turn));
+                Submission.ordered(key, fingerprintOf(rows), rows, new byte[0], until)
+                        .inTurn(turn));
         TagNames names = components.services().tagNames();
         if (added && !rows.isEmpty() && !names.isKnown(tag) && OrderedChanges.isNew(backend.engine(), change, key)) {
             names.admit(tag, this::namesInState);
         }
         Verdict verdict = OrderedChanges.submit(backend.engine(), change, key, givenKey.isPresent());
         reply.header(Ingest.KEY_HEADER, key);
-        reply.json(Map.of("window", backend.settings().windowOf(verdict.fromTime())));
+        Map<String, Object> fields = new LinkedHashMap<>();
+        fields.put("window", backend.settings().windowOf(verdict.fromTime()));
+        if (body.times != null) {
+            fields.put(
+                    "future",
+                    IntStream.range(0, rows.size())
+                            .filter(row -> rows.get(row, TagRows.TIME) >= verdict.untilTime())
+                            .toArray());
+        }
+        reply.json(fields);
     }
 
-    private static Rows rowsOf(Call call, String tag, boolean added) {
-        List<AccountIds> slices = Accounts.idsInBody(call);
+    /** The accounts of a change, and perhaps a time for each. */
+    private static final class Body {
+        final List<AccountIds> slices = new ArrayList<>();
+
+        @Nullable
+        LongList times;
+
+        Body(Call call) {
+            call.jsonFields(Map.of("accounts", ids -> slices.addAll(Accounts.readIds(ids)), "times", this::readTimes));
+            if (slices.isEmpty()) {
+                throw Problem.badRequest("The body needs the field accounts");
+            }
+            if (times != null
+                    && times.size()
+                            != slices.stream().mapToInt(AccountIds::size).sum()) {
+                throw Problem.badRequest("times must have one time for each of the accounts");
+            }
+        }
+
+        private void readTimes(JsonParser array) {
+            if (array.currentToken() != JsonToken.START_ARRAY) {
+                throw new IllegalArgumentException("times must be an array");
+            }
+            LongList all = new LongArrayList();
+            while (array.nextToken() != JsonToken.END_ARRAY) {
+                if (all.size() == Accounts.MAX_LOOKUP) {
+                    throw new Problem(413, "One call takes at most " + Accounts.MAX_LOOKUP + " times");
+                }
+                all.add(JsonValues.time("times[" + all.size() + "]", array));
+            }
+            times = all;
+        }
+    }
+
+    private static Rows rowsOf(Call call, String tag, boolean added, Body body) {
+        List<AccountIds> slices = body.slices;
         long bytes = slices.stream()
                 .mapToLong(ids -> (long) ids.size() * (BYTES_PER_ROW + tag.length())
                         + ids.rows().bytesOffset(ids.size()))
                 .sum();
         // An array that grows is there twice for a moment.
         call.room().holdOnly((COPIES + 1) * bytes);
-        return TagRows.of(tag, added, slices.toArray(AccountIds[]::new));
+        Rows rows = TagRows.of(tag, added, slices.toArray(AccountIds[]::new));
+        LongList times = body.times;
+        for (int row = 0; times != null && row < rows.size(); row++) {
+            rows.set(row, TagRows.TIME, times.getLong(row));
+        }
+        return rows;
     }
 
     private Collection<String> namesInState() {
@@ -102,6 +165,8 @@ record Tagging(Backend backend, Components components) {
         long hash = Keys.hash(rows.bytes(), 0, rows.bytesOffset(rows.size()));
         for (int row = 0; row < rows.size(); row++) {
             hash = Keys.mix(hash + rows.get(row, TagRows.ACCOUNT));
+            long time = rows.get(row, TagRows.TIME);
+            hash = time == 0 ? hash : Keys.mix(hash + time);
         }
         return hash;
     }

@@ -289,9 +289,6 @@ final class MemoryEngine implements Engine {
         Rows records = submission.recordsUnder(verdict);
         Map<Long, Rows> byWindow = new HashMap<>();
         for (int row = 0; row < records.size(); row++) {
-            if (Submission.isOrdered(submission.key())) {
-                records.set(row, 0, verdict.fromTime());
-            }
             long time = records.get(row, 0);
             if (verdict.accepts(time)) {
                 byWindow.computeIfAbsent(settings.windowOf(time), _ -> new Rows(records.width()))

@@ -46,6 +46,37 @@ class TaggingTest extends ServedInMemory {
     }
 
     @Test
+    void anAccountWithATimeHasItsTagFromThenAndHoldsBackNoOtherChange() {
+        publish(0, "1,1,0\n2,2,0\n3,3,0\n4,4,0\n5,5,0");
+        String dated = "[1, 2, 3, 6], \"times\": [%d, \"1970-01-01T00:03:30Z\", %d, %d]"
+                .formatted(4 * MINUTE, 21 * MINUTE, 20 * MINUTE);
+
+        assertThat(change("fraud/add?until=" + 21 * MINUTE, "a", dated).text())
+                .isEqualTo("{\"window\":1,\"future\":[2]}\n");
+        assertThat(change("fraud/add", "b", "[4]").text()).isEqualTo("{\"window\":1}\n");
+        assertThat(change("fraud/add", "c", "[5], \"times\": [0]").text()).isEqualTo("{\"window\":1,\"future\":[]}\n");
+        change("fraud/remove", "d", "[4], \"times\": [%d]".formatted(2 * MINUTE))
+                .text();
+        publish(4, "");
+
+        assertThat(IntStream.of(0, 1, 2, 3, 4)
+                        .mapToObj(window -> IntStream.rangeClosed(1, 5)
+                                .filter(id -> !node.get("/v1/accounts/" + id + "?window=" + window)
+                                        .json()
+                                        .get("tags")
+                                        .isEmpty())
+                                .boxed()
+                                .toList())
+                        .toList()
+                        .toString())
+                .isEqualTo("[[], [4, 5], [5], [2, 5], [1, 2, 5]]");
+        assertThat(change("fraud/add", "a", dated).text()).isEqualTo("{\"window\":1,\"future\":[2]}\n");
+        change("fraud/add", "a", "[1, 2, 3], \"times\": [1, 2, 3]").problem(422, "another request");
+        change("fraud/add", "e", "[1, 2], \"times\": [1]").problem(400, "one time for each");
+        change("fraud/add", "e", "[1], \"times\": [\"soon\"]").problem(400, "soon");
+    }
+
+    @Test
     void aChangeIsNoLink() {
         change("fraud/add", "a", "[1, 2, 3]").text();
         publish(0, "1,2,0");

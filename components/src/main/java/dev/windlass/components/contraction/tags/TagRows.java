@@ -20,6 +20,9 @@ public final class TagRows {
     /** An account's tags are the bits of one number. */
     public static final int MAX_TAGS = Long.SIZE;
 
+    /** It is 0 for a change that counts as soon as it can. */
+    public static final int TIME = 0;
+
     public static final int ACCOUNT = 1;
 
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9_-]{1,64}");

@@ -1,0 +1,151 @@
+package dev.windlass.cli.remote;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.windlass.cli.CommandRun;
+import dev.windlass.client.PastLookup;
+import dev.windlass.client.WindlassClient;
+import dev.windlass.fixtures.RunningCluster;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** {@code ingest --tags} gives accounts a tag from their own times on. */
+@Timeout(300)
+class IngestTagsIT {
+    private static final long MINUTE = 60_000;
+    private static final long START = Instant.parse("2024-01-01T00:00:00Z").toEpochMilli();
+    private static final int WINDOWS = 2_500;
+    private static final int PAIRS = 3_000;
+
+    @TempDir
+    Path folder;
+
+    private String url = "";
+
+    @Test
+    void eachAccountHasItsTagFromTheWindowOfItsTime() throws IOException {
+        Random random = new Random(1);
+        long[] linked = random.longs(PAIRS, START, START + WINDOWS * MINUTE).toArray();
+        // Some come before their links, and some after the last of all.
+        long[] tagged =
+                random.longs(PAIRS, START, START + (WINDOWS + 300) * MINUTE).toArray();
+        String links = file("payer,card,at\n", IntStream.range(0, PAIRS).mapToObj(n -> n + "," + n + "," + linked[n]));
+        String fraud = file(
+                "time,account\n",
+                IntStream.range(0, PAIRS).mapToObj(n -> Instant.ofEpochMilli(tagged[n]) + ",card:" + n));
+        String[] ingest = {
+            "ingest", links, "--link=payer,card", "--time=at", "--id-prefix=card=card:", "--tags=fraud=" + fraud
+        };
+
+        try (RunningCluster cluster = start("--clock", "manual", "--keep", "5000");
+                WindlassClient client = new WindlassClient(URI.create(url))) {
+            CommandRun run = run(ingest);
+
+            assertThat(run.exitCode()).as(run.err()).isZero();
+            assertThat(run.out()).contains("3000 accepted", "Tag fraud: 3001 rows read: 3000 accepted");
+            assertThat(run.err()).doesNotContain("count from window");
+            List<PastLookup.Query> queries = new ArrayList<>();
+            for (int n = 0; n < PAIRS; n++) {
+                long first = Math.max(linked[n], tagged[n]) / MINUTE * MINUTE;
+                queries.add(new PastLookup.Query(Integer.toString(n), Math.max(first, START + MINUTE)));
+                queries.add(new PastLookup.Query(Integer.toString(n), first + MINUTE));
+            }
+            List<PastLookup> found = client.lookupEach(queries);
+            for (int at = 0; at < found.size(); at++) {
+                boolean has = queries.get(at).before() > Math.max(linked[at / 2], tagged[at / 2]);
+                assertThat(found.get(at).tags())
+                        .as("%s", queries.get(at))
+                        .isEqualTo(has ? Map.of("fraud", 1L) : Map.of());
+            }
+
+            long removed = client.tag("fraud").remove(List.of("card:7"));
+            assertThat(run(ingest).out()).isEqualTo(run.out());
+            cluster.publish(removed);
+            assertThat(client.latest().account("7").orElseThrow().tags()).isEmpty();
+        }
+    }
+
+    @Test
+    void aRowThatCannotHaveItsOwnWindowIsReported() throws IOException {
+        String links = file(
+                "src,dst,time\n",
+                IntStream.range(0, 200).mapToObj(n -> "a" + n + ",b" + n + "," + (START + n * MINUTE)));
+        String none = file("src,dst,time\n", Stream.empty());
+        String late = file("account,time\n", Stream.of("a1,2024-01-01 00:05", "NULL,2024-01-01 00:05"));
+        String stray = file("account,time\n", Stream.of("a2,2024-01-01 00:05", "a3,2025-01-01 00:05"));
+
+        try (RunningCluster cluster = start("--clock", "manual");
+                WindlassClient client = new WindlassClient(URI.create(url))) {
+            CommandRun first = run("ingest", links, "--tags=stray=" + stray);
+            assertThat(first.exitCode()).isEqualTo(3);
+            assertThat(first.err()).contains("line 3: future: its time is far past the rest");
+
+            CommandRun second = run("ingest", none, "--tags=late=" + late);
+            long window = START / MINUTE + 200;
+            assertThat(second.exitCode()).isEqualTo(3);
+            assertThat(second.err()).contains("line 3: invalid", "1 rows of the tag late count from window " + window);
+            assertThat(cluster.get(0, "/v1/accounts/a1?window=" + (window - 1))
+                            .json()
+                            .get("tags"))
+                    .isEmpty();
+            assertThat(client.window(window, Duration.ZERO)
+                            .account("a1")
+                            .orElseThrow()
+                            .tags())
+                    .isEqualTo(Map.of("late", 1L));
+        }
+    }
+
+    @Test
+    void onTheWallClockEveryRowCountsFromNow() throws IOException {
+        String none = file("src,dst,time\n", Stream.empty());
+        String tags = file("account,time\n", Stream.of("1,2024-01-01", "2,2099-01-01"));
+
+        try (RunningCluster _ = start("--window", "1s", "--grace", "1s");
+                WindlassClient client = new WindlassClient(URI.create(url))) {
+            CommandRun run = run("ingest", none, "--tags=fraud=" + tags);
+            assertThat(run.exitCode()).as(run.err()).isZero();
+            assertThat(run.err()).contains("2 rows of the tag fraud count from window", "wall clock");
+
+            run("ingest", "--late=restamp", file("src,dst,time\n", Stream.of("1,2," + System.currentTimeMillis())));
+            long later = client.tag("fraud").add(List.of());
+            assertThat(client.window(later + 1, Duration.ofMinutes(1))
+                            .account("1")
+                            .orElseThrow()
+                            .tags())
+                    .isEqualTo(Map.of("fraud", 2L));
+        }
+    }
+
+    private RunningCluster start(String... options) throws IOException {
+        RunningCluster cluster = RunningCluster.create(folder, 1, options);
+        url = "http://127.0.0.1:" + cluster.port();
+        return cluster;
+    }
+
+    private CommandRun run(String... arguments) {
+        return CommandRun.of(
+                Stream.concat(Stream.of(arguments), Stream.of("--url", url)).toArray(String[]::new));
+    }
+
+    private String file(String header, Stream<String> rows) throws IOException {
+        return Files.writeString(
+                        Files.createTempFile(folder, "rows", ".csv"),
+                        header + rows.map(row -> row + "\n").collect(Collectors.joining()))
+                .toString();
+    }
+}

@@ -1,0 +1,91 @@
+package dev.windlass.files;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.windlass.api.RowView;
+import dev.windlass.files.folders.Parts;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the columns {@code account} and {@code time} of a file that says from when accounts have a tag. */
+public final class TagFile {
+    /** A row has its time, its {@linkplain Tally#startOfFile place}, and its account as text. */
+    public static final int WIDTH = 2;
+
+    private static final int TIME = 0;
+    private static final int PLACE = 1;
+
+    private TagFile() {}
+
+    /**
+     * Returns the rows in the order of their windows. The tally gets every other row.
+     *
+     * @param ofLinks the options for the links. Only those about how times and text are written apply here too.
+     * @param linksTime the time of any of those links
+     */
+    public static SortedRows read(String file, FileOptions ofLinks, long linksTime, Duration window, Tally tally) {
+        FileOptions options = ofLinks.forTags();
+        boolean linksHaveDates = TimeScale.ofLikelyTime(linksTime).isPresent();
+        Tables tables = new Tables(new Header(options, List.of()), WIDTH, tally, (_, layout) -> {
+            Columns columns = Columns.ofAccountAndTime(layout);
+            options.timeScale = unitOf(layout.body(), columns.of(Role.TIME), ofLinks.timeScale, linksHaveDates);
+            return readerOf(layout, columns, tally.startOfFile());
+        });
+        return tables.sort(Parts.of(List.of(file), tally::say), window, () -> {});
+    }
+
+    /**
+     * {@code --time-unit} may be meant for the links alone, so Unix times beside real dates go by their own size. Without the option,
+     * small numbers are milliseconds, as under {@code src,dst,time}.
+     */
+    private static @Nullable TimeScale unitOf(
+            Sample body, int column, @Nullable TimeScale given, boolean linksHaveDates) {
+        if (body.mostly(column, Dates::looksLikeDigitsOfDate) && (linksHaveDates || given == null)) {
+            return null;
+        }
+        List<String> numbers =
+                body.values(column).stream().filter(Sample::isNumber).toList();
+        if (given == null) {
+            return !linksHaveDates && TimeScale.areSmallAndWhole(numbers) ? TimeScale.MS : null;
+        }
+        boolean showUnit = body.mostly(
+                column,
+                value -> Sample.isNumber(value)
+                        && TimeScale.ofLikelyTime((long) TimeScale.magnitude(value))
+                                .isPresent());
+        return linksHaveDates && showUnit ? null : given;
+    }
+
+    public static long time(RowView rows, int row) {
+        return rows.get(row, TIME);
+    }
+
+    public static long place(RowView rows, int row) {
+        return rows.get(row, PLACE);
+    }
+
+    public static String account(RowView rows, int row) {
+        return new String(rows.bytes(), rows.bytesOffset(row), rows.bytesLength(row), UTF_8);
+    }
+
+    private static Section.Reader readerOf(Layout layout, Columns columns, long startOfFile) {
+        int account = columns.of(Role.SRC);
+        TimeColumn time = new TimeColumn(columns, layout, LinkFile.Timing.REQUIRED, Duration.ZERO);
+        TableWidth width = new TableWidth(columns.width(), layout, columns, Set.of(account));
+        DeletedRows deleted = new DeletedRows(layout, columns, List.of());
+        IdCells.checkSample(layout, layout.body(), columns, account);
+        Set<Integer> used = new HashSet<>(columns.used());
+        used.addAll(deleted.columns());
+        String description = "account in " + columns.describe(account) + ", " + time.description;
+        return new Section.Reader(description, used, Set.of(account), (row, out) -> {
+            width.require(row);
+            deleted.refuse(row);
+            out.add(time.read(row), startOfFile + row.line());
+            DoubtfulIds.checkAny(row, account, layout.options());
+            out.appendBytes(row.bytes(), row.offset(account), row.length(account));
+        });
+    }
+}
