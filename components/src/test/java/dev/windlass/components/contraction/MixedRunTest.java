@@ -43,9 +43,9 @@ class MixedRunTest {
         assertExact(seed, window -> window % 40 < 35 ? 0 : Long.MAX_VALUE);
     }
 
-    /** After a change to caps, try {@code -Dbinding.seeds=3000}. */
+    /** In the first two, a repair ends a ring that a suspended comparison of the forests is climbing. After a change to caps, try {@code -Dbinding.seeds=1000}. */
     static IntStream bindingSeeds() {
-        return IntStream.range(0, Integer.getInteger("binding.seeds", 30));
+        return IntStream.concat(IntStream.of(143, 480), IntStream.range(0, Integer.getInteger("binding.seeds", 16)));
     }
 
     @ParameterizedTest

@@ -8,6 +8,7 @@ import dev.windlass.api.Superstep;
 import dev.windlass.api.TableView;
 import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.Joins;
+import dev.windlass.components.contraction.store.Nodes;
 
 /** Finds the root and the size of the ring of each account in some rows. The size is 0 for one that is gone.
  * If this window has attached any node on the way, its root may not have grown yet, and the size is {@link Long#MAX_VALUE}. */
@@ -81,12 +82,15 @@ final class RootSearch implements Loop {
         parents.forget();
     }
 
-    /** An attached node answers with its parent, and a negative size. */
+    /**
+     * An attached node answers with its parent, and a negative size. A repair may have ended a ring while the search was suspended, and its nodes
+     * have no parent left, so they answer like an account that is gone.
+     */
     private void answer(Superstep step, int[] nodes, Rows answers) {
         TableView forest = step.table(Forest.ACCOUNTS);
         int firstOpenHook = Joins.firstOfWindow(step);
         for (int row = 0; row < nodes.length; row++) {
-            if (nodes[row] != KeyedRows.ABSENT) {
+            if (nodes[row] != KeyedRows.ABSENT && Forest.state(forest, nodes[row]) != Nodes.DEAD) {
                 answers.set(row, ROOT, Forest.LAYOUT.parent(forest, partition, nodes[row]));
                 answers.set(
                         row,
