@@ -2,6 +2,7 @@ package dev.windlass.simulation;
 
 import dev.windlass.simulation.random.RandomRun;
 import dev.windlass.simulation.random.RandomRun.Totals;
+import dev.windlass.simulation.workload.RetractedLinks;
 import dev.windlass.simulation.world.SimulationFailure;
 import dev.windlass.simulation.world.World;
 import java.util.Arrays;
@@ -12,25 +13,25 @@ import java.util.stream.LongStream;
 /** The command that runs a range of seeds on all cores, or replays one seed and prints its whole log. */
 public final class Simulate {
     private static final String USAGE =
-            "Usage: simulate [--writers] FIRST LAST to run a range of seeds, or simulate [--writers] SEED to replay one";
+            "Usage: simulate [--writers|--caps] FIRST LAST to run a range of seeds, or simulate [--writers|--caps] SEED to replay one";
 
     private final Collection<Long> failedSeeds = new ConcurrentSkipListSet<>();
 
-    private final boolean withWriters;
+    private final String option;
 
-    private Simulate(boolean withWriters) {
-        this.withWriters = withWriters;
+    private Simulate(String option) {
+        this.option = option;
     }
 
     public static void main(String[] all) {
-        boolean withWriters = all.length > 0 && all[0].equals("--writers");
-        String[] args = Arrays.copyOfRange(all, withWriters ? 1 : 0, all.length);
+        boolean hasOption = all.length > 0 && all[0].matches("--writers|--caps");
+        String[] args = Arrays.copyOfRange(all, hasOption ? 1 : 0, all.length);
         if (!String.join(" ", args).matches("\\d{1,18}( \\d{1,18})?")) {
             System.err.println(USAGE);
             System.exit(2);
         }
         long first = Long.parseLong(args[0]);
-        Simulate command = new Simulate(withWriters);
+        Simulate command = new Simulate(hasOption ? all[0] : "");
         boolean passed = args.length == 1 ? command.replay(first) : command.runRange(first, Long.parseLong(args[1]));
         System.exit(passed ? 0 : 1);
     }
@@ -38,7 +39,7 @@ public final class Simulate {
     private boolean replay(long seed) {
         World world = new World(seed);
         try {
-            new RandomRun(world, withWriters).run();
+            run(world, seed);
             return true;
         } catch (SimulationFailure e) {
             e.printStackTrace();
@@ -68,9 +69,14 @@ public final class Simulate {
         return failedSeeds.isEmpty();
     }
 
+    private Totals run(World world, long seed) {
+        RandomRun run = new RandomRun(world, /* withWriters= */ option.equals("--writers"));
+        return option.equals("--caps") ? run.run(RetractedLinks.withBindingRules(seed)) : run.run();
+    }
+
     private Totals runOne(long seed) {
         try {
-            return new RandomRun(new World(seed), withWriters).run();
+            return run(new World(seed), seed);
         } catch (SimulationFailure e) {
             failedSeeds.add(seed);
             System.out.println(

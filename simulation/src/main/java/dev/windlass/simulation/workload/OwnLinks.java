@@ -73,6 +73,10 @@ public record OwnLinks(int accounts, int remainderEdges) implements Workload {
         return facts;
     }
 
+    static Model modelOf(List<AccountId> accounts) {
+        return new Sightings(accounts);
+    }
+
     /** Returns a model with the facts of another, and those of some accounts' links. */
     static Model besides(Model other, List<AccountId> accounts) {
         Model own = new Sightings(accounts);

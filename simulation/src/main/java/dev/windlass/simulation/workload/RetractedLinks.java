@@ -32,10 +32,13 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +58,7 @@ public final class RetractedLinks implements Workload {
     private final Map<RetractionId, Long> windows = new HashMap<>();
     private final Map<RetractionId, Summary> expiries = new LinkedHashMap<>();
     private Effort effort = Effort.DEFAULT;
+    private BindingModel.Rules rules = BindingModel.Rules.NONE;
     private long serials = 1_000;
 
     /** For {@code remainderEdges} see {@link JoiningLinks}. */
@@ -70,9 +74,24 @@ public final class RetractedLinks implements Workload {
         return this;
     }
 
+    /** Returns one with caps, or with only some kinds that bind, in which a seed decides those and all sizes. */
+    public static RetractedLinks withBindingRules(long seed) {
+        RandomGenerator random = new SplittableRandom(seed);
+        var workload = new RetractedLinks(
+                random.nextBoolean() ? 30 : 200,
+                random.nextInt(3) == 0 ? 16_384 : random.nextInt(2, 20),
+                random.nextInt(4) == 0 ? Map.of("expire", "card=3000,=6000", "expire-every", "2000") : Map.of());
+        workload.rules = BindingModel.Rules.draw(random);
+        return random.nextBoolean()
+                ? workload
+                : workload.with(new Effort(Effort.LEAST_SMALL_RING, 5, random.nextBoolean() ? 60 : 400, 200));
+    }
+
     @Override
     public JobPlan plan() {
-        return JobPlan.of(Contraction.withRemainder(remainderEdges).with(effort), parameters);
+        Map<String, String> all = new TreeMap<>(parameters);
+        all.putAll(rules.parameters());
+        return JobPlan.of(Contraction.withRemainder(remainderEdges).with(effort), all);
     }
 
     /** The first two accounts are hubs, one of which holds the label. Other links are between near accounts, and make chains and cycles. */
@@ -95,7 +114,7 @@ public final class RetractedLinks implements Workload {
         IntStream.range(1, retraction.size()).forEach(row -> request.addName(retraction, row));
         return Optional.of((records, row) -> {
             Link link = Link.FORMAT.read(records, row);
-            return request.spans(link) || request.names(new Sighting(link, List.of()));
+            return request.spans(link) || request.names(new Sighting(link, 0, List.of()));
         });
     }
 
@@ -127,6 +146,9 @@ public final class RetractedLinks implements Workload {
     public List<String> read(PublishedWindow window) {
         List<String> facts = new ArrayList<>(labels().read(window));
         facts.addAll(OwnLinks.read(window, listed()));
+        if (isRestricted()) {
+            facts.addAll(BindingModel.read(window, listed()));
+        }
         RetractionReader reader = new RetractionReader(window);
         for (List<Retraction> page = reader.through(Long.MAX_VALUE, 40);
                 !page.isEmpty();
@@ -181,6 +203,10 @@ public final class RetractedLinks implements Workload {
                 : sent.get(random.nextInt(Math.max(0, sent.size() - RECENT_LINKS), sent.size()));
     }
 
+    private boolean isRestricted() {
+        return !rules.equals(BindingModel.Rules.NONE);
+    }
+
     private Components labels() {
         return new Components(ComponentsJob.CONTRACTION, accounts);
     }
@@ -192,7 +218,7 @@ public final class RetractedLinks implements Workload {
     }
 
     /** {@code removers} are all the retractions that match it, in their order. */
-    private record Sighting(Link link, List<RetractionId> removers) {
+    private record Sighting(Link link, long window, List<RetractionId> removers) {
         Distinct distinct() {
             return new Distinct(link.src(), link.dst(), link.kind());
         }
@@ -236,7 +262,9 @@ public final class RetractedLinks implements Workload {
         private final List<Sighting> sightings = new ArrayList<>();
         private final List<Request> requests = new ArrayList<>();
         private final Set<RetractionId> expired = new HashSet<>();
+        private final BindingModel binding = new BindingModel(rules);
         private long reached;
+        private long bound = -1;
 
         @Override
         public void apply(long window, Rows records) {
@@ -244,7 +272,7 @@ public final class RetractedLinks implements Workload {
             List<Request> arrived = new ArrayList<>();
             for (int row = 0; row < records.size(); row++) {
                 switch (RowType.of(records, row)) {
-                    case LINK -> sightings.add(new Sighting(Link.FORMAT.read(records, row), new ArrayList<>()));
+                    case LINK -> sightings.add(new Sighting(Link.FORMAT.read(records, row), window, new ArrayList<>()));
                     case RETRACTION ->
                         arrived.add(new Request(
                                 new RetractionId(window, records.get(row, 1)), RetractionRows.summaryIn(records, row)));
@@ -257,35 +285,62 @@ public final class RetractedLinks implements Workload {
 
         @Override
         public void reach(long window) {
-            reached = window;
             expiries.entrySet().stream()
                     .filter(expiry -> expiry.getKey().window() <= window && expired.add(expiry.getKey()))
                     .sorted(Comparator.comparingLong(expiry -> expiry.getKey().window()))
                     .forEach(expiry -> match(new Request(expiry.getKey(), expiry.getValue())));
+            if (isRestricted() && window > bound) {
+                LongStream.concat(windows.values().stream().mapToLong(Long::longValue), LongStream.of(window))
+                        .filter(each -> bound < each && each <= window)
+                        .distinct()
+                        .sorted()
+                        .forEach(this::bind);
+                bound = window;
+            }
+            reached = window;
         }
 
-        @Override
-        public List<String> facts() {
+        private void bind(long window) {
+            reached = window;
+            List<BindingModel.Seen> left = sightings.stream()
+                    .filter(this::isLeft)
+                    .map(sighting -> new BindingModel.Seen(sighting.link, sighting.window))
+                    .toList();
+            binding.advance(window, left, existing());
+        }
+
+        private boolean isLeft(Sighting sighting) {
+            return sighting.removers.stream().noneMatch(this::isApplied);
+        }
+
+        private Set<AccountId> existing() {
             Set<AccountId> retracted = requests.stream()
                     .filter(request -> isApplied(request.id))
                     .flatMap(request -> request.accounts.stream())
                     .collect(Collectors.toSet());
+            return sightings.stream()
+                    .flatMap(sighting -> Stream.of(sighting.link.src(), sighting.link.dst())
+                            .filter(account -> !retracted.contains(account) || isLeft(sighting)))
+                    .collect(Collectors.toSet());
+        }
+
+        @Override
+        public List<String> facts() {
             Rows left = new Rows(LinkRows.WIDTH);
-            Rows alone = new Rows(LinkRows.WIDTH);
-            for (Sighting sighting : sightings) {
-                if (sighting.removers.stream().noneMatch(this::isApplied)) {
-                    Link.FORMAT.write(sighting.link, left);
-                } else {
-                    Stream.of(sighting.link.src(), sighting.link.dst())
-                            .filter(account -> !retracted.contains(account))
-                            .forEach(account -> Link.FORMAT.write(new Link(account, account, 0, ""), alone));
+            Rows joined = new Rows(LinkRows.WIDTH);
+            existing().forEach(account -> Link.FORMAT.write(new Link(account, account, 0, ""), joined));
+            sightings.stream().filter(this::isLeft).forEach(sighting -> {
+                Link.FORMAT.write(sighting.link, left);
+                if (!isRestricted() || binding.binds(sighting.link)) {
+                    Link.FORMAT.write(sighting.link, joined);
                 }
-            }
+            });
             Model components = labels().newModel();
-            components.apply(reached, alone);
-            Model both = OwnLinks.besides(components, listed());
-            both.apply(reached, left);
-            return Stream.concat(both.facts().stream(), factsOfRequests().stream())
+            components.apply(reached, joined);
+            Model ownLinks = OwnLinks.modelOf(listed());
+            ownLinks.apply(reached, left);
+            return Stream.of(components.facts(), ownLinks.facts(), binding.facts(listed()), factsOfRequests())
+                    .flatMap(List::stream)
                     .toList();
         }
 
