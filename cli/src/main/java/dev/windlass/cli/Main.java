@@ -77,6 +77,7 @@ public final class Main {
             ReadCommands.Merges.class,
             ReadCommands.Splits.class,
             ReadCommands.Links.class,
+            ReadCommands.FullAccounts.class,
             ReadCommands.Busiest.class,
             TagCommand.class,
             RetractCommands.Retract.class,

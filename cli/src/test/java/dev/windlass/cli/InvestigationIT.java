@@ -31,7 +31,7 @@ class InvestigationIT {
                 STEP.matcher(Files.readString(DOCS.resolve(page))).results().toList();
         assertThat(steps).hasSize(stepCount);
         Path data = Files.createDirectory(directory.resolve("docs"));
-        for (String file : List.of("investigation.csv", "repair.csv")) {
+        for (String file : List.of("investigation.csv", "repair.csv", "caps.csv")) {
             Files.copy(DOCS.resolve(file), data.resolve(file));
         }
 

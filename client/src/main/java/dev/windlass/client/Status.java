@@ -2,6 +2,7 @@ package dev.windlass.client;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * @param awaitingSenders whether it closes none until an admin has said that all senders are there
  * @param zoneWarnings why the loss of a zone would cost more than it should, in words
  * @param settingWarnings where nodes were started with other options than the cluster has stored, in words
+ * @param bindKinds the only kinds of link that bind; null if every kind does
+ * @param caps how many neighbours an id may have before it is full, by prefix; {@code *} is for every other id
  */
 public record Status(
         boolean ready,
@@ -49,11 +52,14 @@ public record Status(
         boolean replaying,
         boolean awaitingSenders,
         List<String> zoneWarnings,
-        List<String> settingWarnings) {
+        List<String> settingWarnings,
+        @Nullable List<String> bindKinds,
+        Map<String, Integer> caps) {
 
     public Status {
         zoneWarnings = Objects.requireNonNullElse(zoneWarnings, List.of());
         settingWarnings = Objects.requireNonNullElse(settingWarnings, List.of());
+        caps = Objects.requireNonNullElse(caps, Map.of());
         budgets = Objects.requireNonNullElse(budgets, List.of());
         failures = Objects.requireNonNullElse(failures, List.of());
     }
@@ -101,6 +107,11 @@ public record Status(
         return dueWindow == null || published == null
                 ? Optional.empty()
                 : Optional.of(Duration.ofMillis(Math.max(0, startOf(dueWindow) - startOf(published))));
+    }
+
+    /** Tells whether the cluster has neither {@code --bind-kinds} nor a {@code --cap}. */
+    public boolean allLinksBind() {
+        return bindKinds == null && caps.isEmpty();
     }
 
     public boolean isOnManualClock() {

@@ -29,8 +29,13 @@ public final class WindowReader {
      * An account's component. An account that no link has named has a null label and the size 0.
      *
      * @param tags how many accounts of the component have each tag, without the zeros
+     * @param full whether it has had more neighbours than its cap allows, so that its new links make no rings
      */
-    public record Account(String account, @Nullable String label, long size, Map<String, Long> tags) {
+    public record Account(String account, @Nullable String label, long size, Map<String, Long> tags, boolean full) {
+        public Account(String account, @Nullable String label, long size, Map<String, Long> tags) {
+            this(account, label, size, tags, /* full= */ false);
+        }
+
         public Account(String account, @Nullable String label, long size) {
             this(account, label, size, Map.of());
         }
@@ -56,13 +61,27 @@ public final class WindowReader {
      *
      * @param kind empty if none was sent
      * @param lastTime may be null in any window but the latest
+     * @param binds false if its kind or a cap keeps it from putting its accounts into one ring
      */
     public record DistinctLink(
             String src,
             String dst,
             String kind,
             long time,
-            @Nullable Long lastTime) {}
+            @Nullable Long lastTime,
+            Boolean binds) {
+        /** A node leaves {@code binds} out where it is true. */
+        public DistinctLink {
+            binds = Objects.requireNonNullElse(binds, true);
+        }
+
+        public DistinctLink(String src, String dst, String kind, long time, @Nullable Long lastTime) {
+            this(src, dst, kind, time, lastTime, /* binds= */ true);
+        }
+    }
+
+    /** An account that has had more neighbours than its cap allows, and the first window in which it had. */
+    public record FullAccount(String account, long window) {}
 
     /** A component, with how many accounts it gained in this window, and how many have each tag. */
     public record Component(String label, long size, long growth, Map<String, Long> tags) {
@@ -143,7 +162,9 @@ public final class WindowReader {
         /** {@code account,label} for each change that is left after the merges. */
         SPLITS,
         /** {@code src,dst,time,kind} for each of this window's accepted links. */
-        LINKS
+        LINKS,
+        /** {@code account,window} for each account that is full. */
+        FULL_ACCOUNTS
     }
 
     private record Results(List<Account> results) {}
@@ -255,6 +276,11 @@ public final class WindowReader {
         return rows(Export.LABELS).map(row -> new Label(row.getField(0), row.getField(1)));
     }
 
+    /** Streams the accounts that are full, in any order. A cluster without caps has none. */
+    public Stream<FullAccount> fullAccounts() {
+        return rows(Export.FULL_ACCOUNTS).map(row -> new FullAccount(row.getField(0), Long.parseLong(row.getField(1))));
+    }
+
     /** Streams the changes that turn the previous window's labels into this one's. In a window with retractions it is a 409. */
     public Stream<Merge> merges() {
         return rows(Export.MERGES).map(WindowReader::mergeOf);
@@ -297,6 +323,7 @@ public final class WindowReader {
         return transport.export(
                 switch (export) {
                     case LABELS -> Call.get("/v1/labels").with("window", summary.window());
+                    case FULL_ACCOUNTS -> Call.get("/v1/full-accounts").with("window", summary.window());
                     case MERGES -> Call.get(window + "/merges");
                     case MERGES_BEFORE_SPLITS ->
                         Call.get(window + "/merges").with("splits", summary.retractions() == 0 ? null : "known");

@@ -233,7 +233,7 @@ final class Columns {
         try {
             new TimeParts(this, layout).join();
         } catch (CommandFailure unclear) {
-            if (timing != Timing.UNIMPORTANT) {
+            if (timing.isImportant()) {
                 throw unclear;
             }
         }
@@ -390,7 +390,7 @@ final class Columns {
     }
 
     boolean changesResult(Role role) {
-        return timing != Timing.UNIMPORTANT || (role != Role.TIME && role != Role.KIND);
+        return role == Role.TIME ? timing.isImportant() : role != Role.KIND || timing != Timing.UNIMPORTANT;
     }
 
     /** Tells whether an option has settled a role, or the command has no use for it. */

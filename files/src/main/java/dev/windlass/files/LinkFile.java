@@ -16,12 +16,18 @@ public final class LinkFile {
     public enum Timing {
         /** The result is the same for any times, so one that cannot be read counts as 0. */
         UNIMPORTANT,
+        /** The same, but the result depends on the kinds. */
+        UNIMPORTANT_BUT_FOR_KINDS,
         /** A job's result depends on the windows. */
         OPTIONAL,
         /** A job or its user expects times, so a column of small numbers may well hold them. */
         EXPECTED,
         /** A file with no times is an error. */
         REQUIRED;
+
+        boolean isImportant() {
+            return this != UNIMPORTANT && this != UNIMPORTANT_BUT_FOR_KINDS;
+        }
 
         boolean isForAJob() {
             return this == OPTIONAL || this == EXPECTED;

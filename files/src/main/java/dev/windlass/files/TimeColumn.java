@@ -56,7 +56,7 @@ final class TimeColumn {
         FileOptions options = layout.options();
         column = columns.of(Role.TIME);
         timeOfDay = columns.of(Role.TIME_OF_DAY);
-        important = timing != Timing.UNIMPORTANT;
+        important = timing.isImportant();
         numberedIds = Stream.of(columns.of(Role.SRC), columns.of(Role.DST))
                 .filter(id -> layout.body().mostly(id, Sample::hasDigit))
                 .toList();

@@ -12,6 +12,7 @@ import dev.windlass.text.Times;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
@@ -38,6 +39,13 @@ public final class ReadCommands {
             }
             return List.of();
         }
+    }
+
+    /** Leaves out a last column that means nothing on a cluster without caps or kinds that bind. */
+    @SafeVarargs
+    @SuppressWarnings("varargs")
+    private static <T> T[] withLastIf(boolean isShown, T... values) {
+        return isShown ? values : Arrays.copyOf(values, values.length - 1);
     }
 
     abstract static class Read extends CsvCommand {
@@ -129,17 +137,21 @@ public final class ReadCommands {
         @Mixin
         private NamedIds named;
 
+        private boolean hasCaps;
+
         @Override
         void checkArguments(WindlassClient client, WindowReader window) {
             named.requireUndamaged(ids, client, () -> NamedIds.seenIn(window, ids));
+            hasCaps = !client.status().caps().isEmpty();
         }
 
         @Override
         void print(WindowReader window) {
-            List<String> tags = headerWithTags(window, "account", "label", "size");
-            window.lookup(ids)
-                    .forEach(account ->
-                            rowWithTags(tags, account.tags(), account.account(), account.label(), account.size()));
+            List<String> tags = headerWithTags(window, withLastIf(hasCaps, "account", "label", "size", "full"));
+            for (WindowReader.Account each : window.lookup(ids)) {
+                Object[] values = {each.account(), each.label(), each.size(), each.full()};
+                rowWithTags(tags, each.tags(), withLastIf(hasCaps, values));
+            }
         }
     }
 
@@ -315,6 +327,15 @@ public final class ReadCommands {
         }
     }
 
+    @Command(
+            name = "full-accounts",
+            description = "Print the accounts that have passed their caps, and in which window.")
+    public static final class FullAccounts extends Export {
+        FullAccounts() {
+            super(WindowReader.Export.FULL_ACCOUNTS);
+        }
+    }
+
     @Command(name = "splits", description = "Print the labels that a window's retractions changed beyond its merges.")
     public static final class Splits extends Export {
         Splits() {
@@ -334,8 +355,15 @@ public final class ReadCommands {
         @Option(names = "--kind", paramLabel = "KIND", description = "Only the account's links of this kind.")
         private @Nullable String kind;
 
+        private boolean mayNotBind;
+
         Links() {
             super(WindowReader.Export.LINKS);
+        }
+
+        @Override
+        void checkArguments(WindlassClient client, WindowReader window) {
+            mayNotBind = id != null && !client.status().allLinksBind();
         }
 
         @Override
@@ -357,15 +385,17 @@ public final class ReadCommands {
             if (kind != null && page.links().isEmpty() && page.next() == null) {
                 err().println("This account has no link of the kind " + Excerpts.quote(kind));
             }
-            row("src", "dst", "time", "kind", "last_time");
+            row(withLastIf(mayNotBind, new Object[] {"src", "dst", "time", "kind", "last_time", "binds"}));
             while (true) {
                 page.links()
-                        .forEach(link -> row(
-                                link.src(),
-                                link.dst(),
-                                Times.spell(link.time()),
-                                link.kind(),
-                                link.lastTime() == null ? null : Times.spell(link.lastTime())));
+                        .forEach(link -> row(withLastIf(mayNotBind, new Object[] {
+                            link.src(),
+                            link.dst(),
+                            Times.spell(link.time()),
+                            link.kind(),
+                            link.lastTime() == null ? null : Times.spell(link.lastTime()),
+                            link.binds()
+                        })));
                 if (page.next() == null || System.out.checkError()) {
                     return;
                 }

@@ -28,6 +28,14 @@ public final class StatusCommand extends RemoteCommand {
         if (status.replaying()) {
             print("replaying", status.awaitingSenders() ? "waiting for 'windlass replay'" : "until 'windlass go-live'");
         }
+        if (status.bindKinds() != null) {
+            print(
+                    "kinds that bind",
+                    status.bindKinds().stream()
+                            .map(kind -> kind.isEmpty() ? "(no kind)" : kind)
+                            .collect(Collectors.joining(", ")));
+        }
+        status.caps().forEach((prefix, cap) -> print("cap", prefix + "=" + cap));
         print("published", Objects.toString(status.published(), "none known"));
         status.behind()
                 .filter(Duration::isPositive)

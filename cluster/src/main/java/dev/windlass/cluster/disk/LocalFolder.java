@@ -16,7 +16,7 @@ import java.nio.file.Path;
 import java.util.List;
 
 /** A {@link Folder} that is a directory, which comes into being with its first file. */
-final class LocalFolder implements Folder {
+public final class LocalFolder implements Folder {
     /** The JDK passes heap memory through a direct buffer of the same size, and keeps that for the thread. */
     private static final int MAX_TRANSFER_BYTES = 256 << 10;
 
@@ -32,6 +32,11 @@ final class LocalFolder implements Folder {
     @FunctionalInterface
     private interface Call<T> {
         T call() throws IOException;
+    }
+
+    /** Creates one that may fill its disk. */
+    public LocalFolder(Path directory) {
+        this(directory, () -> {});
     }
 
     LocalFolder(Path directory, Action requireRoom) {

@@ -104,9 +104,8 @@ public final class Contraction implements Job {
             throw new IllegalArgumentException("Links cannot expire with --link-store off");
         }
         BindingRules rules = BindingRules.of(flow);
-        if (!keepsLinks && rules.isRestricted()) {
-            throw new IllegalArgumentException(
-                    "--bind-kinds and --cap need the link store, which --link-store off leaves out");
+        if (!keepsLinks && rules.hasCaps()) {
+            throw new IllegalArgumentException("Neighbours cannot be counted for caps with --link-store off");
         }
         if (rules.hasCaps()) {
             Gate.declareIn(flow);

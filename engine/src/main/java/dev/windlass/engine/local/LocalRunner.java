@@ -40,6 +40,7 @@ import java.util.NavigableMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -66,11 +67,17 @@ public final class LocalRunner implements AutoCloseable {
     private record PassInput(List<List<Rows>> byPartition, boolean isLast) {}
 
     public LocalRunner(JobPlan job, Options options) {
+        this(job, options, _ -> Folder.NONE);
+    }
+
+    /** {@code folders} gives each partition its place for {@link #mergeSets}. */
+    public LocalRunner(JobPlan job, Options options, IntFunction<Folder> folders) {
         this.catalog = Catalog.of(job);
         this.options = options;
         PagePool pool = new PagePool(PagePool.DEFAULT_PAGE_BYTES, options.pageBytes(), this::allocate);
         this.states = IntStream.range(0, options.partitions())
-                .mapToObj(partition -> new CarriedState(job, partition, options.partitions(), pool, Folder.NONE))
+                .mapToObj(partition ->
+                        new CarriedState(job, partition, options.partitions(), pool, folders.apply(partition)))
                 .toList();
         totals.put(Long.MIN_VALUE, catalog.identities());
     }
@@ -94,20 +101,27 @@ public final class LocalRunner implements AutoCloseable {
         if (passes.size() > (catalog.job().isIncremental() ? LoopContext.MAX_PASSES : 1)) {
             throw new IllegalArgumentException("The job cannot run a window in " + passes.size() + " passes");
         }
+        return runInPasses(window, passes.iterator(), isOrdered);
+    }
+
+    /** Like {@link #runInPasses(long, List, Predicate)}, and takes each pass's input only when that begins. The job must allow as many. */
+    public WindowRun runInPasses(long window, Iterator<List<Rows>> passes, Predicate<Rows> isOrdered) {
         requireNext(window);
         WindowRun run = new WindowRun(0, 0, new long[states.size()]);
         try {
             int pass = 0;
             windowUsedCache = false;
-            for (int index = 0; index < Math.max(1, passes.size()) || awaitsClose(window, pass); index++) {
-                List<Rows> batches = index < passes.size() ? passes.get(index) : List.of();
+            boolean awaitsClose = false;
+            do {
+                List<Rows> batches = passes.hasNext() ? passes.next() : List.of();
                 long records = batches.stream().mapToLong(Rows::size).sum();
-                if (records > 0 || index >= Math.max(1, passes.size()) || isAwake(window)) {
-                    var input = new PassInput(deal(batches, isOrdered), /* isLast= */ index + 1 >= passes.size());
+                if (records > 0 || awaitsClose || isAwake(window)) {
+                    var input = new PassInput(deal(batches, isOrdered), /* isLast= */ !passes.hasNext());
                     run = runLoop(window, pass++, input, Collections.emptySortedMap(), threadsFor(records))
                             .getFirst();
                 }
-            }
+                awaitsClose = !passes.hasNext() && awaitsClose(window, pass);
+            } while (passes.hasNext() || awaitsClose);
         } catch (EngineException e) {
             rollBack();
             throw e;
@@ -152,6 +166,22 @@ public final class LocalRunner implements AutoCloseable {
         return runs;
     }
 
+    /**
+     * Merges the runs of the job's sets, as a cluster does in the background. A job that reads them gets ever slower without that.
+     *
+     * @throws java.io.UncheckedIOException if the folders refuse the result
+     */
+    public void mergeSets() {
+        states.parallelStream().forEach(state -> {
+            state.sets().forgetTimesBefore(latestWindow);
+            boolean hasMerged;
+            do {
+                hasMerged = state.sets().mergeSome(latestWindow, _ -> true);
+            } while (hasMerged);
+            state.sets().deleteUnused();
+        });
+    }
+
     /** Sets the room that later passes are told they have. */
     public void setSpare(PassHeadroom next) {
         spare = next;
@@ -166,7 +196,9 @@ public final class LocalRunner implements AutoCloseable {
                 if (latest == null) {
                     throw EngineException.noLongerKept(window);
                 }
-                return latest.getValue()[catalog.numberOf(total)];
+                // A cluster too gives the identity of a total that the job has not declared.
+                Integer number = catalog.aggregateNumbers().get(total.name());
+                return number == null ? total.identity() : latest.getValue()[number];
             }
 
             @Override

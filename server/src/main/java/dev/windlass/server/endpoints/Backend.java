@@ -30,7 +30,9 @@ import dev.windlass.text.Numbers;
 import dev.windlass.text.Times;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -140,6 +142,15 @@ public final class Backend {
 
     ClusterSettings stored() {
         return onceStarted(stored);
+    }
+
+    /** Returns the fields that the job adds to the status, which are not known while the node starts. */
+    Map<String, @Nullable Object> statusOfServices() {
+        Map<String, @Nullable Object> fields = new LinkedHashMap<>();
+        if (stored != null) {
+            services().forEach(service -> fields.putAll(service.status()));
+        }
+        return fields;
     }
 
     List<String> settingWarnings() {

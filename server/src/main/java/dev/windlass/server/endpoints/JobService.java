@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.ServiceLoader;
+import org.jspecify.annotations.Nullable;
 
 /** What a job adds to a node. One that lacks this takes records at /v1/records, and is read at /v1/stores. */
 public interface JobService {
@@ -29,6 +30,11 @@ public interface JobService {
 
     /** Returns the fields that it adds to the description of a published window. */
     default Map<String, Long> describe(long window) {
+        return Map.of();
+    }
+
+    /** Returns the fields that it adds to the status. It is not asked before the node has its cluster's settings. */
+    default Map<String, @Nullable Object> status() {
         return Map.of();
     }
 

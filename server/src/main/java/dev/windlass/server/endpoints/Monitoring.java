@@ -3,6 +3,7 @@ package dev.windlass.server.endpoints;
 import static dev.windlass.server.endpoints.Routes.get;
 import static dev.windlass.server.http.Access.ANY_ROLE;
 
+import com.fasterxml.jackson.annotation.JsonAnyGetter;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.windlass.cluster.KnownNodes;
 import dev.windlass.cluster.NodeAddress;
@@ -25,6 +26,7 @@ import dev.windlass.server.metrics.Metrics;
 import dev.windlass.server.security.CertificateExpiry;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.regex.Matcher;
@@ -91,7 +93,8 @@ record Monitoring(Backend backend) {
             long heapUsedBytes,
             long heapMaxBytes,
             List<Member> nodes,
-            List<ShownFailure> failures) {}
+            List<ShownFailure> failures,
+            @JsonAnyGetter Map<String, @Nullable Object> ofTheJob) {}
 
     record Budget(
             Resource resource,
@@ -243,7 +246,8 @@ record Monitoring(Backend backend) {
                 runtime.totalMemory() - runtime.freeMemory(),
                 runtime.maxMemory(),
                 cluster.nodes().stream().flatMap(this::member).toList(),
-                cluster.failures().reversed().stream().map(ShownFailure::new).toList()));
+                cluster.failures().reversed().stream().map(ShownFailure::new).toList(),
+                backend.statusOfServices()));
     }
 
     void metrics(Call call, Reply reply) throws IOException {

@@ -30,6 +30,9 @@ public record JobSpec(String name, String jar, SortedMap<String, String> paramet
     /** Counts the ways in which the API has laid out a loop's state. A loop that was saved in another starts again. */
     private static final int LOOP_STATE_VERSION = 2;
 
+    /** The same for the state and the messages of the built-in jobs' loops. It was 0 up to release 0.6.0. */
+    private static final int BUILT_IN_LOOP_VERSION = 1;
+
     private static final SequencedMap<String, BuiltInJobs> BUILT_IN = new LinkedHashMap<>();
 
     static {
@@ -80,7 +83,7 @@ public record JobSpec(String name, String jar, SortedMap<String, String> paramet
             JobJars jars = new JobJars(jar);
             JobPlan plan = JobPlan.of(job != null ? job : instantiate(jars), parameters);
             if (builtIn().isPresent()) {
-                return plan;
+                return new JobPlan(plan.input(), plan.stages(), plan.declarations(), BUILT_IN_LOOP_VERSION);
             }
             if (!(plan.input() instanceof SourceFormat)) {
                 throw new IllegalArgumentException("Its input must come from source(Class), so that it has columns");

@@ -210,6 +210,9 @@ public record Settings(
     public void requireCompatibleWith(Settings created) {
         requireSame("--nodes", created.nodes, nodes);
         requireSame(TagPrefixOption.NAME, TagPrefixOption.of(created.job), TagPrefixOption.of(job));
+        BindingOptions.of(created.job)
+                .forEach((option, value) ->
+                        requireSame(option, value, BindingOptions.of(job).getOrDefault(option, "")));
         if (lacksLinkStore() && !created.lacksLinkStore()) {
             throw new CommandFailure("This cluster has --link-store on, which cannot be turned off");
         }

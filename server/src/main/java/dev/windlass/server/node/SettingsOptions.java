@@ -101,6 +101,9 @@ public final class SettingsOptions {
     private TagPrefixOption tagPrefixes = new TagPrefixOption();
 
     @Mixin
+    private BindingOptions binding = new BindingOptions();
+
+    @Mixin
     private ExpiryOptions expiry = new ExpiryOptions();
 
     @Option(
@@ -172,7 +175,8 @@ public final class SettingsOptions {
         Settings base = defaults(backup, nodes);
         Settings own = checked(over(base, nodes));
         List<String> decided = own.job().builtIn().isPresent()
-                ? List.of(Choice.LINK_STORE, TagPrefixOption.CHOICE)
+                ? Stream.concat(Stream.of(Choice.LINK_STORE, TagPrefixOption.CHOICE), BindingOptions.CHOICES.stream())
+                        .toList()
                 : List.of(Choice.JAR);
         List<Choice> undone = Choice.between(own, base).stream()
                 .filter(choice -> !decided.contains(choice.option()))
@@ -214,7 +218,10 @@ public final class SettingsOptions {
                 requireNonNullElse(maxRetryWait, base.maxRetryWait()),
                 requireNonNullElse(clock, base.clock()),
                 withLinkStore(
-                        expiry.over(tagPrefixes.over(given, jobOptions.parameters()), jobOptions.parameters()), base),
+                        expiry.over(
+                                tagPrefixes.over(binding.over(given, jobOptions.parameters()), jobOptions.parameters()),
+                                jobOptions.parameters()),
+                        base),
                 jobOptions.maxSupersteps(base.maxSupersteps()),
                 requireNonNullElse(futureWindows, base.futureWindows()),
                 keptWindows,
@@ -236,6 +243,7 @@ public final class SettingsOptions {
 
     private static Settings checked(Settings settings) {
         var _ = settings.forEngine();
+        BindingOptions.requireLinkStore(settings);
         return settings;
     }
 }

@@ -117,8 +117,11 @@ record AccountLinks(Backend backend, Components components) {
                         .writeStringProperty("dst", link.neighbour().toString())
                         .writeStringProperty("kind", link.kind())
                         .writeNumberProperty("time", link.time())
-                        .writePOJOProperty("last_time", link.lastTime())
-                        .writeEndObject();
+                        .writePOJOProperty("last_time", link.lastTime());
+                if (!link.binds()) {
+                    json.writeBooleanProperty("binds", false);
+                }
+                json.writeEndObject();
             }
             left -= slice.links().size();
             if (left == 0 || slice.next() == null) {

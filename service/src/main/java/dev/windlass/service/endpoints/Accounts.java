@@ -227,5 +227,8 @@ record Accounts(Backend backend, Components components) {
                 .writeObjectPropertyStart("tags");
         tagged.tags().get(i).forEach(json::writeNumberProperty);
         json.writeEndObject();
+        if (tagged.full().get(i)) {
+            json.writeBooleanProperty("full", true);
+        }
     }
 }

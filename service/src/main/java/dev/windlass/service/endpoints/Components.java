@@ -4,6 +4,7 @@ import dev.windlass.api.Rows;
 import dev.windlass.components.ComponentsJob;
 import dev.windlass.components.common.LabelQueries;
 import dev.windlass.components.contraction.Contraction;
+import dev.windlass.components.contraction.caps.BindingRules;
 import dev.windlass.components.contraction.removal.RetractionReader;
 import dev.windlass.components.contraction.split.Rebuild;
 import dev.windlass.components.link.RowType;
@@ -21,6 +22,7 @@ import dev.windlass.server.http.Problem;
 import dev.windlass.server.http.Route;
 import dev.windlass.service.lists.NotOwnerException;
 import dev.windlass.service.lists.WatchlistSweeper;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -106,6 +108,15 @@ public final class Components implements JobService {
                 reader.map(ComponentsReader::accounts).orElse(0L),
                 "components",
                 reader.map(ComponentsReader::components).orElse(0L));
+    }
+
+    @Override
+    public Map<String, @Nullable Object> status() {
+        BindingRules rules = job().isPresent() ? BindingRules.of(backend.job().parameters()) : BindingRules.NONE;
+        Map<String, @Nullable Object> fields = new LinkedHashMap<>();
+        fields.put("bind_kinds", rules.kinds().isEmpty() ? null : rules.kinds());
+        fields.put("caps", rules.caps());
+        return fields;
     }
 
     @Override

@@ -3,9 +3,12 @@ package dev.windlass.service.endpoints;
 import static dev.windlass.server.endpoints.Routes.get;
 import static dev.windlass.server.http.Access.READ;
 
+import dev.windlass.api.PublishedWindow;
 import dev.windlass.api.Rows;
+import dev.windlass.components.contraction.Contraction;
 import dev.windlass.components.read.ComponentsReader;
 import dev.windlass.components.read.Labels;
+import dev.windlass.components.read.LinkReader;
 import dev.windlass.components.read.RingReader;
 import dev.windlass.components.read.TaggedLabels;
 import dev.windlass.engine.EngineException;
@@ -23,8 +26,10 @@ import dev.windlass.server.http.Call;
 import dev.windlass.server.http.Problem;
 import dev.windlass.server.http.Reply;
 import dev.windlass.server.http.Route;
+import dev.windlass.text.CsvWriter;
 import dev.windlass.text.Numbers;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
@@ -45,6 +50,8 @@ record Exports(Backend backend, Components components) {
     List<Route> routes(Lanes lanes) {
         return List.of(
                 get("/v1/labels", READ, lanes.exports(), this::labels).takingWindow("part", "of", "format"),
+                get("/v1/full-accounts", READ, lanes.exports(), this::fullAccounts)
+                        .takingWindow(),
                 get("/v1/windows/{window}/links", READ, lanes.exports(), this::links)
                         .takingWindow(),
                 get("/v1/accepted-links", READ, lanes.exports(), this::linksSoFar)
@@ -138,6 +145,23 @@ record Exports(Backend backend, Components components) {
         Iterator<Labels> pages = components.ringReader(window).splits();
         try (Engine.Seat _ = Exporting.begin(backend, call, Exporting.PAGE_BYTES)) {
             LabelsCsv.writeSplits(pages, Exporting.csvOf(window, reply));
+        }
+    }
+
+    /** A cluster that keeps no links has no caps, and so no rows. */
+    private void fullAccounts(Call call, Reply reply) {
+        components.requireJob();
+        long window = backend.windowFor(call);
+        PublishedWindow published = backend.engine().open(window);
+        Iterator<List<LinkReader.FullAccount>> pages = Contraction.keepsLinks(backend.plan())
+                ? Contraction.linkReader(published).fullAccounts()
+                : Collections.emptyIterator();
+        try (Engine.Seat _ = Exporting.begin(backend, call, Exporting.PAGE_BYTES)) {
+            CsvWriter csv = new CsvWriter(Exporting.csvOf(window, reply));
+            csv.row("account", "window");
+            pages.forEachRemaining(
+                    page -> page.forEach(full -> csv.row(full.account().toString(), Long.toString(full.window()))));
+            csv.flush();
         }
     }
 

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The kinds of link that may bind, and the caps on the neighbours of ids. A cluster keeps those that it was made with. */
 public final class BindingRules {
@@ -55,7 +56,7 @@ public final class BindingRules {
         this.kinds.forEach(LinkRows::kindOf);
         capRules.forEach(this::addCap);
         if (this.kinds.size() > MAX_RULES || caps.size() > MAX_RULES) {
-            throw new IllegalArgumentException("a cluster takes at most " + MAX_RULES + " kinds, and as many caps");
+            throw new IllegalArgumentException("A cluster takes at most " + MAX_RULES + " kinds, and as many caps");
         }
         List<Map.Entry<String, Integer>> longestFirst = caps.entrySet().stream()
                 .filter(cap -> !cap.getKey().equals(ALL_OTHERS))
@@ -71,8 +72,12 @@ public final class BindingRules {
 
     public static BindingRules of(Dataflow flow) {
         return new BindingRules(
-                flow.parameter(KINDS, BindingRules::listIn).orElse(List.of()),
-                flow.parameter(CAPS, BindingRules::listIn).orElse(List.of()));
+                listIn(flow.parameter(KINDS).orElse(null)),
+                listIn(flow.parameter(CAPS).orElse(null)));
+    }
+
+    public static BindingRules of(Map<String, String> parameters) {
+        return new BindingRules(listIn(parameters.get(KINDS)), listIn(parameters.get(CAPS)));
     }
 
     /** Returns the kinds that may bind, in order, or none if all may. */
@@ -133,23 +138,25 @@ public final class BindingRules {
         int sign = rule.lastIndexOf('=');
         String number = rule.substring(sign + 1);
         if (sign <= 0 || !number.matches("[0-9]{1,9}")) {
-            throw new IllegalArgumentException("a cap must be PREFIX=N, as in device:=10, and not '" + rule + "'");
+            throw new IllegalArgumentException("A cap must be PREFIX=N, as in device:=10, and not '" + rule + "'");
         }
         String prefix = rule.substring(0, sign);
         AccountId.parse(prefix);
         int cap = Integer.parseInt(number);
         if (cap > MAX_CAP) {
-            throw new IllegalArgumentException("a cap must be from 0 to " + MAX_CAP + ", and not " + cap);
+            throw new IllegalArgumentException("A cap must be from 0 to " + MAX_CAP + ", and not " + cap);
         }
         if (caps.getOrDefault(prefix, cap) != cap) {
-            throw new IllegalArgumentException("the prefix '" + prefix + "' has two caps");
+            throw new IllegalArgumentException("The prefix '" + prefix + "' has two caps");
         }
         caps.put(prefix, cap);
     }
 
-    private static List<String> listIn(String parameter) {
-        return Arrays.stream(parameter.split(",", -1))
-                .map(PercentEscapes::decode)
-                .toList();
+    private static List<String> listIn(@Nullable String parameter) {
+        return parameter == null
+                ? List.of()
+                : Arrays.stream(parameter.split(",", -1))
+                        .map(PercentEscapes::decode)
+                        .toList();
     }
 }

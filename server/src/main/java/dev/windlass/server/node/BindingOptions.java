@@ -1,0 +1,141 @@
+package dev.windlass.server.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.windlass.server.jobs.JobSpec;
+import dev.windlass.text.Excerpts;
+import dev.windlass.text.Prefixes;
+import java.net.URLDecoder;
+import java.net.URLEncoder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** Which links make rings. These are parameters of the job, which checks them, so a backup has them too. */
+public final class BindingOptions {
+    private static final String KINDS = "--bind-kinds";
+    private static final String CAP = "--cap";
+    private static final String KINDS_PARAMETER = "bind-kinds";
+    private static final String CAPS_PARAMETER = "caps";
+
+    /** The {@link Choice}s that they make. */
+    static final List<String> CHOICES = List.of(Choice.PARAMETER + KINDS_PARAMETER, Choice.PARAMETER + CAPS_PARAMETER);
+
+    private static final Pattern BETWEEN_KINDS = Pattern.compile("(?<!\\\\),");
+
+    /** A space or quotes around it would give a kind that no link has, and so would a wildcard. */
+    private static final Pattern MISTYPED_KIND = Pattern.compile("^[\\s'\"]|[\\s'\"]$|^\\*$");
+
+    @Option(
+            names = KINDS,
+            paramLabel = "K[,K...]",
+            description =
+                    "Only links of these kinds make rings. An empty K is links without a kind. Fixed. Default: all.")
+    private List<String> kindLists = new ArrayList<>();
+
+    @Option(
+            names = CAP,
+            paramLabel = "PREFIX=N",
+            description = "Once an id that starts so has over N neighbours, its new links make no rings."
+                    + " * is all other ids. May be repeated. Fixed.")
+    private List<String> caps = new ArrayList<>();
+
+    public boolean hasCaps() {
+        return !caps.isEmpty();
+    }
+
+    public boolean areGiven() {
+        return hasCaps() || !kindLists.isEmpty();
+    }
+
+    /** Returns a job with these options, or throws an {@link IllegalArgumentException}. */
+    public JobSpec over(JobSpec job, Map<String, @Nullable String> alsoGiven) {
+        if (!areGiven()) {
+            return job;
+        }
+        if (!job.name().equals(JobSpec.usual().name())) {
+            throw new IllegalArgumentException("%s and %s need the job %s, and not %s"
+                    .formatted(KINDS, CAP, JobSpec.usual().name(), job.name()));
+        }
+        SortedMap<String, String> parameters = new TreeMap<>(job.parameters());
+        if (!kindLists.isEmpty()) {
+            requireNotGiven(KINDS, KINDS_PARAMETER, alsoGiven);
+            parameters.put(KINDS_PARAMETER, encode(kindLists.stream().flatMap(BindingOptions::kindsIn)));
+        }
+        if (hasCaps()) {
+            requireNotGiven(CAP, CAPS_PARAMETER, alsoGiven);
+            parameters.put(CAPS_PARAMETER, encode(caps.stream().map(BindingOptions::plainCap)));
+        }
+        return new JobSpec(job.name(), job.jar(), parameters);
+    }
+
+    /** Returns what a job has for each of the two options, in words. */
+    static SortedMap<String, String> of(JobSpec job) {
+        return new TreeMap<>(
+                Map.of(KINDS, inWords(job, KINDS_PARAMETER, "(all)"), CAP, inWords(job, CAPS_PARAMETER, "(none)")));
+    }
+
+    /** Throws an {@link IllegalArgumentException} for a cluster that could not tell which of its links bind. */
+    static void requireLinkStore(Settings settings) {
+        Map<String, String> parameters = settings.job().parameters();
+        if (settings.lacksLinkStore()
+                && (parameters.containsKey(KINDS_PARAMETER) || parameters.containsKey(CAPS_PARAMETER))) {
+            throw new IllegalArgumentException("%s and %s cannot be used with --link-store off".formatted(KINDS, CAP));
+        }
+    }
+
+    private static String inWords(JobSpec job, String parameter, String otherwise) {
+        String value = job.builtIn().isPresent() ? job.parameters().get(parameter) : null;
+        return value == null
+                ? otherwise
+                : "'" + URLDecoder.decode(value.replace("+", "%2B").replace("%2C", "\\,"), UTF_8) + "'";
+    }
+
+    private static void requireNotGiven(String option, String parameter, Map<String, @Nullable String> alsoGiven) {
+        if (alsoGiven.containsKey(parameter)) {
+            throw new IllegalArgumentException(
+                    "Give %s or %s, not both".formatted(option, Choice.PARAMETER + parameter));
+        }
+    }
+
+    private static Stream<String> kindsIn(String list) {
+        List<String> kinds = Arrays.stream(BETWEEN_KINDS.split(list, -1))
+                .map(kind -> kind.replace("\\,", ","))
+                .toList();
+        if (kinds.stream().anyMatch(kind -> MISTYPED_KIND.matcher(kind).find())) {
+            throw new IllegalArgumentException(
+                    "%s takes kinds with only commas between them, as in card,device, and not %s. Leave it out for all kinds"
+                            .formatted(KINDS, Excerpts.quote(list)));
+        }
+        return kinds.stream();
+    }
+
+    /** Spells the number in one way, since nodes and backups compare the text. */
+    private static String plainCap(String rule) {
+        int sign = rule.lastIndexOf('=');
+        if (sign <= 0 || !rule.substring(sign + 1).matches("[0-9]{1,9}")) {
+            throw new IllegalArgumentException(
+                    "%s takes one PREFIX=N, as in device:=10, and not %s".formatted(CAP, Excerpts.quote(rule)));
+        }
+        Prefixes.requireOne(CAP, rule);
+        return rule.substring(0, sign + 1) + Integer.parseInt(rule.substring(sign + 1));
+    }
+
+    private static String encode(Stream<String> values) {
+        return values.distinct()
+                .sorted()
+                .map(value -> URLEncoder.encode(value, UTF_8)
+                        .replace("+", "%20")
+                        .replace("%3D", "=")
+                        .replace("%3A", ":"))
+                .collect(Collectors.joining(","));
+    }
+}
