@@ -1,5 +1,6 @@
 package dev.windlass.checker;
 
+import dev.windlass.checker.history.BindingRules;
 import dev.windlass.checker.history.ReadKind;
 import dev.windlass.checker.history.Run;
 import dev.windlass.checker.traffic.Traffic;
@@ -7,7 +8,11 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 
 /** The options of every command that records a history. */
@@ -71,6 +76,25 @@ final class LoadOptions {
     @Option(names = "--plain", description = "On the wall clock, sends plain batches and not as named writers.")
     boolean plain;
 
+    @Option(
+            names = "--bind-kinds",
+            paramLabel = "K[,K...]",
+            showDefaultValue = Visibility.NEVER,
+            description = "The cluster's kinds that bind. Links have card, device, transfer or none.")
+    @Nullable
+    String bindKinds;
+
+    @Option(
+            names = "--cap",
+            paramLabel = "PREFIX=N",
+            showDefaultValue = Visibility.NEVER,
+            description = "One of the cluster's caps. Ids are integers, or start with card:. May be repeated.")
+    Map<String, Integer> caps = new TreeMap<>();
+
+    BindingRules binding() {
+        return new BindingRules(bindKinds == null ? List.of() : List.of(bindKinds.split(",", -1)), caps);
+    }
+
     boolean usesWriters() {
         return clock == Run.Clock.WALL && !plain;
     }
@@ -87,6 +111,9 @@ final class LoadOptions {
     Run run(List<URI> urls) {
         Set<ReadKind> reads = EnumSet.allOf(ReadKind.class);
         reads.removeAll(skippedReads);
-        return new Run(new Traffic(seed, window.toMillis(), grace.toMillis()), clock, urls, reads);
+        if (caps.isEmpty()) {
+            reads.remove(ReadKind.FULL_ACCOUNTS);
+        }
+        return new Run(new Traffic(seed, window.toMillis(), grace.toMillis()), clock, urls, reads, binding());
     }
 }

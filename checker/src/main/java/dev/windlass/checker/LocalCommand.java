@@ -102,6 +102,7 @@ final class LocalCommand implements Callable<Integer> {
                 "--window=" + load.window.toMillis() + "ms",
                 "--grace=" + load.grace.toMillis() + "ms",
                 "--clock=" + load.clock.ofCluster());
+        start.addAll(load.binding().options());
         if (load.usesWriters()) {
             // The waits for plain senders would hide a broken promise to writers.
             start.add("--max-retry-wait=0s");

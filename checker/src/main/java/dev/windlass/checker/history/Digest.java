@@ -17,6 +17,10 @@ public record Digest(long rows, long sum) {
         return hash(hash(hash(oldLabel) + label) + size);
     }
 
+    public static long full(int account, long window) {
+        return hash(hash(account) + window);
+    }
+
     /** Hashes a split as a merge of no size, which there cannot be. */
     public static long split(int account, int label) {
         return merge(account, label, 0);

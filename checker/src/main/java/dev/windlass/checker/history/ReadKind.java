@@ -7,6 +7,7 @@ public enum ReadKind {
     LOOKUP,
     LABELS,
     LINKS,
+    FULL_ACCOUNTS,
     OWN_LINKS,
     MEMBERS,
     TOP,

@@ -29,7 +29,12 @@ public sealed interface Result {
     /** The merges and the splits of a window that refused to give its merges alone. */
     record Relabelled(Labelled merges, int[] splitAccounts, int[] splitLabels) implements Result {}
 
-    record Labelled(int[] accounts, int[] labels, long[] sizes) implements Result {}
+    /** {@code full} lists the accounts that a lookup has called so. It is null for rows that cannot tell. */
+    record Labelled(int[] accounts, int[] labels, long[] sizes, int @Nullable [] full) implements Result {
+        public Labelled(int[] accounts, int[] labels, long[] sizes) {
+            this(accounts, labels, sizes, null);
+        }
+    }
 
     /** An export that ended as if whole. */
     record Export(Digest digest) implements Result {}
@@ -50,7 +55,13 @@ public sealed interface Result {
             int neighbour,
             String kind,
             long firstMs,
-            @Nullable Long lastMs) {
+            @Nullable Long lastMs,
+            @Nullable Boolean binds) {
+        /** For a link of which the reply does not say that it does not bind. */
+        public Sighted(int neighbour, String kind, long firstMs, @Nullable Long lastMs) {
+            this(neighbour, kind, firstMs, lastMs, null);
+        }
+
         public boolean matches(@Nullable String wantedKind) {
             return wantedKind == null || wantedKind.equals(kind);
         }

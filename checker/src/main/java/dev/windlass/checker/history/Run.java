@@ -3,10 +3,20 @@ package dev.windlass.checker.history;
 import dev.windlass.checker.traffic.Traffic;
 import java.net.URI;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 
 /** The settings that a history cannot be read without. */
-public record Run(Traffic traffic, Clock clock, List<URI> urls, Set<ReadKind> reads) {
+public record Run(Traffic traffic, Clock clock, List<URI> urls, Set<ReadKind> reads, BindingRules binding) {
+    /** A history of an earlier format has no rules. */
+    public Run {
+        binding = Objects.requireNonNullElse(binding, BindingRules.NONE);
+    }
+
+    public Run(Traffic traffic, Clock clock, List<URI> urls, Set<ReadKind> reads) {
+        this(traffic, clock, urls, reads, BindingRules.NONE);
+    }
+
     public enum Clock {
         WALL,
         MANUAL,

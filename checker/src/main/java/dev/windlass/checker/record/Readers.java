@@ -29,7 +29,8 @@ final class Readers {
             ReadKind.PATH,
             ReadKind.HISTORY,
             ReadKind.TAGS);
-    static final Set<ReadKind> EXPORTS = EnumSet.of(ReadKind.LABELS, ReadKind.LINKS, ReadKind.MERGES, ReadKind.BUSIEST);
+    static final Set<ReadKind> EXPORTS =
+            EnumSet.of(ReadKind.LABELS, ReadKind.LINKS, ReadKind.MERGES, ReadKind.BUSIEST, ReadKind.FULL_ACCOUNTS);
 
     /** Windows read side by side, so that reading every one keeps up with the writers. */
     private static final int AUDIT_LANES = 4;

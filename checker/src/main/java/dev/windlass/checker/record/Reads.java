@@ -60,6 +60,12 @@ final class Reads {
             case LABELS -> labels(at);
             case LINKS ->
                 export(windowPath + "/links", reply -> new Answer(window, new Result.Export(Replies.links(reply))));
+            case FULL_ACCOUNTS ->
+                export(
+                        "/v1/full-accounts?" + at,
+                        reply -> new Answer(
+                                Long.valueOf(reply.header("Windlass-Window")),
+                                new Result.Export(Replies.fullAccounts(reply))));
             case MERGES -> export(windowPath + "/merges", reply -> new Answer(window, changes(windowPath, reply)));
             case MEMBERS -> members(at);
             case OWN_LINKS -> ownLinks(at);

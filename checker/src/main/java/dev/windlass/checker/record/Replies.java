@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
@@ -50,7 +51,12 @@ final class Replies {
             labels[i] = account(rows.get(i).required("label"));
             sizes[i] = number(rows.get(i), "size");
         }
-        return new Result.Labelled(asked, labels, sizes);
+        int[] full = IntStream.range(0, asked.length)
+                .filter(i -> rows.get(i).has("full"))
+                .map(i -> asked[i])
+                .toArray();
+        Reply.require(rows.stream().allMatch(row -> row.path("full").asBoolean(true)), "'full' is not left out");
+        return new Result.Labelled(asked, labels, sizes, full);
     }
 
     static Result.Ranked ranked(JsonNode json) {
@@ -77,11 +83,13 @@ final class Replies {
     private static Result.Sighted sighted(int account, JsonNode json) {
         Result.Hop link = hop(json);
         Reply.require(link.src() == account || link.dst() == account, "a link of other accounts");
+        Reply.require(!json.path("binds").asBoolean(false), "'binds' is not left out");
         return new Result.Sighted(
                 link.src() == account ? link.dst() : link.src(),
                 link.kind(),
                 link.timeMs(),
-                json.required("last_time").isNull() ? null : number(json, "last_time"));
+                json.required("last_time").isNull() ? null : number(json, "last_time"),
+                json.has("binds") ? Boolean.FALSE : null);
     }
 
     static Result path(int from, int to, JsonNode json) {
@@ -169,6 +177,13 @@ final class Replies {
                 reply,
                 List.of("account", "label"),
                 row -> Digest.labelled(Digest.member(Accounts.number(row.get(0))), Accounts.number(row.get(1))));
+    }
+
+    static Digest fullAccounts(Reply reply) throws IOException {
+        return export(
+                reply,
+                List.of("account", "window"),
+                row -> Digest.full(Accounts.number(row.get(0)), Long.parseLong(row.get(1))));
     }
 
     static Digest links(Reply reply) throws IOException {

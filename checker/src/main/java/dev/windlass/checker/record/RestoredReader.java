@@ -48,7 +48,7 @@ public final class RestoredReader {
     }
 
     private void readAndCarryOn(long backedUp) throws InterruptedException {
-        read(backedUp, EnumSet.of(ReadKind.LABELS, ReadKind.MERGES));
+        read(backedUp, EnumSet.of(ReadKind.LABELS, ReadKind.MERGES, ReadKind.FULL_ACCOUNTS));
 
         // The backup's deny-list may name accounts that the original had allowed again when it took the next links.
         if (!past.all(Event.Denial.class).isEmpty()) {

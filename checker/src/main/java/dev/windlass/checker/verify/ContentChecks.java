@@ -27,6 +27,7 @@ final class ContentChecks {
     private final OwnLinkChecks ownLinks;
     private final TagChecks tags;
     private final CitedLinks citedLinks = new CitedLinks();
+    private final Bindings bindings;
     private final Retractions retractions;
     private final boolean isRestored;
     /** Null unless retractions took effect in the window at hand. */
@@ -40,7 +41,9 @@ final class ContentChecks {
         this.retractions = retractions;
         this.history = history;
         this.violations = violations;
-        this.ownLinks = new OwnLinkChecks(violations);
+        this.bindings =
+                new Bindings(history.run().binding(), history.run().traffic().windowMs());
+        this.ownLinks = new OwnLinkChecks(violations, bindings);
         this.analyst = new AnalystChecks(history.run().traffic(), truth, violations);
         this.tags = new TagChecks(history, truth, violations);
     }
@@ -120,14 +123,16 @@ final class ContentChecks {
         linkCount = 0;
         linkHashes = 0;
         ledger.replay(window, (src, dst, timeMs, kind) -> {
-            long hash = Digest.link(src, dst, timeMs, kind);
-            citedLinks.add(src, dst, timeMs, hash);
+            bindings.add(src, dst, timeMs, kind);
             ownLinks.add(src, dst, timeMs, kind);
             retractions.add(src, dst, timeMs, kind);
             linkCount++;
-            linkHashes += hash;
+            linkHashes += Digest.link(src, dst, timeMs, kind);
         });
-        citedLinks.replayInto(truth);
+        // Neighbours are counted once the window's removals are made.
+        if (splits == null || !bindings.isRestricted()) {
+            joinAdded(window);
+        }
         if (splits != null) {
             replayWhatIsLeft(window);
             truth.compareWith(splits.before());
@@ -140,12 +145,22 @@ final class ContentChecks {
         truth.clear();
         citedLinks.clear();
         ownLinks.clear();
+        bindings.clear();
         retractions.replay(
                 window,
                 (src, dst, timeMs, kind) -> {
-                    citedLinks.add(src, dst, timeMs, Digest.link(src, dst, timeMs, kind));
+                    bindings.add(src, dst, timeMs, kind);
                     ownLinks.add(src, dst, timeMs, kind);
                 },
+                account -> truth.link(account, account));
+        joinAdded(window);
+        bindings.retainSeen(truth::isSeen);
+    }
+
+    private void joinAdded(long window) {
+        bindings.settle(
+                window,
+                (src, dst, timeMs, kind) -> citedLinks.add(src, dst, timeMs, Digest.link(src, dst, timeMs, kind)),
                 account -> truth.link(account, account));
         citedLinks.replayInto(truth);
     }
@@ -205,6 +220,10 @@ final class ContentChecks {
         for (int i = 0; i < rows.accounts().length; i++) {
             checkLabel(read, rows.accounts()[i], rows.labels()[i], rows.sizes()[i]);
         }
+        if (rows.full() != null) {
+            int[] full = Arrays.stream(rows.accounts()).filter(bindings::isFull).toArray();
+            expect(read, "full accounts", Arrays.toString(rows.full()), Arrays.toString(full));
+        }
     }
 
     private void checkLabel(Event.Read read, int account, int label, long size) {
@@ -220,6 +239,7 @@ final class ContentChecks {
     private void checkExport(Event.Read read, Digest digest) {
         switch (read.kind()) {
             case LINKS -> expect(Promise.EXACT_LINKS, read, "export", digest, new Digest(linkCount, linkHashes));
+            case FULL_ACCOUNTS -> expect(read, "export", digest, bindings.fullAccounts());
             case MERGES -> {
                 expect(read, "has splits", false, splits != null);
                 expect(read, "export", digest, truth.merges());

@@ -14,9 +14,11 @@ final class OwnLinkChecks {
     private record Distinct(int neighbour, String kind) {}
 
     private final Violations violations;
+    private final Bindings bindings;
     private final Int2ObjectMap<Map<Distinct, LongSummaryStatistics>> sightings = new Int2ObjectOpenHashMap<>();
 
-    OwnLinkChecks(Violations violations) {
+    OwnLinkChecks(Violations violations, Bindings bindings) {
+        this.bindings = bindings;
         this.violations = violations;
     }
 
@@ -48,6 +50,8 @@ final class OwnLinkChecks {
                         read,
                         link.firstMs() == times.getMin() && lastMs == times.getMax(),
                         link + " was seen from " + times.getMin() + " to " + times.getMax());
+                boolean binds = bindings.binds(listed.account(), link.neighbour(), link.kind());
+                require(read, binds == (link.binds() == null), link + (binds ? " binds" : " does not bind"));
             }
         }
         // Later pages name their window, which may no longer be the latest.

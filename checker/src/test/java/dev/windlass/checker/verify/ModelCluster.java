@@ -172,6 +172,7 @@ final class ModelCluster {
                         Arrays.stream(everyone)
                                 .mapToLong(a -> shard.apply(a).size(a))
                                 .toArray()));
+        results.put(ReadKind.FULL_ACCOUNTS, new Result.Export(new Digest(0, 0)));
         results.put(ReadKind.LINKS, export(links(window), Hop::hash));
         results.put(
                 ReadKind.LABELS,

@@ -7,6 +7,7 @@ import static dev.windlass.checker.verify.ModelCluster.dueMs;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import dev.windlass.checker.history.BindingRules;
 import dev.windlass.checker.history.Call;
 import dev.windlass.checker.history.Digest;
 import dev.windlass.checker.history.Event;
@@ -14,6 +15,7 @@ import dev.windlass.checker.history.History;
 import dev.windlass.checker.history.HistoryFile;
 import dev.windlass.checker.history.ReadKind;
 import dev.windlass.checker.history.Result;
+import dev.windlass.checker.history.Run;
 import dev.windlass.checker.history.Run.Clock;
 import dev.windlass.checker.traffic.Batch;
 import dev.windlass.checker.traffic.Listed;
@@ -58,6 +60,18 @@ class VerifierTest {
         assertThat(Report.total(report.links())).isEqualTo(46 * 200);
         assertThat(report.windows()).isEqualTo(6);
         assertThat(report.publishLag().worstUs()).isEqualTo(16_500);
+    }
+
+    @Test
+    void catchesAClusterThatIgnoresItsKindsOrItsCaps() {
+        Run run = RIGHT.run();
+        for (BindingRules rules : List.of(
+                new BindingRules(List.of("", "card"), Map.of()), new BindingRules(List.of(), Map.of("card:", 3)))) {
+            var history =
+                    new History(new Run(run.traffic(), run.clock(), run.urls(), run.reads(), rules), RIGHT.events());
+
+            assertThat(broken(history)).contains(Promise.EXACT_COMPONENTS);
+        }
     }
 
     @Test
