@@ -9,6 +9,7 @@ import dev.windlass.api.PublishedWindow;
 import dev.windlass.api.RowLimit;
 import dev.windlass.api.Rows;
 import dev.windlass.components.contraction.caps.BindingRules;
+import dev.windlass.components.contraction.heights.HeightKeeper;
 import dev.windlass.components.contraction.query.ForestReader;
 import dev.windlass.components.contraction.query.LinkPages;
 import dev.windlass.components.contraction.removal.Expiry;
@@ -116,6 +117,9 @@ public final class Contraction implements Job {
             flow.declare(Rejoining.LINKS, Finish.WAKE);
             Retractions.declareIn(flow);
             LinkPages.declareQueries(flow);
+            if (strategy.effort().byHeights()) {
+                HeightKeeper.declareIn(flow);
+            }
         }
         BiFunction<LoopContext, @Nullable Rows, ContractionLoop> loops = (context, copies) ->
                 new ContractionLoop(context, strategy, keepsLinks, prefixes, expiry, rules, copies);

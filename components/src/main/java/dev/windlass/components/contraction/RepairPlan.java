@@ -5,6 +5,8 @@ import dev.windlass.api.LoopContext;
 import dev.windlass.api.LoopPhase;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
+import dev.windlass.components.contraction.heights.HeightKeeper;
+import dev.windlass.components.contraction.heights.Proof;
 import dev.windlass.components.contraction.removal.Retractions;
 import dev.windlass.components.contraction.split.Instalments;
 import dev.windlass.components.contraction.split.Rebuild;
@@ -20,8 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The stages of one {@link Repair} of the live forest. One that is given up, or that leaves the forest untidy, starts a {@link Rebuild}. */
 final class RepairPlan implements Stages.Plan<Repair.Stage> {
-    static final Background.Track TRACK =
-            new Background.Track("repair", List.of(Repair.DECLARATIONS, Rejoining.DECLARATIONS, TagPass.CHANNELS));
+    static final Background.Track TRACK = new Background.Track(
+            "repair", List.of(Repair.DECLARATIONS, Proof.DECLARATIONS, Rejoining.DECLARATIONS, TagPass.CHANNELS));
     static final List<Repair.Stage> STAGES = List.of(Repair.Stage.values());
 
     private static final long IS_UNTIDY = Repair.NEXT_SIGNAL;
@@ -34,11 +36,16 @@ final class RepairPlan implements Stages.Plan<Repair.Stage> {
     /** Has a row if this partition wants a rebuild. */
     private final Rows untidy;
 
-    RepairPlan(LoopContext pass, LoopContext lasting, Strategy strategy, BooleanSupplier standsStill) {
+    RepairPlan(
+            LoopContext pass,
+            LoopContext lasting,
+            Strategy strategy,
+            BooleanSupplier standsStill,
+            @Nullable HeightKeeper heights) {
         this.pass = pass;
         this.strategy = strategy;
         this.standsStill = standsStill;
-        repair = new Repair(lasting, pass.window(), strategy.effort(), /* isLive= */ true);
+        repair = new Repair(lasting, pass.window(), strategy.effort(), /* isLive= */ true, heights);
         untidy = lasting.rows("untidy", 1);
     }
 

@@ -8,6 +8,8 @@ import dev.windlass.api.LoopContext;
 import dev.windlass.api.LoopPhase;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
+import dev.windlass.components.contraction.heights.HeightKeeper;
+import dev.windlass.components.contraction.heights.Heights;
 import dev.windlass.components.contraction.removal.Cut;
 import dev.windlass.components.contraction.removal.Marking;
 import dev.windlass.components.contraction.removal.Retractions;
@@ -94,6 +96,7 @@ final class RetractingPass implements Loop {
     private final Variables<Flag> flags;
     private final Removed removed;
     private final Marking marking;
+    private final @Nullable HeightKeeper heights;
     private final Background repair;
     private final RepairPlan repairPlan;
     private final Stages<Repair.Stage> repairStages;
@@ -110,8 +113,11 @@ final class RetractingPass implements Loop {
         flags = new Variables<>(context, "retracting-flags");
         removed = new Removed(context, strategy.effort());
         marking = new Marking(context, removed);
+        heights = strategy.effort().byHeights()
+                ? new HeightKeeper(context, strategy.effort().forFlood())
+                : null;
         repair = new Background(RepairPlan.TRACK, context);
-        repairPlan = new RepairPlan(context, repair.context(), strategy, () -> flags.is(Flag.HOLDS));
+        repairPlan = new RepairPlan(context, repair.context(), strategy, () -> flags.is(Flag.HOLDS), heights);
         repairStages = new Stages<>(repair.context(), RepairPlan.STAGES, repairPlan);
         links = new Stages<>(context, PassPlan.STAGES, new PassPlan(context, strategy, contraction));
         round = new Background(RebuildPlan.TRACK, context);
@@ -204,6 +210,9 @@ final class RetractingPass implements Loop {
             marking.finish(finish);
         }
         links.finish(finish);
+        if (heights != null) {
+            heights.finish(finish);
+        }
         if (!flags.is(Flag.LETS_REPAIR_WAIT)) {
             Register.REPAIR_WAITS.set(finish, repairStages.current() == Repair.Stage.WAITING ? 1 : 0);
             Register.REPAIR_LACKS_ROOM.set(finish, isRaised(finish, REPAIR_LACKS_ROOM) ? 1 : 0);
@@ -270,6 +279,9 @@ final class RetractingPass implements Loop {
                 && window > Register.REPAIR_WINDOW.get(finish) + WINDOWS_OF_YOUNG_REPAIR;
         finish.publish(Finish.WORK_AT_STAKE, isAtStake ? 1 : 0);
         Rebuild.publish(finish, window);
+        if (heights != null && RepairPlan.isAllowed(finish) && HeightKeeper.hasWork(finish)) {
+            finish.wakeAt(window);
+        }
         if (!Retractions.marked(finish).equals(Retractions.applied(finish))) {
             finish.wakeAt(
                     RepairPlan.isDue(finish) && Register.REPAIR_WAITS.get(finish) == 0 && !lacksRoom
@@ -318,8 +330,17 @@ final class RetractingPass implements Loop {
 
     private void advance(Superstep step) {
         Rebuild.Phase before = Rebuild.phase(step);
+        if (heights != null) {
+            heights.receive(step);
+        }
         advanceAll(step);
         Rebuild.Phase now = Rebuild.phase(step);
+        if (heights != null) {
+            if (now == Rebuild.Phase.IDLE && before != now) {
+                Heights.dropAll(step);
+            }
+            advanceFlood(step, heights);
+        }
         if (now != before && before != Rebuild.Phase.IDLE) {
             log(
                     step,
@@ -327,6 +348,20 @@ final class RetractingPass implements Loop {
                             ? "The rebuilt forest takes over"
                             : "The rebuild is now "
                                     + now.name().toLowerCase(Locale.ROOT).replace('_', ' '));
+        }
+    }
+
+    /** A flood uses spare time, and stops from a repair's last check until that takes effect. */
+    private void advanceFlood(Superstep step, HeightKeeper keeper) {
+        Repair.Stage stage = repairStages.current();
+        boolean isWanted = stage != null && repairPlan.repair().waitsForHeights();
+        boolean mustStandStill = stage != null
+                && stage.compareTo(Repair.Stage.RECHECK) >= 0
+                && stage.compareTo(Repair.Stage.REJOINING) <= 0;
+        boolean mayFlood = RepairPlan.isAllowed(step)
+                && (isWanted || (!mustStandStill && !flags.is(Flag.IS_BUSY) && Background.hasTime(step)));
+        if (keeper.send(step, mayFlood, isWanted) && Background.hasTime(step)) {
+            step.voteToContinue();
         }
     }
 

@@ -28,6 +28,11 @@ import org.jspecify.annotations.Nullable;
 /** Compares every read of one window with what is left in it. */
 record SplitChecks(RingReader reader, RetractingRun.Truth before, RetractingRun.Truth now) {
     static void assertExact(RetractingRun run, int window, Random random) {
+        assertExact(run, window, random, /* followsLinks= */ true);
+    }
+
+    /** Paths and histories are checked only with {@code followsLinks}. */
+    static void assertExact(RetractingRun run, int window, Random random, boolean followsLinks) {
         SplitChecks checks = new SplitChecks(
                 new ForestReader(
                         new CountingWindow(run.runner.open(window), window % 2 == 0 ? 1_000 : 1 << 30),
@@ -42,8 +47,12 @@ record SplitChecks(RingReader reader, RetractingRun.Truth before, RetractingRun.
             checks.assertChanges();
             checks.assertRankings();
             for (List<AccountId> members : checks.membersByLabel().values()) {
-                checks.assertRing(members, random);
-                checks.assertFormedWindow(members, run, window);
+                AccountId any = members.get(random.nextInt(members.size()));
+                checks.assertMembers(any, members, random);
+                if (followsLinks) {
+                    checks.assertPathsAndHistory(any, members, random);
+                    checks.assertFormedWindow(members, run, window);
+                }
             }
         } catch (AssertionError | RuntimeException e) {
             throw new AssertionError("In window " + window + ": " + e, e);
@@ -154,14 +163,16 @@ record SplitChecks(RingReader reader, RetractingRun.Truth before, RetractingRun.
                 .reduce(0L, Math::max);
     }
 
-    private void assertRing(List<AccountId> members, Random random) {
-        AccountId any = members.get(random.nextInt(members.size()));
+    private void assertMembers(AccountId any, List<AccountId> members, Random random) {
         int limit = 1 + random.nextInt(members.size());
         assertThat(list(limit, cursor -> reader.members(any, limit, cursor)))
                 .isEqualTo(members.stream().sorted().toList());
         assertThat(list(limit, cursor -> reader.membersWithTag(any, RetractingRun.TAG, limit, cursor)))
                 .isEqualTo(
                         members.stream().filter(now.tagged()::contains).sorted().toList());
+    }
+
+    private void assertPathsAndHistory(AccountId any, List<AccountId> members, Random random) {
         for (int path = 0; path < Math.min(4, members.size() - 1); path++) {
             assertPath(any, members.get(random.nextInt(members.size())));
         }

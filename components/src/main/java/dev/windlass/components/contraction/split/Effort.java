@@ -13,8 +13,11 @@ import dev.windlass.components.contraction.store.HeapCosts;
  *
  * @param smallRing a ring below this size is joined anew as a whole
  * @param headStart how far a search goes before a bypass will do, which makes paths slower to read
+ * @param byHeights has the live forest's repairs search by heights, which costs the same in a ring of any size. It is off because paths
+ *     and histories cannot get round a removed link that way yet. Turn it on once they can. See
+ *     journal/decisions/state/removal-by-heights.md.
  */
-public record Effort(int smallRing, int headStart, int mostForRepair, int mostForSlice) {
+public record Effort(int smallRing, int headStart, int mostForRepair, int mostForSlice, boolean byHeights) {
     public static final Effort DEFAULT = new Effort(16, 150, 1 << 20, 1 << 17);
 
     /** What a root's children tell of its rank is right for this size, so no ring shrinks below it. */
@@ -45,10 +48,25 @@ public record Effort(int smallRing, int headStart, int mostForRepair, int mostFo
     /** A repair that is given up costs a rebuild, so it may be worth some short windows. */
     private static final int LEAST_REPAIR_MILLIS = 4_000;
 
+    private static final int FLOOD_SUPERSTEPS_PER_SLICE = 4;
+
     public Effort {
         if (smallRing < LEAST_SMALL_RING) {
             throw new IllegalArgumentException("A small ring has at least " + LEAST_SMALL_RING + " accounts");
         }
+    }
+
+    public Effort(int smallRing, int headStart, int mostForRepair, int mostForSlice) {
+        this(smallRing, headStart, mostForRepair, mostForSlice, /* byHeights= */ false);
+    }
+
+    public Effort withHeights() {
+        return new Effort(smallRing, headStart, mostForRepair, mostForSlice, /* byHeights= */ true);
+    }
+
+    /** Returns how many entries a flood of heights may read in one superstep. */
+    public int forFlood() {
+        return Math.ceilDiv(mostForSlice, FLOOD_SUPERSTEPS_PER_SLICE);
     }
 
     /** Retractions by name may cost as much as a rebuild would. Others get less, because those by name can overtake only a rebuild. */

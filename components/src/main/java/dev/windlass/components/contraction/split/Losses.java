@@ -64,7 +64,11 @@ final class Losses {
     }
 
     void advance(Superstep step) {
-        int reported = repair.leaving.size();
+        advance(step, repair.leaving.size());
+    }
+
+    /** The accounts in the repair's list from a row on have not been reported yet. */
+    void advance(Superstep step, int reported) {
         for (Rows orders : step.inbox(Orders.CHANNEL)) {
             for (int row = 0; row < orders.size(); row++) {
                 repair.addLeaving(Keys.addressIndex(orders.get(row, 0)), orders.get(row, 1), /* wholeRing= */ false);

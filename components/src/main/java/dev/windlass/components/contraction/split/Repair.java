@@ -11,6 +11,7 @@ import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
 import dev.windlass.api.TableView;
 import dev.windlass.components.common.AccountLayout;
+import dev.windlass.components.contraction.heights.HeightKeeper;
 import dev.windlass.components.contraction.removal.Cut;
 import dev.windlass.components.contraction.removal.Lane;
 import dev.windlass.components.contraction.removal.LinksLeft;
@@ -152,6 +153,7 @@ public final class Repair {
         TOO_MANY_ENTRIES,
         TOO_MUCH_WORK,
         TOO_MANY_SUPERSTEPS,
+        TWO_LARGE_PARTS,
         LACK_OF_ROOM,
         LABELS_NOT_FOUND,
         TOO_MANY_FAILURES
@@ -201,9 +203,16 @@ public final class Repair {
     private final RepairLog log;
     private final Rows links;
     private final Variables<Term> terms;
+    private final @Nullable HeightKeeper heights;
 
     /** {@code context} is of the window in which the repair began, and {@code window} is the running one. */
     public Repair(LoopContext context, long window, Effort effort, boolean isLive) {
+        this(context, window, effort, isLive, null);
+    }
+
+    /** With the pass's keeper of {@code heights}, a {@link HeightSurvey} takes the place of the referees. */
+    public Repair(LoopContext context, long window, Effort effort, boolean isLive, @Nullable HeightKeeper heights) {
+        this.heights = heights;
         this.context = context;
         this.window = window;
         this.effort = effort;
@@ -305,6 +314,9 @@ public final class Repair {
 
     /** {@code rejoining} makes the loop that joins the {@link #links}. */
     public Loop loopOf(Stage stage, LoopContext own, Supplier<Loop> rejoining) {
+        if (heights != null && stage.compareTo(Stage.RECHECK) <= 0) {
+            return log.counting(stage, new HeightSurvey(context, this, heights).loopOf(stage));
+        }
         Loop loop = switch (stage) {
             case SURVEY -> new Survey(context, this).firstHeat();
             case HEAT -> new Survey(context, this).heat(terms.is(Term.SIDES_HAVE_MOVED));
@@ -319,6 +331,11 @@ public final class Repair {
             case INHERITANCE -> inheritance.stage(this::announcePieces);
         };
         return log.counting(stage, loop);
+    }
+
+    /** Tells whether a search waits for a flood of heights. It is the same in all partitions. */
+    public boolean waitsForHeights() {
+        return heights != null && new HeightSurvey(context, this, heights).isWaiting();
     }
 
     public long signals() {
@@ -423,6 +440,10 @@ public final class Repair {
         return terms.get(Term.ENTRIES_SPENT);
     }
 
+    long entriesAllowed() {
+        return terms.get(Term.ENTRIES_ALLOWED);
+    }
+
     long entriesLeft() {
         return terms.get(Term.ENTRIES_FOR_BUSIEST) - entriesSpent();
     }
@@ -521,6 +542,9 @@ public final class Repair {
 
     private void takeEffect(ForestPhase forest) {
         int[] bypassed = bypasses.store(forest);
+        if (heights != null) {
+            new HeightSurvey(context, this, heights).takeEffect(forest);
+        }
         if (isLive) {
             Retractions.apply(forest, to());
         } else {

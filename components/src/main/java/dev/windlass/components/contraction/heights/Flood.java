@@ -1,0 +1,243 @@
+package dev.windlass.components.contraction.heights;
+
+import dev.windlass.api.Archive;
+import dev.windlass.api.ArchiveSpec;
+import dev.windlass.api.Channel;
+import dev.windlass.api.Dataflow;
+import dev.windlass.api.KeyedRows;
+import dev.windlass.api.Keys;
+import dev.windlass.api.LoopContext;
+import dev.windlass.api.LoopPhase;
+import dev.windlass.api.Rows;
+import dev.windlass.api.Superstep;
+import dev.windlass.api.Table;
+import dev.windlass.api.TableSpec;
+import dev.windlass.api.TableView;
+import dev.windlass.components.contraction.removal.Retractions;
+import dev.windlass.components.contraction.store.Binding;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Spreads trees over their rings, a slice in each superstep. An account that enters a tree joins a queue, and in its turn offers the next
+ * level to its neighbours. It is valid for one call of a loop. The queues are carried state, so a failure costs only the running pass.
+ *
+ * <p>An account offers itself to a few neighbours at first, and to each further page of them later and one level higher. So little hangs
+ * on a hub, whose removal would otherwise leave a million searches on one level.
+ */
+final class Flood {
+    // The fields of a turn, after the address that it is sent to.
+    private static final int ACCOUNT = 1;
+    private static final int TREE = 2;
+
+    /** The partition whose share of the account's links is read. */
+    private static final int PART = 3;
+
+    private static final int CURSOR = 4;
+    private static final int LIMIT = 5;
+
+    /** The lowest level that is offered. */
+    private static final int LEVEL = 6;
+
+    /** Only links from before this time are followed. */
+    private static final int BEFORE = 7;
+
+    /** A turn that goes to the partition which reads it, or back to the account's owner. */
+    static final Channel TURNS = Channel.byAddress("flood-turns", BEFORE + 1).asTrailing();
+
+    /** A small ring does not wait behind a giant. */
+    private static final List<ArchiveSpec> QUEUES = List.of(
+            new ArchiveSpec("flood-of-small-rings", TURNS.width()),
+            new ArchiveSpec("flood-of-large-rings", TURNS.width()));
+
+    /** By the number of a queue, how many of its turns have been taken. */
+    private static final TableSpec TAKEN = new TableSpec("flood-taken", 2).startingEmpty();
+
+    private static final int LEAST_LARGE_CLASS = 17;
+    private static final int FIRST_LIMIT = 9;
+
+    /** The room above an anchor, into which the paths near it are stored. */
+    private static final long FIRST_LEVEL = 16 * Heights.GAP;
+
+    /** A flood ends after about a thousand links. In a ring that is longer, the rest stays without heights. */
+    private static final long LAST_LEVEL = 1_024 * Heights.GAP;
+
+    private final LoopPhase phase;
+    private final LoopContext context;
+    private final Heights heights;
+    private final Offers offers;
+    private final List<Rows> added = List.of(new Rows(TURNS.width()), new Rows(TURNS.width()));
+
+    interface Offers {
+        /** Offers an account a level above its neighbour {@code down}, by a link whose first sighting has this time. */
+        void offer(long account, long tree, long level, long down, long time);
+    }
+
+    Flood(LoopPhase phase, LoopContext context, Heights heights, Offers offers) {
+        this.phase = phase;
+        this.context = context;
+        this.heights = heights;
+        this.offers = offers;
+    }
+
+    static void declareIn(Dataflow flow) {
+        QUEUES.forEach(flow::declare);
+        flow.declare(TURNS, TAKEN);
+    }
+
+    /** Returns the {@link #bitOf} each of this partition's queues that has turns. */
+    static long waiting(LoopPhase phase) {
+        return IntStream.range(0, QUEUES.size())
+                .mapToLong(queue -> phase.archive(QUEUES.get(queue)).size() > 0 ? 1L << queue : 0)
+                .sum();
+    }
+
+    static void dropAll(LoopPhase phase) {
+        IntStream.range(0, QUEUES.size())
+                .forEach(queue ->
+                        noteTaken(phase, queue, phase.archive(QUEUES.get(queue)).size()));
+    }
+
+    /** Returns 1 or 2, which stands for the queue of a tree's turns. */
+    static long bitOf(long tree) {
+        return 1L << queueOf(tree);
+    }
+
+    /** For an own account that has just entered a tree. */
+    void enqueue(long account, long tree) {
+        Rows queue = added.get(queueOf(tree));
+        queue.add(account, account, tree, context.partition(), Pages.FIRST, FIRST_LIMIT);
+    }
+
+    /** A hub's share in another partition links it to that one's accounts, so the offers from it need no message. */
+    void receive() {
+        Rows shares = new Rows(TURNS.width());
+        for (Rows turns : phase.inbox(TURNS)) {
+            for (int row = 0; row < turns.size(); row++) {
+                (isOwn(turns, row) ? added.get(queueOf(turns.get(row, TREE))) : shares).addCopy(turns, row);
+            }
+        }
+        read(shares);
+    }
+
+    /** Takes turns for up to about so many entries of the store, and returns how many that were. */
+    int advance(Superstep step, int entries) {
+        store();
+        Rows own = new Rows(TURNS.width());
+        int left = entries;
+        int count = 0;
+        for (int queue = 0; queue < QUEUES.size() && left > 0; queue++) {
+            Archive archive = phase.archive(QUEUES.get(queue));
+            int from = takenOf(phase, queue);
+            Rows turns = archive.read(from, Math.min(archive.size(), from + Math.ceilDiv(left, FIRST_LIMIT)));
+            int row = 0;
+            for (; row < turns.size() && left > 0; row++) {
+                left -= (int) turns.get(row, LIMIT);
+                take(step, turns, row, own);
+            }
+            noteTaken(phase, queue, from + row);
+            count += row;
+        }
+        read(own);
+        return count;
+    }
+
+    /** Comes last. */
+    void store() {
+        for (int queue = 0; queue < QUEUES.size(); queue++) {
+            if (!added.get(queue).isEmpty()) {
+                phase.archive(QUEUES.get(queue)).append(added.get(queue));
+                added.get(queue).clear();
+            }
+        }
+    }
+
+    /** Only the owner knows whether the account is still in the tree, so each turn passes through it. */
+    private void take(Superstep step, Rows turns, int row, Rows own) {
+        long account = turns.get(row, ACCOUNT);
+        int slot = Keys.addressIndex(account);
+        if (!isOwn(turns, row)) {
+            turns.set(row, 0, account);
+            step.outbox(TURNS).sendCopy(turns, row);
+        } else if (heights.treeOf(slot) == turns.get(row, TREE) && heights.levelOf(slot) < LAST_LEVEL) {
+            long next = (heights.levelOf(slot) / Heights.GAP + 1) * Heights.GAP;
+            turns.set(row, LEVEL, Math.max(turns.get(row, LEVEL), Math.max(FIRST_LEVEL, next)));
+            turns.set(
+                    row,
+                    BEFORE,
+                    Math.min(
+                            context.window() * context.windowMillis(),
+                            Binding.of(phase).fullSince(slot)));
+            turns.set(row, 0, Keys.address((int) turns.get(row, PART), 0));
+            if (turns.get(row, PART) == context.partition()) {
+                own.addCopy(turns, row);
+            } else {
+                step.outbox(TURNS).sendCopy(turns, row);
+            }
+        }
+    }
+
+    /** It follows no link that any marked retraction removes. */
+    private void read(Rows turns) {
+        if (turns.isEmpty()) {
+            return;
+        }
+        Pages pages = new Pages(phase, context.partition(), Retractions.marked(phase));
+        for (int row = 0; row < turns.size(); row++) {
+            pages.request(turns.get(row, ACCOUNT), turns.get(row, CURSOR), (int) turns.get(row, LIMIT), row);
+        }
+        pages.read((row, page) -> {
+            long account = turns.get(row, ACCOUNT);
+            boolean isOwn = isOwn(turns, row);
+            long down = isOwn ? heights.downOf(Keys.addressIndex(account)) : account;
+            for (int entry = page.from; entry < page.to; entry++) {
+                long neighbour = page.neighbourOf(entry);
+                if (page.isMark(entry)) {
+                    goOn(turns, row, Keys.addressPartition(page.placeOf(entry)), Pages.FIRST, FIRST_LIMIT);
+                } else if (page.mayBind(entry, turns.get(row, BEFORE)) && neighbour != down && neighbour != account) {
+                    // The hash orders the accounts of one level, so that a search finds lower ones among them.
+                    long level = turns.get(row, LEVEL) + (Keys.mix(neighbour) & (Heights.GAP - 1));
+                    offers.offer(neighbour, turns.get(row, TREE), level, account, page.timeOf(entry));
+                }
+            }
+            if (page.next != Pages.END) {
+                goOn(turns, row, (int) turns.get(row, PART), page.next, page.nextLimit());
+            }
+        });
+    }
+
+    private void goOn(Rows turns, int row, int part, long cursor, int limit) {
+        Rows queue = added.get(queueOf(turns.get(row, TREE)));
+        int next = queue.addCopy(turns, row);
+        queue.set(next, PART, part);
+        queue.set(next, CURSOR, cursor);
+        queue.set(next, LIMIT, limit);
+        queue.set(next, LEVEL, Math.min(LAST_LEVEL, turns.get(row, LEVEL) + Heights.GAP));
+    }
+
+    private static void noteTaken(LoopPhase phase, int queue, int count) {
+        Archive archive = phase.archive(QUEUES.get(queue));
+        boolean isDrained = count == archive.size();
+        if (isDrained && count > 0) {
+            archive.clear();
+        }
+        if (takenOf(phase, queue) != (isDrained ? 0 : count)) {
+            Table taken = phase.table(TAKEN);
+            taken.set(taken.insert(queue), 1, isDrained ? 0 : count);
+        }
+    }
+
+    private boolean isOwn(Rows turns, int row) {
+        return Keys.addressPartition(turns.get(row, ACCOUNT)) == context.partition();
+    }
+
+    private static int takenOf(LoopPhase phase, int queue) {
+        TableView taken = phase.table(TAKEN);
+        int row = taken.find(queue);
+        return row == KeyedRows.ABSENT ? 0 : (int) taken.get(row, 1);
+    }
+
+    private static int queueOf(long tree) {
+        return Tree.sizeClass(tree) < LEAST_LARGE_CLASS ? 0 : 1;
+    }
+}

@@ -1,0 +1,323 @@
+package dev.windlass.components.contraction.heights;
+
+import dev.windlass.api.Aggregate;
+import dev.windlass.api.ArchiveSpec;
+import dev.windlass.api.Channel;
+import dev.windlass.api.Dataflow;
+import dev.windlass.api.Finish;
+import dev.windlass.api.Headroom;
+import dev.windlass.api.Keys;
+import dev.windlass.api.LoopContext;
+import dev.windlass.api.LoopPhase;
+import dev.windlass.api.Outbox;
+import dev.windlass.api.Rows;
+import dev.windlass.api.Superstep;
+import dev.windlass.api.TableView;
+import dev.windlass.components.contraction.stages.Variables;
+import dev.windlass.components.contraction.store.Binding;
+import dev.windlass.components.contraction.store.Forest;
+import dev.windlass.components.contraction.store.ForestPhase;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+
+/**
+ * The part of a pass that writes {@link Heights} and {@link Plantings}, and runs the {@link Flood}. In each superstep it {@linkplain #receive
+ * receives} before any {@link Proof} runs, and {@linkplain #send sends} after.
+ *
+ * <p>Its messages never outlive their pass. So all offers of one path are stored together or not at all, even if the search that
+ * found them is suspended and lost.
+ */
+public final class HeightKeeper {
+    // The fields of an offer, after the account.
+    private static final int TREE = 1;
+    private static final int LEVEL = 2;
+    private static final int DOWN = 3;
+
+    /** The first sighting of a flood's link, which the owner has to admit, or {@link #CHECKED}. */
+    private static final int TIME = 4;
+
+    private static final long CHECKED = -1;
+
+    private static final Channel OFFERS =
+            Channel.byAddress("height-offers", TIME + 1).asTrailing();
+
+    /** A root, a kind of {@link News}, and that kind's fields. */
+    private static final Channel NEWS = Channel.byAddress("tree-news", 5).asTrailing();
+
+    /** The news that the finish of a pass could not send or act on. The next pass sends it. */
+    private static final ArchiveSpec UNSENT = new ArchiveSpec("unsent-tree-news", NEWS.width());
+
+    /** Has the bits below from any partition. */
+    private static final Aggregate STATE = new Aggregate("height-state", 0, (left, right) -> left | right);
+
+    /** One for each queue of the flood. */
+    private static final long IS_FLOODING = 3;
+
+    private static final long IS_SENDING = 4;
+    private static final long LACKS_ROWS = 8;
+    private static final long IS_WORKING_HARD = 16;
+
+    /** Adding an empty row takes a fraction of the time of reading an entry. */
+    private static final int ROWS_PER_ENTRY = 4;
+
+    /** A superstep that delays a window gets a slice that is so many times smaller. */
+    private static final int SMALLER_IF_LATE = 8;
+
+    /** A flood that takes so many turns in one partition and superstep is held up by its size, and not by a long thin ring. */
+    private static final int MANY_TURNS = 64;
+
+    /** A changed row and its turn, in the pass's changes and in their two copies on the way to the journal. */
+    private static final int HEAP_BYTES_PER_WRITE = 256;
+
+    private static final int DISK_BYTES_PER_WRITE = 64;
+    private static final int MEMORY_BYTES_PER_ROW = 8;
+
+    private enum Count {
+        /** In this pass. */
+        WRITES
+    }
+
+    private enum News {
+        /** The tree that the sender knew as the current one, the new anchor, and that one's present tree. */
+        PLANT,
+        /** A tree, and a stronger one that some of its accounts lead down into. */
+        OVERRUN,
+        /** A tree, and how many ends of removed links it has had. */
+        WEAR;
+
+        static final List<News> ALL = List.of(values());
+
+        long code() {
+            return ALL.indexOf(this);
+        }
+    }
+
+    private final LoopContext context;
+    private final int sliceEntries;
+    private final Variables<Count> counts;
+
+    // These are empty between two supersteps.
+    private final Rows offers = new Rows(OFFERS.width());
+    private final Rows news = new Rows(NEWS.width());
+    private final Rows lowered = new Rows(1);
+    private final Set<Integer> changedRoots = new TreeSet<>();
+    private final Set<List<Long>> overruns = new HashSet<>();
+    private long stateOfAll;
+
+    /** A flood reads about {@code sliceEntries} entries of the link store in each partition and superstep. */
+    public HeightKeeper(LoopContext context, int sliceEntries) {
+        this.context = context;
+        this.sliceEntries = sliceEntries;
+        counts = new Variables<>(context, "height-counts");
+    }
+
+    public static void declareIn(Dataflow flow) {
+        flow.declare(Heights.ROWS, Heights.CODES, Plantings.TABLE, OFFERS, NEWS, UNSENT, STATE);
+        Flood.declareIn(flow);
+    }
+
+    static void dropUnsent(LoopPhase phase) {
+        if (phase.archive(UNSENT).size() > 0) {
+            phase.archive(UNSENT).clear();
+        }
+    }
+
+    public void receive(Superstep step) {
+        // Nothing is known at the entry, so it assumes that there is work.
+        stateOfAll = step.number() == 0 ? IS_SENDING | IS_FLOODING : step.aggregated(STATE);
+        if (step.number() == 0 && step.archive(UNSENT).size() > 0) {
+            Rows unsent = step.archive(UNSENT).read(0, step.archive(UNSENT).size());
+            news.addRange(unsent, 0, unsent.size());
+            dropUnsent(step);
+        }
+        for (Rows batch : step.inbox(NEWS)) {
+            for (int row = 0; row < batch.size(); row++) {
+                actOn(step, batch, row);
+            }
+        }
+        takeOffers(step);
+    }
+
+    /**
+     * Returns whether this partition has a flood to go on with.
+     *
+     * @param mayFlood false while a {@link Proof} needs the heights to stand still
+     * @param isWanted whether a proof waits for heights
+     */
+    public boolean send(Superstep step, boolean mayFlood, boolean isWanted) {
+        Heights heights = new Heights(step, context.partition());
+        int missing = step.table(Forest.ACCOUNTS).size() - heights.size();
+        boolean lacksRows = missing > ROWS_PER_ENTRY * sliceEntries;
+        counts.add(Count.WRITES, lowered.size());
+        Headroom room = step.headroom();
+        boolean floods = mayFlood
+                && counts.get(Count.WRITES)
+                        <= Math.min(room.heapBytes() / HEAP_BYTES_PER_WRITE, room.diskBytes() / DISK_BYTES_PER_WRITE);
+        int entries = room.spareSupersteps() > 0 ? sliceEntries : Math.ceilDiv(sliceEntries, SMALLER_IF_LATE);
+        // A write adds all rows up to its own, which must not be millions at once.
+        boolean grows = floods
+                && lacksRows
+                && (isWanted || heights.size() > 0)
+                && (long) missing * MEMORY_BYTES_PER_ROW <= room.memoryBytes();
+        if (grows) {
+            heights.growTo(heights.size() + ROWS_PER_ENTRY * entries);
+            counts.add(Count.WRITES, entries);
+        }
+        int turns = 0;
+        long queues = Flood.waiting(step) | (grows ? IS_FLOODING : 0);
+        if (floods && Flood.waiting(step) != 0) {
+            Flood flood = new Flood(step, context, heights, offers::add);
+            turns = flood.advance(step, entries);
+            flood.store();
+        }
+        boolean isSending = turns > 0 || !offers.isEmpty() || !news.isEmpty();
+        step.contribute(
+                STATE,
+                (isSending ? IS_SENDING : 0)
+                        | queues
+                        | (lacksRows ? LACKS_ROWS : 0)
+                        | (grows || turns >= MANY_TURNS || (queues != 0 && !floods) ? IS_WORKING_HARD : 0));
+        flush(offers, step.outbox(OFFERS));
+        flush(news, step.outbox(NEWS));
+        lowered.clear();
+        overruns.clear();
+        changedRoots.clear();
+        return floods && queues != 0;
+    }
+
+    public void finish(Finish finish) {
+        takeOffers(finish);
+        finish.inbox(NEWS).forEach(batch -> news.addRange(batch, 0, batch.size()));
+        if (!news.isEmpty()) {
+            finish.archive(UNSENT).append(news);
+        }
+    }
+
+    /** Tells whether this partition wants further passes for a flood. */
+    public static boolean hasWork(LoopPhase phase) {
+        return Flood.waiting(phase) != 0 || phase.archive(UNSENT).size() > 0;
+    }
+
+    /** Offers one step of a path, whose link is known to bind. */
+    void offer(long account, long tree, long level, long down) {
+        offers.add(account, tree, level, down, CHECKED);
+    }
+
+    /** Asks a root for a new tree. That is ignored unless {@code known} is still the current one, so one of several requests counts. */
+    void plant(long root, long known, long anchor, long treeOfAnchor) {
+        news.add(root, News.PLANT.code(), known, anchor, treeOfAnchor);
+    }
+
+    void wear(long tree, long ends) {
+        news.add(Tree.root(tree), News.WEAR.code(), tree, ends);
+    }
+
+    /** Returns the slots whose rows have changed in this superstep. */
+    Rows lowered() {
+        return lowered;
+    }
+
+    /** Tells whether any partition may have changed a height or a tree in this superstep. */
+    boolean isMoving() {
+        return (stateOfAll & IS_SENDING) != 0;
+    }
+
+    /** Returns the nodes of the own roots whose trees have changed in this superstep. */
+    Set<Integer> changedRoots() {
+        return changedRoots;
+    }
+
+    boolean isFlooding() {
+        return (stateOfAll & IS_FLOODING) != 0;
+    }
+
+    /** Tells whether a tree may still be growing. */
+    boolean isFlooding(long tree) {
+        return (stateOfAll & Flood.bitOf(tree)) != 0;
+    }
+
+    boolean isWorkingHard() {
+        return (stateOfAll & IS_WORKING_HARD) != 0;
+    }
+
+    private void actOn(Superstep step, Rows batch, int row) {
+        Plantings plantings = new Plantings(step);
+        long tree = batch.get(row, 2);
+        switch (News.ALL.get((int) batch.get(row, 1))) {
+            case PLANT -> {
+                TableView nodes = ForestPhase.nodes(ForestPhase.live(step, context.window()));
+                int root = Keys.addressIndex(batch.get(row, 0));
+                long anchor = batch.get(row, 3);
+                if ((stateOfAll & LACKS_ROWS) == 0
+                        && Forest.isRoot(nodes, root)
+                        && plantings.treesOf(root).current() == tree) {
+                    long planted =
+                            plantings.plant(batch.get(row, 0), Forest.size(nodes, root), anchor, batch.get(row, 4));
+                    offer(anchor, planted, 0, anchor);
+                    changedRoots.add(root);
+                }
+            }
+            case OVERRUN -> {
+                if (plantings.noteOverrun(tree, batch.get(row, 3))) {
+                    changedRoots.add(Keys.addressIndex(batch.get(row, 0)));
+                }
+            }
+            case WEAR -> plantings.addWear(tree, batch.get(row, 3));
+        }
+    }
+
+    private void takeOffers(LoopPhase phase) {
+        Heights heights = new Heights(phase, context.partition());
+        Binding binding = Binding.of(phase);
+        Rows local = new Rows(OFFERS.width());
+        Flood flood = new Flood(phase, context, heights, local::add);
+        flood.receive();
+        Consumer<Rows> take = batch -> {
+            for (int row = 0; row < batch.size(); row++) {
+                if (binding.admits(Keys.addressIndex(batch.get(row, 0)), batch.get(row, TIME))) {
+                    takeOffer(heights, flood, batch, row);
+                }
+            }
+        };
+        take.accept(local);
+        phase.inbox(OFFERS).forEach(take);
+        flood.store();
+    }
+
+    private void takeOffer(Heights heights, Flood flood, Rows batch, int row) {
+        int slot = Keys.addressIndex(batch.get(row, 0));
+        long tree = batch.get(row, TREE);
+        long before = heights.treeOf(slot);
+        boolean isOfPath = batch.get(row, TIME) == CHECKED;
+        // A path may give an account another down on the same level, but a flood has no reason to.
+        if (!isOfPath && before == tree && heights.levelOf(slot) <= batch.get(row, LEVEL)) {
+            return;
+        }
+        if (heights.lower(slot, tree, batch.get(row, LEVEL), batch.get(row, DOWN))) {
+            lowered.add(slot);
+            if (before != tree) {
+                flood.enqueue(batch.get(row, 0), tree);
+                noteOverrun(before, tree);
+            }
+        } else if (isOfPath && before != tree) {
+            // The path's account before this one has just been pointed here.
+            noteOverrun(tree, before);
+        }
+    }
+
+    private void noteOverrun(long tree, long stronger) {
+        if (tree != Tree.NONE && overruns.add(List.of(tree, stronger))) {
+            news.add(Tree.root(tree), News.OVERRUN.code(), tree, stronger);
+        }
+    }
+
+    private static void flush(Rows messages, Outbox outbox) {
+        for (int row = 0; row < messages.size(); row++) {
+            outbox.sendCopy(messages, row);
+        }
+        messages.clear();
+    }
+}

@@ -1,0 +1,43 @@
+package dev.windlass.components.contraction.heights;
+
+import dev.windlass.api.Keys;
+import dev.windlass.api.RowPacking;
+
+/** Keeps a row of {@link Heights} that has a code in one long: the level, the down's partition and slot, and the code. */
+final class HeightPacking implements RowPacking {
+    /** A flood stays within these, and the slot gets the bits that are left. */
+    private static final int LEVEL_BITS = 17;
+
+    private final int partitionBits;
+    private final int slotBits;
+
+    HeightPacking(int partitions) {
+        partitionBits = Integer.SIZE - Integer.numberOfLeadingZeros(partitions - 1);
+        slotBits = Math.min(Heights.SLOT_BITS, Long.SIZE - 1 - Heights.CODE_BITS - LEVEL_BITS - partitionBits);
+    }
+
+    @Override
+    public long pack(long code, long place) {
+        long down = Heights.lengthen(place);
+        long level = place >>> Heights.ADDRESS_BITS;
+        long address = (long) Keys.addressPartition(down) << slotBits | Keys.addressIndex(down);
+        long packed = (level << (partitionBits + slotBits) | address) << Heights.CODE_BITS | code;
+        return packed >= 0 && first(packed) == code && second(packed) == place ? packed : NO_FIT;
+    }
+
+    @Override
+    public long first(long packed) {
+        return lowBits(packed, Heights.CODE_BITS);
+    }
+
+    @Override
+    public long second(long packed) {
+        long place = packed >>> Heights.CODE_BITS;
+        long down = Keys.address((int) lowBits(place >>> slotBits, partitionBits), (int) lowBits(place, slotBits));
+        return (place >>> (partitionBits + slotBits)) << Heights.ADDRESS_BITS | Heights.shorten(down);
+    }
+
+    private static long lowBits(long value, int count) {
+        return value & ((1L << count) - 1);
+    }
+}

@@ -1,0 +1,178 @@
+package dev.windlass.components.contraction.heights;
+
+import dev.windlass.api.Keys;
+import dev.windlass.api.LoopPhase;
+import dev.windlass.api.Table;
+import dev.windlass.api.TableSpec;
+
+/**
+ * One partition's table of heights. It is valid for one call of a loop. An account's row has a {@link Tree}, a level in that tree, and the
+ * address of the neighbour that is <em>down</em> from it. An anchor has the level 0, and is down from itself.
+ *
+ * <p><b>The invariant.</b> In a tree that counts, each account but the anchor has a binding link to its down, which is strictly lower. A row
+ * only ever falls, until its account leaves the ring. So writers need no locks and no fresh knowledge: the lowest offer wins. New links
+ * cannot break this, so ordinary windows never touch the table.
+ *
+ * <p>The rows of a large tree hold a small <em>code</em> in place of its id. That lets them fit 8 bytes of memory, and be dropped all at once.
+ */
+public final class Heights {
+    static final int LEVEL_BITS = 20;
+    static final long LEVELS = 1L << LEVEL_BITS;
+    static final int CODE_BITS = 10;
+    static final int SLOT_BITS = 28;
+    static final int ADDRESS_BITS = Short.SIZE + SLOT_BITS;
+
+    /** A flood leaves this much room between a level and the next, for the paths that are stored later. */
+    static final long GAP = 64;
+
+    /** By slot: a tree, its code or 0, and then the level above the {@linkplain #shorten short address} of the down. */
+    static final TableSpec ROWS = new TableSpec("heights", 3)
+            .startingEmpty()
+            .packedBy(HeightPacking::new)
+            .numbered();
+
+    /** By code: its tree, and how many rows have it. A code is free again once none has. Code 0 is not used. */
+    static final TableSpec CODES = new TableSpec("tree-codes", 3).startingEmpty();
+
+    private static final int TREE = 1;
+    private static final int PLACE = 2;
+    private static final int USERS = 2;
+
+    /** Smaller trees get no code. Each smaller class starts further up the codes, so that a giant always finds one. */
+    private static final int LEAST_CODED_CLASS = 13;
+
+    private static final int LARGEST_CLASS = 35;
+    private static final int CODES_PER_CLASS = 16;
+
+    private final int partition;
+    private final Table rows;
+    private final Table codes;
+    private long lastTree = Tree.NONE;
+    private long lastCode;
+
+    Heights(LoopPhase phase, int partition) {
+        this.partition = partition;
+        rows = phase.table(ROWS);
+        codes = phase.table(CODES);
+    }
+
+    /** Forgets all trees. That is needed once links have been removed without a {@link Proof}, or the rings have got other roots. */
+    public static void dropAll(LoopPhase phase) {
+        Table codes = phase.table(CODES);
+        for (int code = 0; code < codes.size(); code++) {
+            codes.set(code, TREE, Tree.NONE);
+        }
+        new Plantings(phase).dropAll();
+        Flood.dropAll(phase);
+        HeightKeeper.dropUnsent(phase);
+    }
+
+    /** Returns an account's address in {@link #ADDRESS_BITS}. */
+    static long shorten(long account) {
+        return (long) Keys.addressPartition(account) << SLOT_BITS | Keys.addressIndex(account);
+    }
+
+    static long lengthen(long packed) {
+        return Keys.address(Short.toUnsignedInt((short) (packed >>> SLOT_BITS)), (int) packed & ((1 << SLOT_BITS) - 1));
+    }
+
+    long treeOf(int slot) {
+        long stored = slot < rows.size() ? rows.get(slot, TREE) : Tree.NONE;
+        return isCode(stored) ? codes.get((int) stored, TREE) : stored;
+    }
+
+    /** Like {@link #downOf}, it means nothing for an account without a tree. */
+    long levelOf(int slot) {
+        return slot < rows.size() ? rows.get(slot, PLACE) >>> ADDRESS_BITS : 0;
+    }
+
+    long downOf(int slot) {
+        return lengthen(rows.get(slot, PLACE));
+    }
+
+    long heightIn(Trees trees, int slot) {
+        return trees.heightOf(treeOf(slot), levelOf(slot));
+    }
+
+    boolean isAnchorOf(long tree, int slot) {
+        return tree != Tree.NONE && treeOf(slot) == tree && levelOf(slot) == 0;
+    }
+
+    /** Sets a row, unless it is lower already. Tells whether it did. */
+    boolean lower(int slot, long tree, long level, long down) {
+        if ((level == 0) != (down == Keys.address(partition, slot)) || level < 0 || level >= LEVELS) {
+            throw new IllegalArgumentException("The account in slot " + slot + " cannot have the level " + level);
+        }
+        long before = treeOf(slot);
+        if (before > tree || (before == tree && levelOf(slot) < level)) {
+            return false;
+        }
+        growTo(slot + 1);
+        long stored = rows.get(slot, TREE);
+        if (before != tree) {
+            count(stored, -1);
+            stored = codeOf(tree);
+            count(stored, 1);
+        }
+        rows.setPair(slot, TREE, stored, level << ADDRESS_BITS | shorten(down));
+        return true;
+    }
+
+    void clear(int slot) {
+        if (slot < rows.size() && rows.get(slot, TREE) != Tree.NONE) {
+            count(rows.get(slot, TREE), -1);
+            rows.setPair(slot, TREE, Tree.NONE, 0);
+        }
+    }
+
+    int size() {
+        return rows.size();
+    }
+
+    void growTo(int size) {
+        while (rows.size() < size) {
+            rows.insert(rows.size());
+        }
+    }
+
+    private static boolean isCode(long stored) {
+        return stored != Tree.NONE && stored < 1 << CODE_BITS;
+    }
+
+    private void count(long stored, long change) {
+        if (isCode(stored)) {
+            codes.set((int) stored, USERS, codes.get((int) stored, USERS) + change);
+        }
+    }
+
+    /** Returns what the rows of a tree hold, which is the tree itself if it gets no code. */
+    private long codeOf(long tree) {
+        if (Tree.sizeClass(tree) < LEAST_CODED_CLASS) {
+            return tree;
+        }
+        if (tree != lastTree) {
+            lastTree = tree;
+            lastCode = findCode(tree);
+        }
+        return lastCode;
+    }
+
+    private long findCode(long tree) {
+        int first = 1 + Math.max(0, LARGEST_CLASS - Tree.sizeClass(tree)) * CODES_PER_CLASS;
+        int free = Math.max(first, codes.size());
+        for (int code = codes.size() - 1; code >= first; code--) {
+            if (codes.get(code, TREE) == tree) {
+                return code;
+            }
+            free = codes.get(code, USERS) == 0 ? code : free;
+        }
+        if (!isCode(free)) {
+            return tree;
+        }
+        while (codes.size() <= free) {
+            codes.insert(codes.size());
+        }
+        codes.set(free, TREE, tree);
+        return free;
+    }
+}

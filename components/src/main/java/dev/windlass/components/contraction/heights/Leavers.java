@@ -1,0 +1,140 @@
+package dev.windlass.components.contraction.heights;
+
+import dev.windlass.api.Channel;
+import dev.windlass.api.KeyedRows;
+import dev.windlass.api.Keys;
+import dev.windlass.api.LoopContext;
+import dev.windlass.api.Rows;
+import dev.windlass.api.Superstep;
+import dev.windlass.components.contraction.removal.Cut;
+import dev.windlass.components.contraction.removal.LinksLeft;
+import dev.windlass.components.contraction.stages.Variables;
+import dev.windlass.components.contraction.store.Binding;
+import java.util.stream.IntStream;
+
+/**
+ * One partition's accounts that are to leave their rings. Once the forest stands still it reads the links that they have left, by which
+ * they will be joined anew. Each neighbour that stays becomes an {@linkplain Ends end} in turn. So it is safe to let any account leave, and
+ * new links cannot outdate an order.
+ */
+final class Leavers {
+    /** An account that has to leave. */
+    static final Channel ORDERS = Channel.byAddress("cut-off", 1);
+
+    /** An address in a partition that has some of a leaving account's links, the account, and the time from which those concern no neighbour. */
+    static final Channel SHARES = Channel.byAddress("shares-of-cut-off", 3);
+
+    /** An account, a neighbour that leaves, and the first sighting of their link. */
+    static final Channel NEIGHBOURS = Channel.byAddress("neighbours-of-cut-off", 3);
+
+    private static final int FIRST_LIMIT = 32;
+
+    private enum Count {
+        READ,
+        LACKS_LINKS
+    }
+
+    private final int partition;
+    private final Ends ends;
+
+    /** Their rows of the ends, and 1 while all of that one's ring is known to leave. */
+    private final Rows leaving;
+
+    private final Rows links;
+    private final Variables<Count> counts;
+
+    /** {@code links} takes rows of {@link LinksLeft}, with the two accounts in any order. */
+    Leavers(LoopContext context, Ends ends, Rows links) {
+        this.partition = context.partition();
+        this.ends = ends;
+        this.links = links;
+        leaving = context.rows("cut-off", 2);
+        counts = new Variables<>(context, "cut-off-counts");
+    }
+
+    void add(Superstep step, int slot, boolean withWholeRing) {
+        int end = ends.add(step, slot);
+        if (end != KeyedRows.ABSENT && ends.stateOf(end) != Ends.State.LEAVING) {
+            ends.setState(end, Ends.State.LEAVING);
+            leaving.add(end, withWholeRing ? 1 : 0);
+        }
+    }
+
+    void receive(Superstep step) {
+        for (Rows orders : step.inbox(ORDERS)) {
+            for (int row = 0; row < orders.size(); row++) {
+                add(step, Keys.addressIndex(orders.get(row, 0)), /* withWholeRing= */ false);
+            }
+        }
+        Binding binding = Binding.of(step);
+        for (Rows batch : step.inbox(NEIGHBOURS)) {
+            for (int row = 0; row < batch.size(); row++) {
+                int slot = Keys.addressIndex(batch.get(row, 0));
+                if (binding.admits(slot, batch.get(row, 2))) {
+                    ends.noteLeavingNeighbour(step, slot, batch.get(row, 1));
+                }
+            }
+        }
+    }
+
+    void forgetLinks() {
+        links.clear();
+        IntStream.range(0, leaving.size()).forEach(row -> leaving.set(row, 1, 0));
+        counts.set(Count.READ, 0);
+    }
+
+    /** Reads the links of those that it has not read yet. It stops early if there are more than {@code most}. */
+    void readLinks(Superstep step, Cut cut, long most) {
+        Binding binding = Binding.of(step);
+        Rows shares = new Rows(SHARES.width());
+        step.inbox(SHARES).forEach(batch -> shares.addRange(batch, 0, batch.size()));
+        for (int row = (int) counts.get(Count.READ); row < leaving.size(); row++) {
+            int slot = ends.slotOf(endOf(row));
+            shares.add(0, Keys.address(partition, slot), leaving.get(row, 1) == 0 ? binding.fullSince(slot) : 0);
+        }
+        counts.set(Count.READ, leaving.size());
+        if (shares.isEmpty()) {
+            return;
+        }
+        Pages pages = new Pages(step, partition, cut);
+        for (int share = 0; share < shares.size(); share++) {
+            pages.request(shares.get(share, 1), Pages.FIRST, FIRST_LIMIT, share);
+        }
+        pages.read((share, page) -> {
+            if (links.size() <= most) {
+                keep(step, shares.get(share, 1), shares.get(share, 2), page);
+                if (page.next != Pages.END) {
+                    pages.request(shares.get(share, 1), page.next, page.nextLimit(), share);
+                }
+            } else {
+                counts.set(Count.LACKS_LINKS, true);
+            }
+        });
+    }
+
+    boolean lacksLinks() {
+        return counts.is(Count.LACKS_LINKS);
+    }
+
+    int size() {
+        return leaving.size();
+    }
+
+    int endOf(int row) {
+        return (int) leaving.get(row, 0);
+    }
+
+    private void keep(Superstep step, long account, long fullSince, Pages.Page page) {
+        for (int entry = page.from; entry < page.to; entry++) {
+            if (page.isMark(entry)) {
+                step.outbox(SHARES).send(page.placeOf(entry), account, fullSince);
+            } else if (page.isLeft(entry)) {
+                links.add(account, page.neighbourOf(entry), page.timeOf(entry));
+                links.appendBytesOf(page.entries, entry);
+            }
+            if (page.mayBind(entry, fullSince)) {
+                step.outbox(NEIGHBOURS).send(page.neighbourOf(entry), account, page.timeOf(entry));
+            }
+        }
+    }
+}

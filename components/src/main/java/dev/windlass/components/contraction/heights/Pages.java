@@ -1,0 +1,158 @@
+package dev.windlass.components.contraction.heights;
+
+import dev.windlass.api.LoopPhase;
+import dev.windlass.api.Rows;
+import dev.windlass.api.SetsView;
+import dev.windlass.components.contraction.removal.Cut;
+import dev.windlass.components.contraction.removal.LinksLeft;
+import dev.windlass.components.contraction.store.Binding;
+import dev.windlass.components.contraction.store.LinkStore;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Reads pages of many accounts' links from one partition's {@link LinkStore}, in the store's order. It is valid for one call of a loop. */
+final class Pages {
+    /** The cursor at the start of an account's links, and that after the last. */
+    static final long FIRST = 0;
+
+    static final long END = -1;
+
+    static final int MOST_ENTRIES = 1 << 14;
+
+    /** Where most of a page has been removed, the next is this many times as long. */
+    private static final int SPARSE_GROWTH = 16;
+
+    private final int partition;
+    private final SetsView links;
+    private final Binding binding;
+    private final List<Request> requests = new ArrayList<>();
+
+    private record Request(long key, long cursor, int limit, int tag) {}
+
+    interface Reader {
+        /** Takes the page that was requested with a tag. It may request more. */
+        void take(int tag, Page page);
+    }
+
+    /** Whole links only: all kinds of one neighbour are on one page. */
+    final class Page {
+        final Rows entries;
+        final int from;
+        final int to;
+
+        /** The cursor of the next page, or {@link #END}. */
+        final long next;
+
+        private final int limit;
+
+        private Page(Rows entries, int from, int available, int limit) {
+            this.entries = entries;
+            this.from = from;
+            this.limit = limit;
+            int end = from + Math.min(available, limit);
+            next = available < limit ? END : entries.get(end - 1, SetsView.VALUE);
+            while (end > from && entries.get(end - 1, SetsView.VALUE) == next) {
+                end--;
+            }
+            to = end;
+        }
+
+        int nextLimit() {
+            long left = IntStream.range(from, to).filter(this::isLeft).count();
+            return Math.min(MOST_ENTRIES, limit * (left < limit / 2 ? SPARSE_GROWTH : 2));
+        }
+
+        boolean isLeft(int entry) {
+            return timeOf(entry) != SetsView.REMOVED;
+        }
+
+        /** Tells whether an entry says that another partition has more of the account's links. */
+        boolean isMark(int entry) {
+            return isLeft(entry) && LinkStore.isMark(entries.get(entry, SetsView.VALUE));
+        }
+
+        /** Tells whether an entry is a link from before a time, of a kind that may bind. The neighbour's owner has yet to admit it. */
+        boolean mayBind(int entry, long before) {
+            return isLeft(entry) && !isMark(entry) && timeOf(entry) < before && binding.mayBind(entries, entry);
+        }
+
+        long neighbourOf(int entry) {
+            return LinkStore.neighbourIn(entries.get(entry, SetsView.VALUE));
+        }
+
+        /** Returns an address in the partition of a mark. */
+        long placeOf(int entry) {
+            return entries.get(entry, SetsView.VALUE);
+        }
+
+        long timeOf(int entry) {
+            return entries.get(entry, SetsView.FIRST_TIME);
+        }
+    }
+
+    /** Reads the links that a marked cut leaves. */
+    Pages(LoopPhase phase, int partition, Cut cut) {
+        this.partition = partition;
+        links = LinksLeft.view(phase, cut);
+        binding = Binding.of(phase);
+    }
+
+    void request(long account, long cursor, int limit, int tag) {
+        requests.add(new Request(LinkStore.keyOf(account, partition), cursor, limit, tag));
+    }
+
+    /** Serves all requests. Those for the same page share one read. */
+    void read(Reader reader) {
+        while (!requests.isEmpty()) {
+            requests.sort(Comparator.comparingLong(Request::key).thenComparingLong(Request::cursor));
+            List<Request> sorted = List.copyOf(requests);
+            requests.clear();
+            for (int done = 0; done < sorted.size(); ) {
+                done = readSome(sorted, done, reader);
+            }
+        }
+    }
+
+    /** Ranges must be apart, so a key's later pages wait for the next round. */
+    private int readSome(List<Request> sorted, int first, Reader reader) {
+        Rows ranges = new Rows(SetsView.LIMIT + 1);
+        List<Request> served = new ArrayList<>();
+        int next = first;
+        for (long most = 0; next < sorted.size() && most < MOST_ENTRIES; next++) {
+            Request request = sorted.get(next);
+            int last = ranges.size() - 1;
+            if (last < 0 || ranges.get(last, SetsView.KEY) != request.key) {
+                last = ranges.add(request.key, request.cursor, Long.MAX_VALUE);
+            } else if (ranges.get(last, SetsView.VALUE) != request.cursor) {
+                requests.add(request);
+                continue;
+            }
+            long more = Math.max(0, request.limit - ranges.get(last, SetsView.LIMIT));
+            ranges.set(last, SetsView.LIMIT, ranges.get(last, SetsView.LIMIT) + more);
+            most += more;
+            served.add(request);
+        }
+        Rows entries = links.readEach(ranges);
+        int from = 0;
+        int to = 0;
+        for (int index = 0; index < served.size(); index++) {
+            Request request = served.get(index);
+            if (index == 0 || served.get(index - 1).key != request.key) {
+                from = to;
+                while (to < entries.size() && entries.get(to, SetsView.KEY) == request.key) {
+                    to++;
+                }
+            }
+            Page page = new Page(entries, from, to - from, request.limit);
+            if (page.next != END && page.to == page.from) {
+                // One neighbour has more kinds than the page has room for.
+                requests.add(new Request(request.key, request.cursor, 2 * request.limit, request.tag));
+            } else {
+                reader.take(request.tag, page);
+            }
+        }
+        return next;
+    }
+}

@@ -1,0 +1,235 @@
+package dev.windlass.components.contraction.heights;
+
+import dev.windlass.api.Channel;
+import dev.windlass.api.KeyedRows;
+import dev.windlass.api.Keys;
+import dev.windlass.api.Outbox;
+import dev.windlass.api.Rows;
+import dev.windlass.api.Superstep;
+import dev.windlass.components.contraction.removal.Cut;
+import dev.windlass.components.contraction.store.Binding;
+import java.util.stream.IntStream;
+
+/**
+ * Answers the {@link Searches} about one partition's accounts. It keeps no state.
+ *
+ * <p>A <em>probe</em> comes to an account over a link. If the account is low enough, that is all. Otherwise its links are read, and
+ * become further probes. A few of those are sent on at once, which saves the superstep by way of the search. The others go back to it as
+ * <em>leads</em>. A probe may also run down the tree, which reads nothing and takes one superstep for each link.
+ */
+final class Probes {
+    // The fields of a lead, after the address that it is for.
+    static final int ACCOUNT = 1;
+
+    /** The account that it comes from, or one of the two below. */
+    static final int FROM = 2;
+
+    static final long FROM_NOWHERE = -1;
+
+    /** It only reads a further page of the account's links. */
+    static final long FOR_PAGE = -2;
+
+    /** The first sighting of the link that it comes by. For a page, the time from which the account's links do not count. */
+    static final int TIME = 3;
+
+    static final int CURSOR = 4;
+
+    /** How many entries to read, or 0 if it only runs down. */
+    static final int LIMIT = 5;
+
+    /** The number of links from the search's start. */
+    static final int DISTANCE = 6;
+
+    static final int LEAD_WIDTH = 7;
+
+    // The further fields of a probe.
+    static final int SEARCH = 7;
+    static final int CURRENT = 8;
+    static final int PREVIOUS = 9;
+
+    /** The height of the search's start. */
+    static final int CEILING = 10;
+
+    /** To how many further accounts it may be sent on. */
+    static final int AHEAD = 11;
+
+    /** For how many links it may run down. */
+    static final int DESCENT = 12;
+
+    /** In place of the current tree while the search knows none, and so takes any. */
+    static final long ANY_TREE = -1;
+
+    static final int FIRST_LIMIT = 16;
+
+    /** They are trailing, since a search that has ended waits for none. */
+    static final Channel PROBES = Channel.byAddress("probes", DESCENT + 1).asTrailing();
+
+    /** A search's address in place of the one that the lead is for, which follows the other fields. */
+    static final Channel LEADS = Channel.byAddress("leads", LEAD_WIDTH + 1).asTrailing();
+
+    // The fields of the one report that each probe gets, after the search's address and the probe's ACCOUNT and FROM.
+    static final int REPORTED_DISTANCE = 3;
+    static final int TREE = 4;
+    static final int LEVEL = 5;
+    static final int OUTCOME = 6;
+
+    /** How many probes it has sent on. */
+    static final int SENT_ON = 7;
+
+    static final Channel REPORTS =
+            Channel.byAddress("probe-reports", SENT_ON + 1).asTrailing();
+
+    // The bits of an outcome. It has none for a page, a link that does not bind, or an account that leaves.
+    static final long IS_REACHED = 1;
+    static final long IS_READ = 2;
+    static final long IS_LOW = 4;
+
+    /** The account is an end too, and is not firm. */
+    static final long IS_OPEN_END = 8;
+
+    private final int partition;
+    private final Ends ends;
+
+    Probes(int partition, Ends ends) {
+        this.partition = partition;
+        this.ends = ends;
+    }
+
+    /** Tells whether a path of some length has room between the start of a search and an account. */
+    static boolean isLowEnough(Trees trees, long ceiling, long tree, long level, long distance) {
+        long height = trees.current() == ANY_TREE && tree != Tree.NONE ? level : trees.heightOf(tree, level);
+        if (height == Trees.UNRANKED) {
+            return false;
+        }
+        boolean isInSameTree = ceiling / Heights.LEVELS == height / Heights.LEVELS;
+        return isInSameTree ? height + distance <= ceiling : height < ceiling && level + distance < Heights.LEVELS;
+    }
+
+    /** {@code probes} has this partition's own, and takes in those that have arrived. Only links from before {@code joinedBefore} are followed. */
+    void answer(Superstep step, Rows probes, Cut cut, long joinedBefore) {
+        step.inbox(PROBES).forEach(batch -> probes.addRange(batch, 0, batch.size()));
+        if (probes.isEmpty()) {
+            return;
+        }
+        Heights heights = new Heights(step, partition);
+        Binding binding = Binding.of(step);
+        Pages pages = new Pages(step, partition, cut);
+        Rows reports = new Rows(REPORTS.width(), probes.size());
+        for (int probe = 0; probe < probes.size(); probe++) {
+            long account = probes.get(probe, ACCOUNT);
+            int slot = Keys.addressIndex(account);
+            reports.add(probes.get(probe, SEARCH), account, probes.get(probe, FROM), probes.get(probe, DISTANCE));
+            boolean reads = probes.get(probe, FROM) == FOR_PAGE;
+            if (!reads && binding.admits(slot, probes.get(probe, TIME)) && !ends.isLeaving(slot)) {
+                reads = reach(step, heights, probes, reports, probe);
+                probes.set(probe, TIME, Math.min(joinedBefore, binding.fullSince(slot)));
+            }
+            if (reads) {
+                pages.request(account, probes.get(probe, CURSOR), (int) probes.get(probe, LIMIT), probe);
+            }
+        }
+        pages.read((probe, page) -> follow(step, probes, reports, probe, page));
+        Outbox outbox = step.outbox(REPORTS);
+        for (int probe = 0; probe < reports.size(); probe++) {
+            outbox.sendCopy(reports, probe);
+        }
+    }
+
+    /** Tells whether the account's links are to be read. */
+    private boolean reach(Superstep step, Heights heights, Rows probes, Rows reports, int probe) {
+        int slot = Keys.addressIndex(probes.get(probe, ACCOUNT));
+        Trees trees = new Trees(probes.get(probe, CURRENT), probes.get(probe, PREVIOUS));
+        long distance = probes.get(probe, DISTANCE);
+        boolean isLow = distance > 0
+                && isLowEnough(
+                        trees, probes.get(probe, CEILING), heights.treeOf(slot), heights.levelOf(slot), distance);
+        boolean reads = !isLow && probes.get(probe, LIMIT) > 0;
+        boolean isFirm = ends.isFirm(heights, trees, slot);
+        boolean isOpenEnd = !isFirm && ends.find(slot) != KeyedRows.ABSENT;
+        reports.set(probe, TREE, heights.treeOf(slot));
+        reports.set(probe, LEVEL, heights.levelOf(slot));
+        reports.set(
+                probe,
+                OUTCOME,
+                IS_REACHED | (reads ? IS_READ : 0) | (isLow ? IS_LOW : 0) | (isOpenEnd ? IS_OPEN_END : 0));
+        if (!isLow
+                && probes.get(probe, DESCENT) > 0
+                && isFirm
+                && heights.levelOf(slot) > 0
+                && heights.downOf(slot) != probes.get(probe, FROM)) {
+            Rows next = next(probes, probe, heights.downOf(slot), /* time= */ -1);
+            next.set(0, LIMIT, 0);
+            next.set(0, DESCENT, probes.get(probe, DESCENT) - 1);
+            step.outbox(PROBES).sendCopy(next, 0);
+            reports.set(probe, SENT_ON, 1);
+            // One descent is enough from here.
+            probes.set(probe, DESCENT, 0);
+            probes.set(probe, AHEAD, 0);
+        }
+        return reads;
+    }
+
+    private void follow(Superstep step, Rows probes, Rows reports, int probe, Pages.Page page) {
+        long account = probes.get(probe, ACCOUNT);
+        long before = probes.get(probe, TIME);
+        long search = probes.get(probe, SEARCH);
+        Rows lead = new Rows(LEADS.width());
+        int[] links = IntStream.range(page.from, page.to)
+                .filter(entry -> page.mayBind(entry, before)
+                        && page.neighbourOf(entry) != probes.get(probe, FROM)
+                        && page.neighbourOf(entry) != account)
+                .toArray();
+        long ahead = probes.get(probe, AHEAD) - links.length;
+        for (int entry : links) {
+            Rows next = next(probes, probe, page.neighbourOf(entry), page.timeOf(entry));
+            if (ahead >= 0) {
+                next.set(0, AHEAD, ahead / links.length);
+                step.outbox(PROBES).sendCopy(next, 0);
+                reports.set(probe, SENT_ON, reports.get(probe, SENT_ON) + 1);
+            } else {
+                addLead(lead, search, page.neighbourOf(entry), next, 0);
+            }
+        }
+        for (int entry = page.from; entry < page.to; entry++) {
+            if (page.isMark(entry)) {
+                addPage(lead, probes, probe, page.placeOf(entry), Pages.FIRST, FIRST_LIMIT);
+            }
+        }
+        if (page.next != Pages.END) {
+            addPage(lead, probes, probe, Keys.address(partition, 0), page.next, page.nextLimit());
+        }
+        for (int row = 0; row < lead.size(); row++) {
+            step.outbox(LEADS).sendCopy(lead, row);
+        }
+    }
+
+    /** Returns one row, with the probe that goes on to a neighbour. */
+    private static Rows next(Rows probes, int probe, long neighbour, long time) {
+        Rows next = new Rows(PROBES.width(), 1);
+        next.addCopy(probes, probe);
+        next.set(0, 0, neighbour);
+        next.set(0, ACCOUNT, neighbour);
+        next.set(0, FROM, probes.get(probe, ACCOUNT));
+        next.set(0, TIME, time);
+        next.set(0, CURSOR, Pages.FIRST);
+        next.set(0, LIMIT, FIRST_LIMIT);
+        next.set(0, DISTANCE, probes.get(probe, DISTANCE) + 1);
+        return next;
+    }
+
+    private static void addPage(Rows leads, Rows probes, int probe, long place, long cursor, int limit) {
+        int lead = addLead(leads, probes.get(probe, SEARCH), place, probes, probe);
+        leads.set(lead, FROM, FOR_PAGE);
+        leads.set(lead, CURSOR, cursor);
+        leads.set(lead, LIMIT, limit);
+    }
+
+    private static int addLead(Rows leads, long search, long place, Rows probes, int probe) {
+        int lead = leads.add(search);
+        for (int field = ACCOUNT; field < LEAD_WIDTH; field++) {
+            leads.set(lead, field, probes.get(probe, field));
+        }
+        leads.set(lead, LEAD_WIDTH, place);
+        return lead;
+    }
+}

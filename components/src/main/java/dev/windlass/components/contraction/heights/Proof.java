@@ -1,0 +1,247 @@
+package dev.windlass.components.contraction.heights;
+
+import dev.windlass.api.Aggregate;
+import dev.windlass.api.Declaration;
+import dev.windlass.api.KeyedRows;
+import dev.windlass.api.LoopContext;
+import dev.windlass.api.LoopPhase;
+import dev.windlass.api.Rows;
+import dev.windlass.api.Superstep;
+import dev.windlass.components.contraction.removal.Cut;
+import dev.windlass.components.contraction.removal.LinksLeft;
+import dev.windlass.components.contraction.stages.Variables;
+import dev.windlass.components.contraction.store.ForestPhase;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * Works out which accounts have to leave their rings when some links are removed, and proves that the rest of each ring stays connected:
+ *
+ * <blockquote>
+ * Each account that stays, and that loses a link or has one to an account that leaves, is {@linkplain Ends firm}.
+ * </blockquote>
+ *
+ * <p>Every piece of a ring that has come apart contains such an account, and all firm accounts of a ring lead down to one anchor. So only one
+ * piece stays. Those that leave are joined anew by the links that they have left, and may well come back.
+ *
+ * <p>It has two stages, and each ends when no partition votes to go on or sends a message that is not trailing.
+ *
+ * <ol>
+ *   <li>{@link #searching} goes on beside any windows' links. It changes no answer, and all that it finds is only a hint. The ways that it stores
+ *       outlast a failure.
+ *   <li>{@link #checking} is the proof. The forest must get no links from its entry until the removals take effect. If it does, check again.
+ * </ol>
+ *
+ * <p>Its loops need a {@link ForestPhase} of the live forest, and the pass's {@link HeightKeeper} must run before and after each superstep.
+ */
+public final class Proof {
+    /** Has the bits below from any partition. */
+    private static final Aggregate STATE = new Aggregate("proof-state", 0, (left, right) -> left | right);
+
+    private static final long IS_SEARCHING = 1;
+    private static final long HAS_PARKED = 2;
+    private static final long IS_HELD_BACK = 4;
+
+    /** All that it sends and contributes. */
+    public static final List<Declaration> DECLARATIONS = List.of(
+            STATE,
+            Ends.REMOVED,
+            Rings.QUESTIONS,
+            Rings.ANSWERS,
+            Rings.PREVIOUS_ANCHORS,
+            Probes.PROBES,
+            Probes.LEADS,
+            Probes.REPORTS,
+            Leavers.ORDERS,
+            Leavers.SHARES,
+            Leavers.NEIGHBOURS);
+
+    /** Parked ends are tried again after so many supersteps without any search. That is time for a new tree to be heard of. */
+    private static final int PAUSE = 2;
+
+    private static final int PAUSE_FOR_FLOOD = 16;
+
+    private enum Term {
+        QUIET_SUPERSTEPS,
+        IS_WAITING
+    }
+
+    private final int partition;
+    private final HeightKeeper keeper;
+    private final Cut cut;
+    private final long joinedBefore;
+    private final Rings rings;
+    private final Ends ends;
+    private final Searches searches;
+    private final Probes probes;
+    private final Leavers leavers;
+    private final Variables<Term> terms;
+
+    /**
+     * The state of {@code context} lasts through both stages.
+     *
+     * @param cut the removals that are to show. They must be marked.
+     * @param joinedBefore the start of the running window
+     * @param links takes the links that the leaving accounts have left, as rows of {@link LinksLeft} with the two accounts in any order
+     */
+    public Proof(LoopContext context, HeightKeeper keeper, Reach reach, Cut cut, long joinedBefore, Rows links) {
+        this.partition = context.partition();
+        this.keeper = keeper;
+        this.cut = cut;
+        this.joinedBefore = joinedBefore;
+        rings = new Rings(context, keeper);
+        ends = new Ends(context, rings);
+        searches = new Searches(context, reach, keeper, rings, ends);
+        probes = new Probes(partition, ends);
+        leavers = new Leavers(context, ends, links);
+        terms = new Variables<>(context, "proof-terms");
+    }
+
+    /** The entry of the first stage. Each removed link is an own account and the other one, which is negative if the own one is retracted. */
+    public void beginSearching(Superstep step, Rows removed) {
+        ends.spread(step, removed);
+        step.voteToContinue();
+    }
+
+    public void searching(Superstep step) {
+        receive(step, /* mayRenew= */ !keeper.isFlooding());
+        advance(step);
+    }
+
+    /** The entry of the second stage. Roots and links may have changed since the first, so it looks at all of them again. */
+    public void beginChecking(Superstep step, long mostLinks) {
+        rings.refresh(step);
+        IntStream.range(0, ends.size()).forEach(ends::unsettle);
+        leavers.forgetLinks();
+        leavers.readLinks(step, cut, mostLinks);
+        step.voteToContinue();
+    }
+
+    /** It stops reading once it has more than {@code mostLinks} links, and is then {@linkplain #isStuck stuck}. */
+    public void checking(Superstep step, long mostLinks) {
+        receive(step, /* mayRenew= */ false);
+        leavers.readLinks(step, cut, mostLinks);
+        advance(step);
+        if (keeper.isMoving()) {
+            step.voteToContinue();
+        }
+    }
+
+    /** Adds an own account of a ring that all accounts leave. The second stage must go on after that. */
+    public void addWithWholeRing(Superstep step, int slot) {
+        leavers.add(step, slot, /* withWholeRing= */ true);
+    }
+
+    /** Comes with the removals' taking effect. */
+    public void takeEffect(LoopPhase phase) {
+        Heights heights = new Heights(phase, partition);
+        IntStream.range(0, leavers.size()).forEach(row -> heights.clear(slotOfLeaver(row)));
+        KeyedRows wear = new KeyedRows(2);
+        for (int end = 0; end < ends.size(); end++) {
+            long tree = heights.treeOf(ends.slotOf(end));
+            if (tree != Tree.NONE) {
+                int row = wear.insert(tree);
+                wear.set(row, 1, wear.get(row, 1) + 1);
+            }
+        }
+        IntStream.range(0, wear.size()).forEach(row -> keeper.wear(wear.get(row, 0), wear.get(row, 1)));
+    }
+
+    /** Counts this partition's leaving accounts. Later ones get higher numbers. */
+    public int leavers() {
+        return leavers.size();
+    }
+
+    public int slotOfLeaver(int number) {
+        return ends.slotOf(leavers.endOf(number));
+    }
+
+    /** Returns the address of the root that a leaving account had when it was last asked for, or -1 until the first answer. */
+    public long rootOfLeaver(int number) {
+        int ring = ends.ringOf(leavers.endOf(number));
+        return rings.isKnown(ring) ? rings.rootOf(ring) : -1;
+    }
+
+    /** Tells whether some end waits for a flood. It is the same in all partitions, and the second stage does not end while it holds. */
+    public boolean isWaiting() {
+        return terms.is(Term.IS_WAITING);
+    }
+
+    /** Tells whether it is slow for the amount of its work, and not because it follows a long thin ring. */
+    public boolean isSlowedByWork(Superstep step) {
+        return (isWaiting() && keeper.isWorkingHard()) || (step.aggregated(STATE) & IS_HELD_BACK) != 0;
+    }
+
+    /** Tells whether this partition has found that the proof cannot be had within its {@link Reach}. */
+    public boolean isStuck() {
+        return searches.isStuck() || leavers.lacksLinks();
+    }
+
+    /** Counts the rows that it keeps in the heap, other than links and what its running searches have seen. */
+    public long rows() {
+        return (long) ends.size() + ends.losses() + rings.size();
+    }
+
+    private void receive(Superstep step, boolean mayRenew) {
+        Set<Long> changed = rings.exchange(step, mayRenew);
+        for (int end = 0; !changed.isEmpty() && end < ends.size(); end++) {
+            if (changed.contains(rings.rootOf(ends.ringOf(end)))) {
+                ends.unsettle(end);
+            }
+        }
+        ends.receive(step);
+        leavers.receive(step);
+        Rows lowered = keeper.lowered();
+        for (int row = 0; row < lowered.size(); row++) {
+            int end = ends.find((int) lowered.get(row, 0));
+            if (end != KeyedRows.ABSENT) {
+                ends.unsettle(end);
+            }
+        }
+    }
+
+    private void advance(Superstep step) {
+        long stateOfAll = step.aggregated(STATE);
+        terms.set(Term.IS_WAITING, (stateOfAll & HAS_PARKED) != 0);
+        terms.set(Term.QUIET_SUPERSTEPS, stateOfAll == HAS_PARKED ? terms.get(Term.QUIET_SUPERSTEPS) + 1 : 0);
+        boolean retries = terms.get(Term.QUIET_SUPERSTEPS) >= (keeper.isFlooding() ? PAUSE_FOR_FLOOD : PAUSE);
+        Heights heights = new Heights(step, partition);
+        long[] state = {0};
+        ends.settle(end -> {
+            long needs = judge(step, heights, end, retries);
+            state[0] |= needs;
+            return needs == 0;
+        });
+        probes.answer(step, searches.advance(step, heights), cut, joinedBefore);
+        state[0] |= searches.isBusy() || rings.isWaiting() ? IS_SEARCHING : 0;
+        state[0] |= searches.isHeldBack() ? IS_HELD_BACK : 0;
+        step.contribute(STATE, state[0]);
+        if (state[0] != 0 || isWaiting()) {
+            step.voteToContinue();
+        }
+    }
+
+    /** Starts a search if an end needs one. Returns what the end adds to the {@link #STATE}, which is nothing once it is settled. */
+    private long judge(Superstep step, Heights heights, int end, boolean retries) {
+        Ends.State state = ends.stateOf(end);
+        if (state == Ends.State.SEARCHING) {
+            return IS_SEARCHING;
+        }
+        if (state == Ends.State.LEAVING || ends.isFirm(heights, ends.treesOf(heights, end), ends.slotOf(end))) {
+            return rings.isFresh(ends.ringOf(end)) ? 0 : IS_SEARCHING;
+        }
+        if (state == Ends.State.PARKED && !retries) {
+            return HAS_PARKED;
+        }
+        if (state == Ends.State.PARKED) {
+            // News of a tree is missed if it comes while the search is suspended.
+            rings.refresh(step, ends.ringOf(end));
+        }
+        ends.setState(end, Ends.State.IDLE);
+        if (searches.hasRoom()) {
+            searches.start(heights, end);
+        }
+        return IS_SEARCHING;
+    }
+}

@@ -1,0 +1,386 @@
+package dev.windlass.components.contraction.heights;
+
+import dev.windlass.api.Keys;
+import dev.windlass.api.LoopContext;
+import dev.windlass.api.Rows;
+import dev.windlass.api.Superstep;
+import dev.windlass.components.contraction.stages.Variables;
+
+/**
+ * Searches from one partition's ends that are not firm. A search sends {@link Probes} outwards over the links that are left, and ends in one of
+ * these ways:
+ *
+ * <ul>
+ *   <li>It reaches an account that is lower than its start, with room for the way between. That way is stored, which makes the start firm.
+ *   <li>It runs out of links. All that it has reached is cut off, and is told to leave.
+ *   <li>It has seen too much. Its start is then probably on the ring's larger side, and becomes the anchor of a new tree.
+ *   <li>It is parked, since another search or a flood is doing its work.
+ * </ul>
+ *
+ * <p>No result depends on a search being right about what is cut off. It only has to be right about the links of a way that it stores.
+ *
+ * <p>Searches run in <em>cohorts</em>, whose memory is freed when the last one ends.
+ */
+final class Searches {
+    // The fields of a search.
+    private static final int END = 0;
+    private static final int IS_RUNNING = 1;
+    private static final int CURRENT = 2;
+    private static final int PREVIOUS = 3;
+    private static final int UNANSWERED = 4;
+
+    /** 1 if it has met an end that is not firm either, and is lower than its own or wins the tie. */
+    private static final int HAS_MET_SENIOR = 5;
+
+    /** A search has so many probes under way, or a quarter as many as it has seen accounts. */
+    private static final int LEAST_WIDTH = 32;
+
+    private static final int VISITS_PER_PROBE = 4;
+
+    /** In a superstep that delays a window, all searches of a partition send only so many. The older ones come first. */
+    private static final int PROBES_IF_LATE = 512;
+
+    /** So many probes of each wave also run down, for up to so many links. */
+    private static final int DESCENTS = 8;
+
+    private static final int LONGEST_DESCENT = 256;
+
+    /** The probes of one wave may be sent on to about as many accounts as the search has seen, within these bounds. */
+    private static final int LEAST_AHEAD = 4;
+
+    private static final int MOST_AHEAD = 64;
+
+    /** A search that has seen so many gives way to a senior one. Each time that it is parked makes that four times as many. */
+    private static final int VISITS_BEFORE_YIELDING = 4;
+
+    /** With a height it will usually find its own way soon, and a second try would delay the whole proof. */
+    private static final int VISITS_BEFORE_YIELDING_IF_RANKED = 256;
+
+    /** A first cohort assumes that each search will see so many. */
+    private static final int USUAL_VISITS = 16;
+
+    /** When memory is short, one search in so many goes on. */
+    private static final int THINNING = 8;
+
+    private enum Count {
+        /** The searches of earlier cohorts, whose late reports are ignored. */
+        EARLIER,
+        RUNNING,
+        /** How often cohorts have been halved for lack of memory. */
+        HALVINGS,
+        IS_THINNED,
+        IS_HELD_BACK,
+        IS_STUCK
+    }
+
+    private final int partition;
+    private final Reach reach;
+    private final HeightKeeper keeper;
+    private final Rings rings;
+    private final Ends ends;
+    private final Visits visits;
+    private final Rows searches;
+    private final Variables<Count> counts;
+
+    Searches(LoopContext context, Reach reach, HeightKeeper keeper, Rings rings, Ends ends) {
+        this.partition = context.partition();
+        this.reach = reach;
+        this.keeper = keeper;
+        this.rings = rings;
+        this.ends = ends;
+        visits = new Visits(context);
+        searches = context.rows("searches", HAS_MET_SENIOR + 1);
+        counts = new Variables<>(context, "search-counts");
+    }
+
+    boolean hasRoom() {
+        long most = Math.min(Visits.MOST_SEARCHES, reach.mostHeld() / USUAL_VISITS) >> counts.get(Count.HALVINGS);
+        return searches.isEmpty() || (searches.size() < most && visits.size() < reach.mostHeld());
+    }
+
+    void start(Heights heights, int end) {
+        Trees trees = treesFor(heights, end);
+        int search = searches.add(end, 1, trees.current(), trees.previous());
+        visits.addSearch();
+        counts.add(Count.RUNNING, 1);
+        ends.setState(end, Ends.State.SEARCHING);
+        var _ = visits.cover(search, startOf(search));
+        pushVisit(search, startOf(search), Probes.FROM_NOWHERE, 0);
+    }
+
+    /** Takes what the probes have found, and returns the new probes for this partition itself. */
+    Rows advance(Superstep step, Heights heights) {
+        Rows own = new Rows(Probes.PROBES.width());
+        for (int search = 0; search < searches.size(); search++) {
+            if (isRunning(search)) {
+                review(heights, search);
+            }
+        }
+        step.inbox(Probes.REPORTS).forEach(reports -> {
+            for (int row = 0; row < reports.size(); row++) {
+                takeReport(heights, reports, row);
+            }
+        });
+        step.inbox(Probes.LEADS).forEach(leads -> {
+            for (int row = 0; row < leads.size(); row++) {
+                takeLead(leads, row);
+            }
+        });
+        thinOut();
+        int allowed = step.headroom().spareSupersteps() > 0 ? Integer.MAX_VALUE : PROBES_IF_LATE;
+        for (int search = 0; search < searches.size(); search++) {
+            if (isRunning(search) && goesOn(step, heights, search)) {
+                allowed -= probe(step, heights, search, allowed, own);
+            }
+        }
+        counts.set(Count.IS_HELD_BACK, allowed == 0);
+        if (!isBusy() && !searches.isEmpty()) {
+            endCohort();
+        }
+        return own;
+    }
+
+    boolean isBusy() {
+        return counts.get(Count.RUNNING) > 0;
+    }
+
+    /** Tells whether this superstep has sent fewer probes than it might, to spare a window. */
+    boolean isHeldBack() {
+        return counts.is(Count.IS_HELD_BACK);
+    }
+
+    /** Tells whether a ring seems to have come apart in two parts that are both too large to search. */
+    boolean isStuck() {
+        return counts.is(Count.IS_STUCK);
+    }
+
+    /** Ends a search that is no longer needed, or that has followed the links down of a tree that does not count. */
+    private void review(Heights heights, int search) {
+        int end = endOf(search);
+        Trees now = treesFor(heights, end);
+        boolean hasGuessedWrong = !now.equals(treesOf(search)) && searches.get(search, CURRENT) != Probes.ANY_TREE;
+        if (hasGuessedWrong || ends.stateOf(end) == Ends.State.LEAVING || ends.isFirm(heights, now, ends.slotOf(end))) {
+            stop(search, Ends.State.IDLE);
+        }
+        searches.set(search, CURRENT, now.current());
+        searches.set(search, PREVIOUS, now.previous());
+    }
+
+    private void takeReport(Heights heights, Rows reports, int row) {
+        int search = runningSearchIn(reports, row);
+        if (search == Visits.NONE) {
+            return;
+        }
+        searches.set(search, UNANSWERED, searches.get(search, UNANSWERED) - 1 + reports.get(row, Probes.SENT_ON));
+        long account = reports.get(row, Probes.ACCOUNT);
+        long outcome = reports.get(row, Probes.OUTCOME);
+        if ((outcome & Probes.IS_REACHED) == 0) {
+            visits.uncoverUnlessReached(search, account);
+            return;
+        }
+        long from = reports.get(row, Probes.FROM);
+        long distance = reports.get(row, Probes.REPORTED_DISTANCE);
+        long tree = reports.get(row, Probes.TREE);
+        long level = reports.get(row, Probes.LEVEL);
+        visits.reach(search, account, from, distance);
+        if (account != startOf(search)
+                && Probes.isLowEnough(treesOf(search), ceilingOf(heights, search), tree, level, distance)) {
+            storeWay(heights, search, account, tree, level);
+        } else if ((visits.cover(search, account) && (outcome & Probes.IS_READ) == 0)
+                || (outcome & Probes.IS_LOW) != 0) {
+            pushVisit(search, account, from, distance);
+        }
+        if ((outcome & Probes.IS_OPEN_END) != 0 && isSenior(heights, search, account, tree, level)) {
+            searches.set(search, HAS_MET_SENIOR, 1);
+        }
+    }
+
+    private boolean isSenior(Heights heights, int search, long end, long tree, long level) {
+        int order = Long.compare(treesOf(search).heightOf(tree, level), ceilingOf(heights, search));
+        return order < 0 || (order == 0 && Keys.mix(end) < Keys.mix(startOf(search)));
+    }
+
+    private void takeLead(Rows leads, int row) {
+        int search = runningSearchIn(leads, row);
+        if (search == Visits.NONE) {
+            return;
+        }
+        long account = leads.get(row, Probes.ACCOUNT);
+        boolean isNew = leads.get(row, Probes.FROM) == Probes.FOR_PAGE
+                ? visits.coverPage(search, account, leads.get(row, Probes.LEAD_WIDTH), leads.get(row, Probes.CURSOR))
+                : visits.cover(search, account);
+        if (isNew) {
+            int lead = visits.pushLead(search);
+            visits.leads().set(lead, 0, leads.get(row, Probes.LEAD_WIDTH));
+            for (int field = Probes.ACCOUNT; field < Probes.LEAD_WIDTH; field++) {
+                visits.leads().set(lead, field, leads.get(row, field));
+            }
+        }
+    }
+
+    /** For an account that has been reached, and whose links have yet to be read. */
+    private void pushVisit(int search, long account, long from, long distance) {
+        int lead = visits.pushLead(search);
+        long[] fields = {account, account, from, /* time= */ -1, Pages.FIRST, Probes.FIRST_LIMIT, distance};
+        for (int field = 0; field < fields.length; field++) {
+            visits.leads().set(lead, field, fields[field]);
+        }
+    }
+
+    /** In the start's own tree the way goes just below the start, since all accounts that lead down to that must stay above. */
+    private void storeWay(Heights heights, int search, long target, long tree, long level) {
+        long[] way = visits.wayBack(search, target);
+        int links = way.length - 1;
+        int start = ends.slotOf(endOf(search));
+        long gap = Math.min(Heights.GAP, (Heights.LEVELS - 1 - level) / links);
+        for (int index = 1; index <= links; index++) {
+            long offered =
+                    heights.treeOf(start) == tree ? heights.levelOf(start) - (links - index) : level + gap * index;
+            if (offered <= level) {
+                throw new IllegalStateException("A way of " + links + " links has no room above the level " + level);
+            }
+            keeper.offer(way[index], tree, offered, way[index - 1]);
+        }
+        ends.confirm(endOf(search), way[links - 1]);
+        stop(search, Ends.State.IDLE);
+    }
+
+    private boolean goesOn(Superstep step, Heights heights, int search) {
+        int end = endOf(search);
+        int seen = visits.count(search);
+        boolean isRanked = ceilingOf(heights, search) != Trees.UNRANKED;
+        long yieldsFrom = (long) (isRanked ? VISITS_BEFORE_YIELDING_IF_RANKED : VISITS_BEFORE_YIELDING)
+                << Math.min(Integer.SIZE, 2 * ends.timesParked(end));
+        int ring = ends.ringOf(end);
+        boolean isMostOfRing = rings.sizeOf(ring) >= reach.smallRing() && seen > rings.sizeOf(ring) / 2;
+        boolean hasNoTree = rings.isKnown(ring) && treesOf(search).current() == Tree.NONE;
+        boolean isPreviousAnchor = heights.isAnchorOf(treesOf(search).previous(), ends.slotOf(end));
+        long current = treesOf(search).current();
+        boolean awaitsFlood = rings.isKnown(ring)
+                && !hasNoTree
+                && heights.treeOf(ends.slotOf(end)) != current
+                && keeper.isFlooding(current);
+        if (searches.get(search, UNANSWERED) == 0 && !visits.hasLeads(search) && !isMostOfRing) {
+            visits.forEachReached(search, step.outbox(Leavers.ORDERS)::send);
+            stop(search, Ends.State.IDLE);
+        } else if (searches.get(search, HAS_MET_SENIOR) != 0 && seen > yieldsFrom) {
+            stop(search, Ends.State.PARKED);
+        } else if (isPreviousAnchor && seen > reach.mostVisits()) {
+            counts.set(Count.IS_STUCK, true);
+            stop(search, Ends.State.PARKED);
+        } else if (awaitsFlood && (isMostOfRing || seen > (isRanked ? reach.mostVisits() : reach.firstVisits()))) {
+            stop(search, Ends.State.PARKED);
+        } else if (isMostOfRing || seen > (hasNoTree ? reach.firstVisits() : reach.mostVisits())) {
+            plant(heights, search);
+        }
+        return isRunning(search);
+    }
+
+    private void plant(Heights heights, int search) {
+        int end = endOf(search);
+        if (rings.isKnown(ends.ringOf(end))) {
+            keeper.plant(
+                    rings.rootOf(ends.ringOf(end)),
+                    treesOf(search).current(),
+                    startOf(search),
+                    heights.treeOf(ends.slotOf(end)));
+        }
+        stop(search, Ends.State.PARKED);
+    }
+
+    /** Sends up to so many probes, and returns how many. */
+    private int probe(Superstep step, Heights heights, int search, int allowed, Rows own) {
+        int seen = visits.count(search);
+        long room =
+                Math.min(allowed, Math.max(LEAST_WIDTH, seen / VISITS_PER_PROBE) - searches.get(search, UNANSWERED));
+        if (room <= 0 || !visits.hasLeads(search)) {
+            return 0;
+        }
+        Rows wave = new Rows(Probes.PROBES.width());
+        while (wave.size() < room && visits.hasLeads(search)) {
+            wave.addCopy(visits.leads(), visits.popLead(search));
+        }
+        long ceiling = ceilingOf(heights, search);
+        for (int probe = 0; probe < wave.size(); probe++) {
+            wave.set(probe, Probes.SEARCH, Keys.address(partition, (int) counts.get(Count.EARLIER) + search));
+            wave.set(probe, Probes.CURRENT, searches.get(search, CURRENT));
+            wave.set(probe, Probes.PREVIOUS, searches.get(search, PREVIOUS));
+            wave.set(probe, Probes.CEILING, ceiling);
+            wave.set(probe, Probes.AHEAD, Math.clamp(seen, LEAST_AHEAD, MOST_AHEAD) / wave.size());
+            wave.set(probe, Probes.DESCENT, probe < DESCENTS && ceiling != Trees.UNRANKED ? LONGEST_DESCENT : 0);
+            if (Keys.addressPartition(wave.get(probe, 0)) == partition) {
+                own.addCopy(wave, probe);
+            } else {
+                step.outbox(Probes.PROBES).sendCopy(wave, probe);
+            }
+        }
+        searches.set(search, UNANSWERED, searches.get(search, UNANSWERED) + wave.size());
+        return wave.size();
+    }
+
+    /** Puts the younger searches off when memory is short. The oldest always goes on, so each cohort gets something done. */
+    private void thinOut() {
+        boolean isFirstTime = !counts.is(Count.IS_THINNED);
+        if (visits.size() <= (isFirstTime ? 1 : 2L) * reach.mostHeld() || counts.get(Count.RUNNING) <= 1) {
+            return;
+        }
+        counts.set(Count.IS_THINNED, true);
+        long kept = isFirstTime ? Math.ceilDiv(counts.get(Count.RUNNING), THINNING) : 1;
+        for (int search = searches.size() - 1; counts.get(Count.RUNNING) > kept; search--) {
+            if (isRunning(search)) {
+                stop(search, Ends.State.IDLE);
+            }
+        }
+    }
+
+    private void endCohort() {
+        int largest = Math.min(Visits.MOST_SEARCHES, reach.mostHeld() / USUAL_VISITS);
+        long halvings = counts.is(Count.IS_THINNED)
+                ? Long.SIZE - Long.numberOfLeadingZeros(largest / searches.size())
+                : counts.get(Count.HALVINGS) - (visits.size() < reach.mostHeld() / 2 ? 1 : 0);
+        counts.set(Count.HALVINGS, Math.max(0, halvings));
+        counts.set(Count.IS_THINNED, false);
+        counts.add(Count.EARLIER, searches.size());
+        searches.clear();
+        visits.clear();
+    }
+
+    private void stop(int search, Ends.State state) {
+        searches.set(search, IS_RUNNING, 0);
+        counts.add(Count.RUNNING, -1);
+        ends.setState(endOf(search), state);
+        ends.unsettle(endOf(search));
+    }
+
+    private int runningSearchIn(Rows messages, int row) {
+        int search = Keys.addressIndex(messages.get(row, 0)) - (int) counts.get(Count.EARLIER);
+        return search >= 0 && isRunning(search) ? search : Visits.NONE;
+    }
+
+    private Trees treesFor(Heights heights, int end) {
+        Trees trees = ends.treesOf(heights, end);
+        return trees.current() == Tree.NONE && !rings.isKnown(ends.ringOf(end))
+                ? new Trees(Probes.ANY_TREE, Tree.NONE)
+                : trees;
+    }
+
+    private Trees treesOf(int search) {
+        return new Trees(searches.get(search, CURRENT), searches.get(search, PREVIOUS));
+    }
+
+    private long ceilingOf(Heights heights, int search) {
+        return heights.heightIn(treesOf(search), ends.slotOf(endOf(search)));
+    }
+
+    private long startOf(int search) {
+        return Keys.address(partition, ends.slotOf(endOf(search)));
+    }
+
+    private int endOf(int search) {
+        return (int) searches.get(search, END);
+    }
+
+    private boolean isRunning(int search) {
+        return searches.get(search, IS_RUNNING) != 0;
+    }
+}

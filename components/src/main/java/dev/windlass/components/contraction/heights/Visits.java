@@ -1,0 +1,167 @@
+package dev.windlass.components.contraction.heights;
+
+import dev.windlass.api.KeyedRows;
+import dev.windlass.api.Keys;
+import dev.windlass.api.LoopContext;
+import dev.windlass.api.Rows;
+import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/** What one partition's {@link Searches} have seen: for each, the accounts with the way that it came, and the leads that it has not followed yet. */
+final class Visits {
+    static final int NONE = -1;
+
+    /** A search's number shares a long with an address. */
+    static final int MOST_SEARCHES = 1 << (Long.SIZE - 1 - Heights.ADDRESS_BITS);
+
+    // The fields of a visit, after its search and account.
+    private static final int FROM = 1;
+
+    /** One more than the number of links from the start, or 0 if no probe has reached the account yet. */
+    private static final int REACHED = 2;
+
+    /** 1 once its links have been read, or a lead is on its way to that. */
+    private static final int IS_COVERED = 3;
+
+    private static final int EARLIER_VISIT = 4;
+
+    private static final int EARLIER_LEAD = Probes.LEAD_WIDTH;
+
+    // The fields of a search.
+    private static final int LAST_VISIT = 0;
+    private static final int LAST_LEAD = 1;
+    private static final int COUNT = 2;
+
+    private final KeyedRows visits;
+
+    /** A hash of each page of links that a search has a lead to, or has had. A collision only hides some links from it. */
+    private final KeyedRows pages;
+
+    private final Rows leads;
+    private final Rows searches;
+
+    /** The rows of the leads that have been followed, for use again. */
+    private final Rows freeLeads;
+
+    Visits(LoopContext context) {
+        visits = context.keyedRows("visits", EARLIER_VISIT + 1);
+        pages = context.keyedRows("pages-of-searches", 1);
+        leads = context.rows("open-leads", EARLIER_LEAD + 1);
+        searches = context.rows("visits-of-searches", COUNT + 1);
+        freeLeads = context.rows("free-leads", 1);
+    }
+
+    void addSearch() {
+        searches.add(NONE, NONE);
+    }
+
+    /** Notes that a probe has reached an account. The shortest way there is kept. */
+    void reach(int search, long account, long from, long distance) {
+        int visit = visit(search, account);
+        if (visits.get(visit, REACHED) == 0 || distance + 1 < visits.get(visit, REACHED)) {
+            visits.set(visit, FROM, from);
+            visits.set(visit, REACHED, distance + 1);
+        }
+    }
+
+    /** Notes that an account's links are read or about to be, and tells whether that is news. */
+    boolean cover(int search, long account) {
+        int visit = visit(search, account);
+        boolean isNew = visits.get(visit, IS_COVERED) == 0;
+        visits.set(visit, IS_COVERED, 1);
+        return isNew;
+    }
+
+    /** Does the same for a further page. Probes that were sent on may read an account many times, and each leads to the same pages. */
+    boolean coverPage(int search, long account, long place, long cursor) {
+        int next = pages.size();
+        return pages.insert(Keys.mix(Keys.mix(keyOf(search, account)) + place) + cursor) == next;
+    }
+
+    /** For a probe that was turned away. Another link may yet lead to the account. */
+    void uncoverUnlessReached(int search, long account) {
+        int visit = visit(search, account);
+        if (visits.get(visit, REACHED) == 0) {
+            visits.set(visit, IS_COVERED, 0);
+        }
+    }
+
+    /** Returns a row whose first {@link Probes#LEAD_WIDTH} fields the caller has to fill in, through {@link #leads}. */
+    int pushLead(int search) {
+        int lead;
+        if (freeLeads.isEmpty()) {
+            lead = leads.add();
+        } else {
+            lead = (int) freeLeads.get(freeLeads.size() - 1, 0);
+            freeLeads.truncate(freeLeads.size() - 1);
+        }
+        leads.set(lead, EARLIER_LEAD, searches.get(search, LAST_LEAD));
+        searches.set(search, LAST_LEAD, lead);
+        return lead;
+    }
+
+    /** Returns the row of the newest lead, which is valid until the next is pushed, or {@link #NONE}. So a wide search dives. */
+    int popLead(int search) {
+        int lead = (int) searches.get(search, LAST_LEAD);
+        if (lead != NONE) {
+            searches.set(search, LAST_LEAD, leads.get(lead, EARLIER_LEAD));
+            freeLeads.add(lead);
+        }
+        return lead;
+    }
+
+    boolean hasLeads(int search) {
+        return searches.get(search, LAST_LEAD) != NONE;
+    }
+
+    Rows leads() {
+        return leads;
+    }
+
+    /** Counts the accounts that a search knows of. */
+    int count(int search) {
+        return (int) searches.get(search, COUNT);
+    }
+
+    /** Returns the accounts from one that was reached back to the start. */
+    long[] wayBack(int search, long account) {
+        return LongStream.iterate(account, at -> at != Probes.FROM_NOWHERE, at -> visits.get(visit(search, at), FROM))
+                .toArray();
+    }
+
+    void forEachReached(int search, LongConsumer action) {
+        for (int visit = (int) searches.get(search, LAST_VISIT);
+                visit != NONE;
+                visit = (int) visits.get(visit, EARLIER_VISIT)) {
+            if (visits.get(visit, REACHED) != 0) {
+                action.accept(Heights.lengthen(visits.get(visit, 0)));
+            }
+        }
+    }
+
+    long size() {
+        return (long) visits.size() + pages.size() + leads.size() + searches.size();
+    }
+
+    void clear() {
+        visits.clear();
+        pages.clear();
+        Stream.of(leads, searches, freeLeads).forEach(Rows::clear);
+    }
+
+    private static long keyOf(int search, long account) {
+        return (long) search << Heights.ADDRESS_BITS | Heights.shorten(account);
+    }
+
+    private int visit(int search, long account) {
+        int next = visits.size();
+        int visit = visits.insert(keyOf(search, account));
+        if (visit == next) {
+            visits.set(visit, EARLIER_VISIT, searches.get(search, LAST_VISIT));
+            searches.set(search, LAST_VISIT, visit);
+            searches.set(search, COUNT, searches.get(search, COUNT) + 1);
+        }
+        return visit;
+    }
+}

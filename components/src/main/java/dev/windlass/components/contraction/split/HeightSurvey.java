@@ -1,0 +1,148 @@
+package dev.windlass.components.contraction.split;
+
+import dev.windlass.api.Loop;
+import dev.windlass.api.LoopContext;
+import dev.windlass.api.LoopPhase;
+import dev.windlass.api.Rows;
+import dev.windlass.api.Superstep;
+import dev.windlass.components.contraction.heights.HeightKeeper;
+import dev.windlass.components.contraction.heights.Proof;
+import dev.windlass.components.contraction.heights.Reach;
+import dev.windlass.components.contraction.stages.LocalStage;
+import dev.windlass.components.contraction.stages.Variables;
+import java.util.function.Consumer;
+
+/** The stages of a {@link Repair} that only read, done by a {@link Proof}. It tells the rings' roots who leaves, and keeps the proof within the repair's effort. */
+final class HeightSurvey {
+    private static final int FIRST_VISITS = 1_024;
+    private static final int MOST_VISITS = 1 << 17;
+
+    /** Running searches may take one part in so many of the repair's entries. */
+    private static final int SHARE_OF_SEARCHES = 2;
+
+    private static final int ROWS_PER_ENTRY = 2;
+
+    private enum Count {
+        ENTRIES,
+        /** The proof's leavers that are in the repair's list. */
+        LEAVERS_LISTED
+    }
+
+    private final Repair repair;
+    private final Proof proof;
+    private final Losses losses;
+    private final Variables<Count> counts;
+
+    HeightSurvey(LoopContext context, Repair repair, HeightKeeper keeper) {
+        this.repair = repair;
+        int held = Math.toIntExact(Math.ceilDiv(repair.entriesAllowed(), SHARE_OF_SEARCHES));
+        int mostVisits = Math.min(MOST_VISITS, held);
+        Reach reach = new Reach(repair.effort.smallRing(), Math.min(FIRST_VISITS, mostVisits / 4), mostVisits, held);
+        proof = new Proof(context, keeper, reach, repair.to(), repair.joinedBefore(), repair.links());
+        losses = new Losses(context, repair);
+        counts = new Variables<>(context, "height-survey");
+    }
+
+    Loop loopOf(Repair.Stage stage) {
+        return switch (stage) {
+            case SURVEY -> stage(this::beginSearching, this::search);
+            case RECHECK -> stage(this::beginChecking, this::check);
+            default -> (LocalStage) _ -> {};
+        };
+    }
+
+    boolean isWaiting() {
+        return proof.isWaiting();
+    }
+
+    void takeEffect(LoopPhase phase) {
+        proof.takeEffect(phase);
+    }
+
+    private void beginSearching(Superstep step) {
+        if (!Removed.hasAllLinks(step, repair.from(), repair.to())) {
+            repair.giveUp(Repair.Obstacle.TOO_MANY_LINKS);
+            return;
+        }
+        long most = repair.entriesLeft() / Effort.ENTRIES_PER_REMOVED_LINK;
+        Rows notes = Removed.between(step, repair.from(), repair.to(), most);
+        if (notes.size() > most) {
+            repair.giveUp(Repair.Obstacle.TOO_MANY_LINKS);
+            return;
+        }
+        step.contribute(Survey.CASES, notes.size());
+        proof.beginSearching(step, notes);
+    }
+
+    private void search(Superstep step) {
+        if (step.number() == 1) {
+            repair.noteSize(step.aggregated(Survey.CASES));
+        }
+        proof.searching(step);
+        repair.requireHeap(step);
+        account(step);
+    }
+
+    /** It counts the leavers by the roots that they had. If any has changed since, the stage is run again. */
+    private void beginChecking(Superstep step) {
+        losses.startAgain(step);
+        counts.set(Count.LEAVERS_LISTED, 0);
+        proof.beginChecking(step, mostLinks());
+        countLeavers(step);
+    }
+
+    private void check(Superstep step) {
+        proof.checking(step, mostLinks());
+        countLeavers(step);
+        repair.requireRoom(step);
+        if (!Losses.stillHold(step, repair)) {
+            repair.raise(Repair.IS_OUTDATED);
+        }
+    }
+
+    private void countLeavers(Superstep step) {
+        int reported = repair.leaving.size();
+        int listed = (int) counts.get(Count.LEAVERS_LISTED);
+        for (; listed < proof.leavers() && proof.rootOfLeaver(listed) >= 0; listed++) {
+            repair.addLeaving(proof.slotOfLeaver(listed), proof.rootOfLeaver(listed), /* wholeRing= */ false);
+        }
+        counts.set(Count.LEAVERS_LISTED, listed);
+        int beforeWholeRings = repair.leaving.size();
+        losses.advance(step, reported);
+        for (int row = beforeWholeRings; row < repair.leaving.size(); row++) {
+            proof.addWithWholeRing(step, (int) repair.leaving.get(row, 0));
+            step.voteToContinue();
+        }
+        account(step);
+    }
+
+    private long mostLinks() {
+        return repair.links().size() + repair.entriesLeft();
+    }
+
+    private void account(Superstep step) {
+        long entries = proof.rows() / ROWS_PER_ENTRY + Effort.entriesOf(repair.links());
+        repair.spend(entries - counts.get(Count.ENTRIES));
+        counts.set(Count.ENTRIES, entries);
+        if (proof.isStuck()) {
+            repair.giveUp(Repair.Obstacle.TWO_LARGE_PARTS);
+        }
+        if (!proof.isSlowedByWork(step)) {
+            repair.countSuperstep(step);
+        }
+    }
+
+    private static Loop stage(LocalStage entry, Consumer<Superstep> later) {
+        return new Loop() {
+            @Override
+            public void entry(Superstep step) {
+                entry.entry(step);
+            }
+
+            @Override
+            public void step(Superstep step) {
+                later.accept(step);
+            }
+        };
+    }
+}

@@ -1,0 +1,107 @@
+package dev.windlass.components.contraction.heights;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.windlass.api.Job;
+import dev.windlass.api.Keys;
+import dev.windlass.api.PartitionView;
+import dev.windlass.api.PublishedWindow;
+import dev.windlass.api.Query;
+import dev.windlass.api.Routing;
+import dev.windlass.api.Rows;
+import dev.windlass.api.TableView;
+import dev.windlass.components.common.AccountLayout;
+import dev.windlass.components.contraction.store.Forest;
+import dev.windlass.components.link.AccountId;
+import dev.windlass.components.link.Link;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Reads all heights of a window, to check their invariant. */
+public final class StoredHeights {
+    private static final Query ROWS = new Query("all-heights", Routing.BY_ADDRESS, StoredHeights::rows);
+    private static final Query COUNTING = new Query("trees-that-count", Routing.BY_ADDRESS, StoredHeights::counting);
+
+    private record Row(AccountId id, long tree, long level, long down) {}
+
+    private StoredHeights() {}
+
+    /** Returns a job that can also answer these questions. */
+    public static Job around(Job job) {
+        return flow -> {
+            flow.declare(ROWS, COUNTING);
+            job.define(flow);
+        };
+    }
+
+    /** Checks every tree that counts against the links that bind, and returns how many accounts are in those trees. */
+    public static int assertInvariant(PublishedWindow window, Set<Link> links) {
+        Set<Set<AccountId>> pairs = links.stream()
+                .map(link -> Set.copyOf(List.of(link.src(), link.dst())))
+                .collect(Collectors.toSet());
+        Set<Long> counting = new HashSet<>();
+        for (Rows answer : window.askAll(COUNTING, new Rows(1))) {
+            IntStream.range(0, answer.size()).forEach(row -> counting.add(answer.get(row, 0)));
+        }
+        Map<Long, Row> rows = new HashMap<>();
+        for (Rows answer : window.askAll(ROWS, new Rows(1))) {
+            for (int row = 0; row < answer.size(); row++) {
+                rows.put(
+                        answer.get(row, 1),
+                        new Row(
+                                AccountId.read(answer, row, 0),
+                                answer.get(row, 2),
+                                answer.get(row, 3),
+                                answer.get(row, 4)));
+            }
+        }
+        List<Row> ranked = rows.values().stream()
+                .filter(row -> row.tree != Tree.NONE && counting.contains(row.tree))
+                .toList();
+        for (Row row : ranked) {
+            Row down = rows.get(row.down);
+            if (row.level > 0) {
+                assertThat(pairs.contains(Set.of(row.id, down.id)))
+                        .as("in window %d, %s has its link to %s", window.window(), row, down)
+                        .isTrue();
+                assertThat(down.tree > row.tree || (down.tree == row.tree && down.level < row.level))
+                        .as("in window %d, %s is above %s", window.window(), row, down)
+                        .isTrue();
+            }
+        }
+        assertThat(ranked.stream().filter(row -> row.level == 0).map(Row::tree))
+                .as("the trees of the anchors")
+                .doesNotHaveDuplicates();
+        return ranked.size();
+    }
+
+    private static Rows rows(Rows request, PartitionView state) {
+        TableView stored = state.table(Heights.ROWS);
+        TableView codes = state.table(Heights.CODES);
+        Rows answer = new Rows(5);
+        for (int slot = 0; slot < stored.size(); slot++) {
+            int row = AccountLayout.addKey(state.table(Forest.ACCOUNTS), slot, answer);
+            long tree = stored.get(slot, 1);
+            answer.set(row, 1, Keys.address(state.partition(), slot));
+            answer.set(row, 2, tree != Tree.NONE && tree < codes.size() ? codes.get((int) tree, 1) : tree);
+            answer.set(row, 3, stored.get(slot, 2) >>> Heights.ADDRESS_BITS);
+            answer.set(row, 4, Heights.lengthen(stored.get(slot, 2)));
+        }
+        return answer;
+    }
+
+    private static Rows counting(Rows request, PartitionView state) {
+        TableView plantings = state.table(Plantings.TABLE);
+        Rows answer = new Rows(1);
+        for (int row = 0; row < plantings.size(); row++) {
+            answer.add(plantings.get(row, 1));
+            answer.add(plantings.get(row, 2));
+        }
+        return answer;
+    }
+}
