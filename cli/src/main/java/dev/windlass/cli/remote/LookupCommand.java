@@ -14,6 +14,7 @@ import dev.windlass.text.Futures;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.io.IOException;
 import java.net.HttpURLConnection;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -46,8 +47,13 @@ public final class LookupCommand extends RemoteCommand {
     /** A block is asked for in the order of time, since each further window in a call costs as much as hundreds of ids. */
     private static final int BLOCK_IDS = Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_ID, 1, 1 << 22);
 
-    private static final int CALL_IDS = 16_384;
-    private static final int CALLS_AT_ONCE = 4;
+    /** A node reads a call's windows one after another, so many small calls are faster than a few large ones, and lose less to a refusal. */
+    private static final int CALL_IDS = 1_024;
+
+    private static final int CALLS_AT_ONCE = 32;
+
+    /** A large file takes minutes, and one failure of a node must not waste them. */
+    private static final Duration PATIENCE = Duration.ofMinutes(10);
 
     /** A row without any id still has a window, which a question about any account tells. */
     private static final String ANY_ACCOUNT = "0";
@@ -81,14 +87,17 @@ public final class LookupCommand extends RemoteCommand {
     }
 
     @Override
-    int run(WindlassClient client) {
+    int run(WindlassClient impatient) {
         if (Set.copyOf(columns).size() < columns.size()) {
             throw new CommandFailure("--account names a column twice");
         }
         Tally tally = new Tally(err());
-        FeatureTable table = new FeatureTable(columns, ReadCommands.tagsIn(client.latest()));
+        FeatureTable table = new FeatureTable(columns, ReadCommands.tagsIn(impatient.latest()));
         ExecutorService callers = Executors.newFixedThreadPool(CALLS_AT_ONCE);
-        try (LookupFile entries = LookupFile.read(file, options, columns, prefix, tally)) {
+        try (WindlassClient client = connect(PATIENCE);
+                LookupFile entries = LookupFile.read(file, options, columns, prefix, tally)) {
+            // From this it learns the other nodes.
+            client.recentStatus();
             TableWriter out = TableWriter.of(format, table.columns(), System.out);
             int blockRows = Math.ceilDiv(BLOCK_IDS, idsInARow());
             for (long taken = 0; taken < entries.size() && !System.out.checkError(); taken += blockRows) {

@@ -1,0 +1,45 @@
+# Tags with times, and a training set in one run
+
+**The problem.** A change of tags got the first open window. To date 15,052 chargebacks, a loader had to alternate watermarks and tags, in 28,371 calls. And `lookup` took one column of ids, so a training set took four runs.
+
+## Tags
+
+| Option | Result |
+|---|---|
+| Let `ingest` make those calls | Not built. Every window with a tag would need a round trip of the watermark, and 90 days have 129,600 windows. |
+| Send tags as rows of the links' batches | Not built. They would land in any partition, but only partition 0 numbers new tags and orders their changes. |
+| Let a change carry a time for each account (kept) | The engine already moved an ordered row's time 0 up to its window, and split any batch by windows. A later time simply stays. No stored format changes. |
+
+One thing had to change. The owner remembered the window of an ordered submission's first row, so that no later change could overtake it. With dated rows, a tag for next month would have put off every change until then. It now remembers the verdict's first window.
+`DatedTagsTest` checks that, also after all nodes have restarted.
+
+A batch has up to 10,000 rows or 1,024 windows, and may reach far past the links beside it. Whether its last rows are strays with a wrong year shows only from the rows in between. So with `--tags`, `ingest` goes through all sorted rows once before it sends any.
+Judging the tags' file alone would have refused a late chargeback in a period that the links cover.
+
+The key follows from a batch's rows, so a second run does not bring back a tag that was removed by hand. A file that has changed does, for its changed batches. To avoid that, the command would have to read which accounts once had the tag.
+
+**Measured** with three nodes of 2 GiB on eight cores that other work shared, at a load of 45 to 90 on 32 cores, once each. A million payments gave 2.9 million links in one-minute windows over 90 days.
+
+| | Seconds | The nodes' processor seconds |
+|---|---|---|
+| The links | 250 | 465 |
+| With a million tags | 217 | 663 |
+
+The goal is at most a fifth longer. The elapsed times say little, since the load fell between the runs. The processor time grew by 43%, for 34% more rows, so the goal is probably missed on a quiet machine. I did not profile it.
+
+## `lookup`
+
+The same table, with four ids in each row, first failed: "A node's memory for reads is in use for now", for longer than the command's patience of 15 s. Four calls of 16,384 ids each covered 500 windows, which a node reads one after another.
+They held 22 MB for seconds, and a refusal half-way wasted all of a call. My guess that a call leaks memory with each window was wrong: the gauge stayed flat. I did not find which reservation was refused.
+
+| Ids in a call, and calls at once | 20,000 rows in 2,600 windows, s | A million rows in 129,600 windows | A million single ids in 20 windows, s |
+|---|---|---|---|
+| 16,384 and 4 | 7.2 | failed, and 29,000 rows in 36 s on a second try | 10.6; 10.8 |
+| 2,048 and 16 | 5.1 | | |
+| 1,024 and 32 (kept) | | 58 s, with no refusal | 11.1; 12.2 |
+| 1,024 and 48 | 4.4 | | |
+| 512 and 96 | 4.0 | | |
+
+The command now also waits ten minutes for a call, as `ingest` does. All four million sizes and counts of tags matched a union-find in Python.
+
+The goal is 30 s. The nodes took 202 processor seconds and the command 58, which is 33 s on eight cores. So more concurrency cannot reach it. The next step is to read a call's windows together, with one message for each node and step.
