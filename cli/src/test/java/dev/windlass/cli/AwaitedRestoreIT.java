@@ -8,8 +8,13 @@ import dev.windlass.client.WindlassClient;
 import dev.windlass.fixtures.Caller;
 import dev.windlass.fixtures.Launch;
 import dev.windlass.fixtures.RunningCluster;
+import dev.windlass.server.backup.BackupFolder;
+import dev.windlass.server.backup.Partitions;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
@@ -38,6 +43,24 @@ class AwaitedRestoreIT {
 
             assertThat(cluster.send(0, "early", "1,2,120000").get("accepted").asInt())
                     .isOne();
+        }
+    }
+
+    @Test
+    void anIngestThatStartsDuringTheRestoreWaitsForItsEnd() throws IOException, InterruptedException {
+        BackupFolder files = new BackupFolder(SAMPLE);
+        long id = files.verify(new Partitions(1, "Checked", new PrintWriter(Writer.nullWriter())))
+                .id();
+        Path since = Files.writeString(directory.resolve("since.csv"), "src,dst,time\n1,2,120000\n");
+        try (RunningCluster cluster = RunningCluster.create(directory, 1, "--for-backup", SAMPLE.toString());
+                WindlassClient client = new WindlassClient(URI.create("http://127.0.0.1:" + cluster.port()))) {
+            client.backups().beginRestore(id, files.describe().toCompactJson());
+            Launch ingest = windlass(cluster, "ingest", since, "--keep-open", "--late", "restamp");
+            RunningCluster.await("its writer", () -> !client.writers().list().isEmpty());
+
+            windlass(cluster, "restore", SAMPLE).output();
+
+            assertThat(ingest.output()).contains("1 accepted");
         }
     }
 

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -86,7 +87,8 @@ public final class IngestCommand extends RemoteCommand {
 
     @Override
     int run(WindlassClient impatient) throws InterruptedException {
-        Status cluster = statusOnceReady(impatient, new Tally(err()));
+        // The writer registers even during a restore, so that it is there before anybody can say that all are.
+        Status cluster = statusOnce(_ -> true, impatient, new Tally(err()));
         Optional<String> name = nameOfWriter(impatient, cluster);
         isNamedWriter = name.isPresent();
         try (WindlassClient client = connect(patience);
@@ -219,12 +221,17 @@ public final class IngestCommand extends RemoteCommand {
         return new Horizon(cluster, System.currentTimeMillis(), keepOpen, tally::say);
     }
 
-    /** A node that cannot be sure of the first open window may also be wrong about the clock. */
+    /** Waits out a restore too, since until its end the cluster cannot tell what the backup has. */
     private Status statusOnceReady(WindlassClient client, Tally tally) {
+        return statusOnce(status -> !status.restored() || status.published() != null, client, tally);
+    }
+
+    /** A node that cannot be sure of the first open window may also be wrong about the clock. */
+    private Status statusOnce(Predicate<Status> wanted, WindlassClient client, Tally tally) {
         long start = System.nanoTime();
         while (true) {
             Status status = client.recentStatus();
-            if (status.firstOpenWindow() != null) {
+            if (status.firstOpenWindow() != null && wanted.test(status)) {
                 return status;
             }
             if (System.nanoTime() - start > patience.toNanos()) {

@@ -49,6 +49,22 @@ class RestoredTokensIT {
         }
     }
 
+    @Test
+    void onlyAnAdminLetsTheWindowsOfARestoredClusterClose() throws IOException {
+        Path backup = Launch.LAUNCHER.resolveSibling("cli/src/test/resources/backups/format-1");
+        try (RunningCluster cluster =
+                RunningCluster.create(directory, 1, "--secure", "--for-backup", backup.toString())) {
+            windlass(cluster, "restore", backup, "--keep-tokens");
+            String feed = firstToken(cluster, "ingest");
+
+            cluster.ask(0, node -> node.as(feed).watermark(180_000)).problem(403, "'windlass replay'");
+            cluster.ask(0, node -> node.as(feed).post("/v1/replay", "{}")).problem(403, "admin");
+            assertThat(cluster.get(0, "/v1/status").text()).contains("\"awaiting_senders\":true");
+
+            assertThat(cluster.publish(2).get("window").asInt()).isEqualTo(2);
+        }
+    }
+
     private static int lookUp(RunningCluster cluster, String token) {
         return cluster.ask(0, node -> node.as(token).get("/v1/accounts/7")).status();
     }
