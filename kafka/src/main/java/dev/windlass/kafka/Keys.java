@@ -42,14 +42,10 @@ final class Keys {
     private final @Nullable Tag tag;
 
     Keys(WindlassClient client, Commits commits, @Nullable String tag) {
-        this(client, prefixOf(commits.topicId(), commits.group()), GroupWriter.nameOf(commits), tag);
-    }
-
-    Keys(WindlassClient client, String prefix, String writer, @Nullable String tag) {
         this.tag = tag == null ? null : client.tag(tag);
         this.client = client;
-        this.prefix = prefix;
-        this.writer = writer;
+        prefix = prefixOf(commits.topicId(), commits.group());
+        writer = GroupWriter.nameOf(commits);
     }
 
     static String prefixOf(String... names) {

@@ -1,9 +1,6 @@
 package dev.windlass.kafka;
 
 import dev.windlass.client.Turn;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.function.Function;
 
 /**
  * The cluster's list of the groups that read topics for it, by which a backup finds their keys. Each has the first free one of the keys
@@ -15,9 +12,6 @@ final class Readers {
 
     private static final String KEY = "kafka-readers-";
 
-    /** One group of one topic. In a backup's list, {@code number} is the first window that the backup lacks. */
-    record Reader(String prefix, String writer, long number) {}
-
     private final Keys keys;
     private final boolean isLive;
     private int slot;
@@ -26,19 +20,6 @@ final class Readers {
     Readers(Keys keys, boolean isLive) {
         this.isLive = isLive;
         this.keys = keys;
-    }
-
-    /** Reads the list from a place on. */
-    static List<Reader> listed(Function<String, Turn> turnOf, int first) {
-        List<Reader> readers = new ArrayList<>();
-        while (true) {
-            Turn entry = turnOf.apply(KEY + (first + readers.size()));
-            if (entry.number() == 0) {
-                return readers;
-            }
-            List<String> words = List.of(entry.memo().split("/", 2));
-            readers.add(new Reader(words.getFirst(), words.getLast(), entry.number()));
-        }
     }
 
     /** Makes sure that backups see a partition, which must come before its first batch. */
