@@ -46,4 +46,17 @@ The owner of the batch's key decides that, since the node that takes the call ma
 
 ## Tests
 
+The four scripts pass unchanged with `81a3abde`, since `go-live` counts as the admin's word. In the first, `go-live` switched the clock at offset 100,000 of 4 million, and all 20 links counted. So the minute alone would not have saved them.
+
+Two further trials ran on real programs, once each:
+
+- One source filled a node of 700 MB before the word, and stood at 1.1 of its 7.2 million records. A second topic and a file of 1.2 million each joined the full cluster. After the word, that source, the `ingest` and the node were killed, and the senders stayed away for 30 s beside a waiting `go-live`. No link was late, and the ten windows that were compared each had their 800,000.
+- A backup of 0.6.0 listed its Kafka group. Going live was refused until that group had run, and then passed although the source's grace was five minutes.
+
+Two older scripts, and an outside judge, close a restored cluster's windows by a watermark while a source or a listed writer is still behind it. They now get a 409, and need a step that ends that writer.
+I weighed ending a source's writer when it is stopped with nothing left to read, which would have spared one of them. A supervisor's restart looks the same, so I left it.
+
+What failed on the way: an `ingest` with `--late restamp` that started during the restore stopped, because it asked for the backup's window too early. My first fix made it wait before it registered, which would have let a script's `windlass replay` overtake it. It now registers first.
+
 `ReplayTest` in the simulation has each rule, and three senders that stand still while an admin keeps trying to close windows and nodes fail. `ReplayIT` has the commands and the Java client, `ReplayingSourceTest` the Kafka source, and the checker replays through two writers.
+They were seen to fail with five rules taken out: that no writer lapses, that no mark closes the future, that a writer's links are judged by the wall clock, that a source gives up no partition, and that only an admin moves the watermark.
