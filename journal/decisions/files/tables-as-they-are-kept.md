@@ -19,7 +19,8 @@ The same extra cells now hold prefixed ids. They used to be appended as ordinary
 
 delta-kernel takes 75 MB, more than all of Windlass, and fails on JDK 25 unless its Hadoop is replaced. Listing the live files is a replay of `add` and `remove` over a checkpoint, which Hardwood can read: about 250 lines.
 Whatever makes a table more than its files' rows stops the command, and so does any reader feature that is not known. Deletion vectors are on by default on Databricks, so they are the first thing to add.
-The sample is written by deltalake 1.5.0. No table from Spark was tried, and deletion vectors were tried only as lines of a log.
+The sample is written by deltalake 1.5.0. I also listed the 60 test tables of the delta-rs project, many of which Spark wrote. For 38 the files were those that deltalake lists. The others stopped: 5 use deletion vectors, 3 column mapping,
+2 features that are not known, and the rest are empty or lack their data files. That trial showed that checkpoints with sidecars were refused, so they are read now.
 
 A file that is named directly is judged by the log too, since `table/*.parquet` is what people type. Iceberg, Hudi and Paimon are only recognised.
 

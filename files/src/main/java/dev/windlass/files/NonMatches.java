@@ -44,7 +44,7 @@ final class NonMatches {
             Pattern.CASE_INSENSITIVE);
 
     /** @param remedy the condition that takes the matches, after the column's name */
-    private record Verdict(Predicate<String> saysNo, String remedy) {}
+    private record Verdict(Predicate<String> saysNo, boolean onlyByWords, String remedy) {}
 
     private final Map<Integer, Verdict> verdicts = new TreeMap<>();
     private final Columns columns;
@@ -64,7 +64,7 @@ final class NonMatches {
                 verdicts.put(column, verdictIn(name, layout.body().values(column)));
             } else if (ANY_RULING.matcher(name).matches()
                     || ABOUT_A_LINK.matcher(name).matches()) {
-                verdicts.put(column, new Verdict(NonMatches::isNegated, "= VALUE"));
+                verdicts.put(column, new Verdict(NonMatches::isNegated, /* onlyByWords= */ true, "= VALUE"));
             }
         }
         if (FileOptions.NO_COLUMN.equals(layout.options().op)
@@ -91,7 +91,10 @@ final class NonMatches {
         if (first.stream().anyMatch(value -> value.equalsIgnoreCase("false"))) {
             remedy = "= true";
         }
-        return new Verdict(value -> numberIn(value) < half || NO.matcher(value).matches() || isNegated(value), remedy);
+        return new Verdict(
+                value -> numberIn(value) < half || NO.matcher(value).matches() || isNegated(value),
+                /* onlyByWords= */ false,
+                remedy);
     }
 
     /** Returns NaN for any other text. */
@@ -103,13 +106,31 @@ final class NonMatches {
         return NEGATED.matcher(value).matches();
     }
 
+    /** Most files have a kind or a status, and a pattern for each row would cost more than reading it. */
+    private static boolean mayBeNegated(Row row, int column) {
+        if (row.length(column) < 2) {
+            return false;
+        }
+        int lowerCase = 'a' - 'A';
+        int first = row.bytes()[row.offset(column)] | lowerCase;
+        int second = row.bytes()[row.offset(column) + 1] | lowerCase;
+        return switch (first) {
+            case 'n' -> second == 'o';
+            case 'u' -> second == 'n';
+            case 'm', 'd' -> second == 'i';
+            case 'f' -> second == 'a';
+            default -> first == ' ';
+        };
+    }
+
     Set<Integer> columns() {
         return verdicts.keySet();
     }
 
     void check(Row row) {
         verdicts.forEach((column, verdict) -> {
-            if (row.length(column) > 0 && verdict.saysNo.test(row.text(column).strip())) {
+            if ((verdict.onlyByWords ? mayBeNegated(row, column) : row.length(column) > 0)
+                    && verdict.saysNo.test(row.text(column).strip())) {
                 throw new CommandFailure(
                         "line %d has %s in %s, which may say that its two accounts are no match. Choose the rows that are links, as with --where '%s %s', or add --op none if all are"
                                 .formatted(

@@ -105,6 +105,16 @@ class FolderTest {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"README.md", "readme", "a.csv.md5", "a.csv.bak", "part_manifest"})
+    void aFileThatIsNoPartOfTheTableStops(String name) throws IOException {
+        write("a.csv", "src,dst\n1,2\n");
+        write(name, "d41d8cd9 a.csv\n");
+
+        assertThatThrownBy(() -> Reading.ofFiles(List.of(folder), LinkFile.Timing.UNIMPORTANT))
+                .hasMessageContainingAll(name, "could pass for links");
+    }
+
+    @ParameterizedTest
     @CsvSource({"metadata/00001-a.metadata.json, Iceberg", ".hoodie/hoodie.properties, Hudi"})
     void aTableWhoseLogIsNotReadStops(String mark, String format) throws IOException {
         write(mark, "{}");
@@ -156,6 +166,20 @@ class FolderTest {
     void aCheckpointThatLacksAPartIsPassedOver() throws IOException {
         copyDeltaTable();
         write("_delta_log/00000000000000000003.checkpoint.0000000001.0000000002.parquet", "being written");
+
+        assertThat(read().links()).hasSize(3);
+    }
+
+    @Test
+    void aCheckpointMayKeepItsFilesInSidecars() throws IOException {
+        copyDeltaTable();
+        Path sidecar =
+                Files.createDirectory(folder.resolve("_delta_log/_sidecars")).resolve("a.parquet");
+        Files.move(folder.resolve("_delta_log/00000000000000000001.checkpoint.parquet"), sidecar);
+        write("_delta_log/00000000000000000001.checkpoint.80a083e8-7026-4e79-81be-64bd76c43a11.json", """
+                {"checkpointMetadata": {"version": 1}}
+                {"sidecar": {"path": "a.parquet"}}
+                """);
 
         assertThat(read().links()).hasSize(3);
     }

@@ -21,6 +21,8 @@ class MeaningOfRowsTest {
             id_a,id_b               | similarity           | 93    | 12        | >= 50
             ltable_id,rtable_id     | label                | 1     | 0         | >= 0.5
             qid1,qid2               | is_duplicate         | 1     | 0         | >= 0.5
+            src,dst                 | kind                 | same  | Different | = same
+            src,dst                 | result               | ok    | UNMATCHED | = ok
             src,dst                 | review_status        | match | non-match | = match
             """)
     void aPairThatIsNoMatchStopsTheFileUntilTheUserChooses(

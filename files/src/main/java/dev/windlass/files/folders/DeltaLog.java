@@ -8,12 +8,14 @@ import dev.windlass.files.parquet.NestedRows;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -27,9 +29,9 @@ import tools.jackson.databind.json.JsonMapper;
 final class DeltaLog {
     private static final int VERSION_DIGITS = 20;
 
-    /** It may be one of several parts, whose number ends its name. */
-    private static final Pattern CHECKPOINT =
-            Pattern.compile("00([0-9]{18})\\.checkpoint(?:\\.[0-9]{10}\\.0([0-9]{9}))?\\.parquet");
+    /** It may be one of several parts, whose number ends its name, or have a UUID in its name. */
+    private static final Pattern CHECKPOINT = Pattern.compile(
+            "00([0-9]{18})\\.checkpoint(?:\\.[0-9]{10}\\.0([0-9]{9})|\\.[-\\p{XDigit}]{36})?\\.(?:parquet|json)");
 
     private static final Pattern ANY_VERSION = Pattern.compile("00([0-9]{18})\\.(json|checkpoint\\..*)");
 
@@ -59,7 +61,7 @@ final class DeltaLog {
             Optional<Map.Entry<Checkpoint, List<String>>> checkpoint = latestCheckpoint(names);
             if (checkpoint.isPresent()) {
                 for (String part : checkpoint.get().getValue()) {
-                    NestedRows.forEach(log.resolve(part), FIELDS, row -> hand(row, consumer));
+                    readCheckpoint(log.resolve(part), consumer);
                 }
                 next = checkpoint.get().getKey().version + 1;
             }
@@ -99,13 +101,37 @@ final class DeltaLog {
     private static void readCommit(Path log, long version, BiConsumer<String, JsonNode> consumer) throws IOException {
         Path file = log.resolve(StringUtils.leftPad(Long.toString(version), VERSION_DIGITS, '0') + ".json");
         if (!Files.exists(file)) {
-            throw DeltaTable.unreadable(
-                    "lacks " + file.getFileName() + " in its log, and has no later checkpoint of the classic form", "");
+            throw DeltaTable.unreadable("lacks " + file.getFileName() + " in its log, and has no later checkpoint", "");
         }
+        readLines(file, line -> hand(line, consumer));
+    }
+
+    /** A checkpoint may keep its list of files in further ones, which it calls sidecars. */
+    private static void readCheckpoint(Path file, BiConsumer<String, JsonNode> consumer) throws IOException {
+        List<String> sidecars = new ArrayList<>();
+        Consumer<JsonNode> reader = row -> {
+            if (row.path("sidecar").isObject()) {
+                sidecars.add(FolderNames.unescaped(
+                        row.path("sidecar").required("path").asString()));
+            }
+            hand(row, consumer);
+        };
+        if (file.toString().endsWith(".json")) {
+            readLines(file, reader);
+        } else {
+            NestedRows.forEach(file, FIELDS, reader);
+        }
+        for (String sidecar : sidecars) {
+            Path further = file.resolveSibling("_sidecars").resolve(sidecar.substring(sidecar.lastIndexOf('/') + 1));
+            NestedRows.forEach(further, FIELDS, row -> hand(row, consumer));
+        }
+    }
+
+    private static void readLines(Path file, Consumer<JsonNode> consumer) throws IOException {
         try (MappingIterator<JsonNode> lines =
                 JsonMapper.shared().readerFor(JsonNode.class).readValues(file)) {
             while (lines.hasNextValue()) {
-                hand(lines.nextValue(), consumer);
+                consumer.accept(lines.nextValue());
             }
         }
     }

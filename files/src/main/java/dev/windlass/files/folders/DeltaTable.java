@@ -77,7 +77,6 @@ record DeltaTable(Path root, Map<Path, List<Part.Column>> files) {
                 case "remove" -> live.remove(File.of(action));
                 case "protocol" -> protocol = action;
                 case "metaData" -> metadata = action;
-                case "sidecar" -> throw unreadable("has a checkpoint with sidecar files", "");
                 default -> {}
             }
         }

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Parts {
     private static final String STANDARD_INPUT = "-";
+
+    /** Notes, descriptions, checksums, copies and unfinished files. */
+    private static final Pattern NO_TABLE = Pattern.compile(
+            "(readme|license|schema|metadata)(\\.(txt|json))?|.*manifest(\\.(txt|json))?|.*~"
+                    + "|.*\\.(md|rst|html?|pdf|ya?ml|toml|xml|sql|py|ipynb|sh|crc|md5|sha[0-9]*|bak|orig|tmp|inprogress|_copying_)",
+            Pattern.CASE_INSENSITIVE);
 
     private final List<Part> found = new ArrayList<>();
 
@@ -105,6 +112,10 @@ public final class Parts {
         for (Path entry : entriesOf(folder)) {
             if (Files.isDirectory(entry)) {
                 addFolder(entry, named);
+            } else if (NO_TABLE.matcher(String.valueOf(entry.getFileName())).matches()) {
+                throw new CommandFailure(
+                        entry + " is not named as a file of rows is, and its words could pass for links."
+                                + " Move it, start its name with _, or name the table's files with a pattern");
             } else {
                 found.add(new Part(entry.toString(), named, FolderNames.columnsOf(absolute(entry))));
             }
