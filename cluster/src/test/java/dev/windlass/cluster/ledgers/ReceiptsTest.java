@@ -118,6 +118,20 @@ class ReceiptsTest {
         }
     }
 
+    /** The witness has the same bytes as one that was put back from a snapshot, but the last entry has no receipt. */
+    @Test
+    void oneWitnessStillSealsBeforeAnEntryThatOnlyTwoDeadCopiesGot() throws Exception {
+        try (TestCluster cluster =
+                new TestCluster(root, 5).givingUpAfter(Duration.ofMinutes(10)).startAll()) {
+            long ledgerId = append(withNotary(cluster, 3), 1).id();
+            cluster.storeOnlyOn(1, ledgerId, 12);
+            cluster.storeOnlyOn(2, ledgerId, 12);
+            cluster.stop(1, 2);
+
+            assertHolds(cluster.awaitSeal(4, ledgerId), 12);
+        }
+    }
+
     @Test
     void aNotaryThatIsGivenACopyIsReplaced() throws Exception {
         try (TestCluster cluster = new TestCluster(root, 4).startAll()) {
