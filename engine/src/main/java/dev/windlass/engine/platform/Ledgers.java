@@ -86,6 +86,13 @@ public interface Ledgers {
         DISK_FULL
     }
 
+    /** How soon an entry must be on its way. */
+    enum Pace {
+        AT_ONCE,
+        /** It may wait some milliseconds, to share messages and syncs with the entries of other ledgers. */
+        WITH_OTHERS
+    }
+
     /** The confirmed entries of one ledger, numbered from 0. */
     interface Reader {
         long id();
@@ -129,6 +136,11 @@ public interface Ledgers {
                     parts.stream().mapToInt(ByteBuffer::remaining).sum());
             parts.forEach(entry::put);
             return append(entry.array());
+        }
+
+        /** Does the same at a given pace. A store may always append at once. */
+        default CompletableFuture<Void> append(List<ByteBuffer> parts, Pace pace) {
+            return append(parts);
         }
     }
 }
