@@ -12,15 +12,12 @@ import io.netty.util.ReferenceCounted;
 import java.io.IOException;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Method;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -65,7 +62,6 @@ final class LedgerClient implements AutoCloseable {
     private final SoleCopies soleCopies;
     private final Sealer sealer;
     private final Receipts receipts;
-    private final AppendRounds rounds;
     private final StrayBarrier strayBarrier;
 
     LedgerClient(Peers peers, Catalog catalog) throws IOException, InterruptedException {
@@ -86,7 +82,6 @@ final class LedgerClient implements AutoCloseable {
         soleCopies = new SoleCopies(catalog, bookies, BookKeeperLedgers.directoryOf(peers.config()));
         sealer = new Sealer(peers, catalog, bookies, this::store);
         receipts = new Receipts(this::store, callbacks);
-        rounds = new AppendRounds(() -> Instant.EPOCH.until(Instant.now(), ChronoUnit.NANOS), this::afterNanos);
         strayBarrier = new StrayBarrier(peers, catalog);
         stallWatch = new StallWatch(peers, this::probe, this::disconnect, this::afterTick);
         peers.config().known().onChange(this::leaveOldAddresses);
@@ -99,10 +94,6 @@ final class LedgerClient implements AutoCloseable {
 
     StallWatch stallWatch() {
         return stallWatch;
-    }
-
-    AppendRounds rounds() {
-        return rounds;
     }
 
     Notary notaryOf(LedgerMetadata ledger) {
@@ -318,7 +309,6 @@ final class LedgerClient implements AutoCloseable {
             return;
         }
         try {
-            rounds.release();
             callbacks.handBack();
             bookKeeper.close();
         } catch (BKException e) {
@@ -346,14 +336,6 @@ final class LedgerClient implements AutoCloseable {
             }
         });
         return sealed;
-    }
-
-    private void afterNanos(Runnable task, long nanos) {
-        try {
-            var _ = ioThread.schedule(task, nanos, TimeUnit.NANOSECONDS);
-        } catch (RejectedExecutionException _) {
-            task.run();
-        }
     }
 
     private void afterTick(Runnable task) {

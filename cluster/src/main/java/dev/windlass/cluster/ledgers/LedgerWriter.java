@@ -26,7 +26,6 @@ final class LedgerWriter extends LedgerReader implements Ledgers.Writer, StallWa
     private static final CompletableFuture<Void> DONE = CompletableFuture.completedFuture(null);
 
     private final StallWatch stallWatch;
-    private final AppendRounds rounds;
     private final WriteHandle handle;
     private final Executor inOrder;
 
@@ -42,7 +41,6 @@ final class LedgerWriter extends LedgerReader implements Ledgers.Writer, StallWa
     private LedgerWriter(LedgerClient client, Catalog catalog, WriteHandle handle) {
         super(client, handle);
         this.stallWatch = client.stallWatch();
-        this.rounds = client.rounds();
         this.handle = handle;
         this.inOrder = MoreExecutors.newSequentialExecutor(client.callbacks());
         LedgerMetadata ledger = handle.getLedgerMetadata();
@@ -76,11 +74,6 @@ final class LedgerWriter extends LedgerReader implements Ledgers.Writer, StallWa
 
     @Override
     public CompletableFuture<Void> append(List<ByteBuffer> parts) {
-        return append(parts, Ledgers.Pace.AT_ONCE);
-    }
-
-    @Override
-    public CompletableFuture<Void> append(List<ByteBuffer> parts, Ledgers.Pace pace) {
         int length = 0;
         for (ByteBuffer part : parts) {
             length += part.remaining();
@@ -99,7 +92,7 @@ final class LedgerWriter extends LedgerReader implements Ledgers.Writer, StallWa
         // Each connection would make a copy of its own outside the heap.
         ByteBuf entry = DirectBuffers.POOL.directBuffer(length);
         parts.forEach(entry::writeBytes);
-        return send(entry, pace)
+        return send(entry)
                 .thenCompose(confirmedEnd::include)
                 .whenComplete((_, _) -> finished.incrementAndGet())
                 .exceptionallyCompose(failure -> {
@@ -117,20 +110,13 @@ final class LedgerWriter extends LedgerReader implements Ledgers.Writer, StallWa
      * The client picks an entry's nodes first, and queues it next. If a move of the ledger ended in between, the entry would be confirmed by
      * the old nodes, and a new one would truly deny it. So both are done on the thread that ends moves.
      */
-    private CompletableFuture<Long> send(ByteBuf entry, Ledgers.Pace pace) {
-        CompletableFuture<Void> due = new CompletableFuture<>();
-        CompletableFuture<Long> synced = due.thenCompose(_ -> handle.appendAsync(entry));
-        rounds.add(
-                () -> {
-                    try {
-                        inOrder.execute(() -> due.complete(null));
-                    } catch (RejectedExecutionException e) {
-                        entry.release();
-                        due.completeExceptionally(e);
-                    }
-                },
-                pace == Ledgers.Pace.WITH_OTHERS);
-        return synced;
+    private CompletableFuture<Long> send(ByteBuf entry) {
+        try {
+            return DONE.thenComposeAsync(_ -> handle.appendAsync(entry), inOrder);
+        } catch (RejectedExecutionException e) {
+            entry.release();
+            return failedFuture(e);
+        }
     }
 
     @Override

@@ -280,7 +280,7 @@ final class Peers {
      */
     synchronized Optional<Integer> chooseNotary(List<Integer> holders) {
         int size = config.known().list().size();
-        if (size <= holders.size() || Boolean.getBoolean("x.noReceipts")) {
+        if (size <= holders.size()) {
             return Optional.empty();
         }
         Set<String> usedHosts = holders.stream().map(this::hostOf).collect(Collectors.toSet());

@@ -2,7 +2,6 @@ package dev.windlass.engine.ingest;
 
 import dev.windlass.engine.log.Journal;
 import dev.windlass.engine.log.Span;
-import dev.windlass.engine.platform.Ledgers;
 import dev.windlass.engine.protocol.NodeContext;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,8 +38,7 @@ final class InputWriter {
     /** Waits for the encoding, which is done beside the fibers, or it would hold up this node's reports. */
     void writeAlone(Judged submission) {
         InputRecord record = InputRecord.of(List.of(submission), node.settings());
-        byte[] bytes = node.fibers().compute(() -> InputRecord.FORMAT.encode(record));
-        append(List.of(submission), record, bytes, Ledgers.Pace.AT_ONCE, () -> {});
+        append(List.of(submission), record, node.fibers().compute(() -> InputRecord.FORMAT.encode(record)), () -> {});
     }
 
     /** Must be followed by a {@link #flush} in the same turn. Neither waits. */
@@ -64,15 +62,15 @@ final class InputWriter {
         gatheredBytes = 0;
         sharedUnderWay++;
         InputRecord record = InputRecord.of(submissions, node.settings());
-        append(submissions, record, InputRecord.FORMAT.encode(record), Ledgers.Pace.WITH_OTHERS, () -> {
+        append(submissions, record, InputRecord.FORMAT.encode(record), () -> {
             sharedUnderWay--;
             flush();
         });
     }
 
-    private void append(List<Judged> submissions, InputRecord record, byte[] bytes, Ledgers.Pace pace, Runnable afterwards) {
+    private void append(List<Judged> submissions, InputRecord record, byte[] bytes, Runnable afterwards) {
         int length = bytes.length;
-        var _ = journal.append(bytes, pace).whenComplete((span, failure) -> {
+        var _ = journal.append(bytes).whenComplete((span, failure) -> {
             if (failure == null) {
                 listener.onLogged(submissions, record, span, length);
                 submissions.forEach(submission -> submission.logged().complete(submission.decision()));

@@ -50,8 +50,8 @@ final class Appender {
         this.onChange = onChange;
     }
 
-    CompletableFuture<Span> append(byte[] record, Ledgers.Pace pace) {
-        Append append = new Append(record, pace, new CompletableFuture<>());
+    CompletableFuture<Span> append(byte[] record) {
+        Append append = new Append(record, new CompletableFuture<>());
         unsent.add(append);
         sendWaiting();
         work.raise();
@@ -143,7 +143,7 @@ final class Appender {
     private void sendWaiting() {
         while (ledger != null && !rollWanted && !unsent.isEmpty()) {
             Append append = unsent.remove();
-            unconfirmed.add(new Sent(append, Fragments.append(storage, ledger, append.record(), append.pace())));
+            unconfirmed.add(new Sent(append, Fragments.append(storage, ledger, append.record())));
             segmentBytes += append.record().length;
             rollWanted = segmentBytes >= manifest.value().nextSegmentBytes(storage.segmentBytes());
         }
@@ -173,7 +173,7 @@ final class Appender {
         }
     }
 
-    private record Append(byte[] record, Ledgers.Pace pace, CompletableFuture<Span> done) {}
+    private record Append(byte[] record, CompletableFuture<Span> done) {}
 
     private record Sent(Append append, CompletableFuture<Void> synced) {}
 }

@@ -27,7 +27,7 @@ public final class AttachmentWriter {
             fibers.await(synced);
             confirmedBytes = bytes;
         }
-        synced = Fragments.append(storage, ledger, record, Ledgers.Pace.AT_ONCE);
+        synced = Fragments.append(storage, ledger, record);
         bytes += record.length;
         int start = entries;
         entries += Fragments.entryCount(storage, record);

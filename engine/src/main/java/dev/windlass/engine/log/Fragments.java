@@ -31,13 +31,13 @@ final class Fragments {
     }
 
     /** Appends a record, and returns the confirmation of its last entry, which implies all earlier ones. */
-    static CompletableFuture<Void> append(Storage storage, Ledgers.Writer ledger, byte[] record, Ledgers.Pace pace) {
+    static CompletableFuture<Void> append(Storage storage, Ledgers.Writer ledger, byte[] record) {
         int pieceBytes = pieceBytes(storage);
         for (int offset = 0; ; offset += pieceBytes) {
             int length = Math.min(pieceBytes, record.length - offset);
             boolean isLast = offset + length == record.length;
             CompletableFuture<Void> confirmed = ledger.append(
-                    List.of(ByteBuffer.wrap(new byte[] {isLast ? LAST : 0}), ByteBuffer.wrap(record, offset, length)), pace);
+                    List.of(ByteBuffer.wrap(new byte[] {isLast ? LAST : 0}), ByteBuffer.wrap(record, offset, length)));
             if (isLast) {
                 return confirmed;
             }

@@ -107,11 +107,7 @@ public final class Journal {
      * the journal is closed or taken over, and then the record may be in it or not.
      */
     public CompletableFuture<Span> append(byte[] record) {
-        return append(record, Ledgers.Pace.AT_ONCE);
-    }
-
-    public CompletableFuture<Span> append(byte[] record, Ledgers.Pace pace) {
-        return appender.append(record, pace);
+        return appender.append(record);
     }
 
     /** Returns the position after the last confirmed record. */

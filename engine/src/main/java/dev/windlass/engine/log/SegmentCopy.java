@@ -75,7 +75,7 @@ final class SegmentCopy {
                     storage.fibers().await(synced);
                 }
             }
-            synced = Fragments.append(storage, ledger, record, Ledgers.Pace.AT_ONCE);
+            synced = Fragments.append(storage, ledger, record);
         }
     }
 }

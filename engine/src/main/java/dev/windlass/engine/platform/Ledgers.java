@@ -86,13 +86,6 @@ public interface Ledgers {
         DISK_FULL
     }
 
-    /** How soon an entry must be on its way. */
-    enum Pace {
-        AT_ONCE,
-        /** It may wait some milliseconds, to share messages and syncs with the entries of other ledgers. */
-        WITH_OTHERS
-    }
-
     /** The confirmed entries of one ledger, numbered from 0. */
     interface Reader {
         long id();
@@ -136,11 +129,6 @@ public interface Ledgers {
                     parts.stream().mapToInt(ByteBuffer::remaining).sum());
             parts.forEach(entry::put);
             return append(entry.array());
-        }
-
-        /** Does the same at a given pace. A store may always append at once. */
-        default CompletableFuture<Void> append(List<ByteBuffer> parts, Pace pace) {
-            return append(parts);
         }
     }
 }
