@@ -30,6 +30,7 @@ Each is one run. The simulation shows the first wait only. The second was read f
 | The owner passes over a batch for which the node that took it knew a mark | No change. A node learns a writer's mark only after a batch of it, so a first batch has none. Its copy may also outlast the writer. |
 | It passes over every batch that names a writer | The writers' lag is gone, which confirms the cause. But a link was late behind a batch whose writer had ended, and such a batch is plain. |
 | The report of a head names the writer, and the coordinator drops it if that is registered | Not tried. It changes two messages, and needs a rule for a writer that ends before the report comes. |
-| The owner judges a restamped batch by the times that it came with | Not tried. The queue behind it would get only the [arrears](late-behind-batches-without-an-age.md), which is less than today. |
+| The owner judges a restamped batch by the times that it came with | [Done](stamped-times-taken-for-a-queue.md). The queue behind it gets only the [arrears](late-behind-batches-without-an-age.md). |
+| The owner passes over every batch that names a writer. The node that took it reports its age instead, unless the coordinator has by then answered that batch's sign of life with the writer's mark. | Not tried. That sign leaves before the batch, so it needs no rule for a writer that ends, and any doubt counts as a plain batch. |
 
 **Tests.** `FalseQueuesTest.norDoWriters…` is a known bug. `aQueueIsWaitedFor…` fails with the second try.

@@ -36,6 +36,29 @@ The fourth node is the ledger's *notary*, and what it syncs is a *receipt*. A re
 
 Each store also saves, at each checkpoint, how far its own files reach. That needs no fourth node, and finds a file that has lost its end while the rest of the disk is sound.
 
+## What it costs
+
+These are three runs each of `bench whole --batch 500 --hub 0 --removals 0 --lookups 20 --phases calm,kill`, in turn, on a 32-core virtual machine that ran four clusters side by side on one disk. The build was `e62ded38`, whose switch gives no ledger a notary.
+Cores and writes are those of the 20 s before the kill. The nodes were still compiling, which is why acknowledgements are slow.
+
+| | Without receipts | With them |
+|---|---|---|
+| *Five nodes on six cores, 300,000 links a second. Every answer was exact.* | | |
+| The voters' writes a second | 11.1; 11.0; 12.1 | 9.4; 10.7; 9.6 |
+| Cores | 4.58; 4.47; 4.37 | 4.56; 4.53; 4.61 |
+| Acknowledgement p99, ms | 224; 171; 86 | 188; 165; 147 |
+| The same around a kill | 339; 994; 943 | 386; 672; 996 |
+| From acknowledged to readable around a kill, p99, s | 2.0; 3.1; 2.9 | 2.4; 2.7; 2.9 |
+| *Sixteen nodes on 15 cores, 50,000 links a second* | | |
+| The voters' writes a second | 15.7; 15.0; 14.7 | 15.3; 15.3; 15.2 |
+| Cores | 4.39; 4.52; 4.04 | 4.43; 4.55; 4.47 |
+| Calls that write, a second | 5,170; 5,110; 5,130 | 5,650; 5,660; 5,650 |
+
+So the voters' load does not change, where the earlier trial took it from 9 to 107 writes a second. Processor time rises by 1 to 2% at the median, which is less than the runs differ. An acknowledgement waits for one more sync in turn,
+which these runs are too noisy to show. On a disk that takes 10 ms for a sync, expect 10 to 20 ms more.
+
+The six runs on sixteen nodes [ended without their answers checked or their latencies](../ingest/what-a-request-costs.md#a-lead), with receipts and without. An earlier set, with 32 nodes, passed its time limit and gave no figures. Nothing larger has run.
+
 ## What is left
 
 **Three nodes have no fourth.** If two whole disks go back and the third stays away, the voters on those disks have gone back too, so noting entries with the voters would not have helped either. The earlier trial passed its test only because that test cuts
