@@ -31,7 +31,8 @@ import java.util.stream.Stream;
 
 /**
  * Counts what removals cost the components job, with races or with heights, and checks it against a union-find. It runs the job in one
- * process. Every pass has time to spare, so a batch's supersteps include its marking and the links of its window. See docs/benchmarks.md.
+ * process. Every pass has time to spare, so a batch's supersteps include its marking and the links of its window. See
+ * journal/decisions/state/removal-by-heights.md.
  *
  * <pre>RemovalCosts races|heights SHAPE|FILE ACCOUNTS LINKS_PER_BATCH BATCHES</pre>
  */
