@@ -15,7 +15,8 @@ LOGS = ROOT / "target/test-logs"
 OWN_CORES_TAG = '@Tag("own-cores")'
 OWN_CORES = 4
 # Nodes use cores in bursts, and one that waits too long for a core counts as failed.
-HEADROOM_FOR_NODES = 1.5
+HEADROOM_FOR_NODES = 1.25
+LEAST_CORES_FOR_NODES = 1.5
 # Below this much processor time, the JVM's optimising compiler costs a class more than it saves: up to half of all.
 CORE_SECONDS_TO_OPTIMISE = 80
 UNMEASURED_TEST = Cost(seconds=20, cores=2, gib=1.5)
@@ -42,7 +43,7 @@ class TestClass:
 
     def charge(self, measured: Cost | None) -> Cost:
         cost = measured or (UNMEASURED_IT if self.starts_nodes else UNMEASURED_TEST)
-        cores = max(2, cost.cores * HEADROOM_FOR_NODES) if self.starts_nodes else max(1, cost.cores)
+        cores = max(LEAST_CORES_FOR_NODES, cost.cores * HEADROOM_FOR_NODES) if self.starts_nodes else max(1, cost.cores)
         return Cost(cost.seconds, OWN_CORES if self.owns_cores() else cores, max(0.5, cost.gib))
 
     def owns_cores(self) -> bool:

@@ -24,11 +24,14 @@ The count is 6,211 where it was 6,302. Maven ran the 91 tests of `SchemaTest` tw
 
 ## Charges
 
-A class is charged the mean cores and peak memory of its last recorded run. One that starts nodes is charged one and a half times its cores, and at least two, because a
+A class is charged the mean cores and peak memory of its last recorded run. One that starts nodes is charged a quarter more, and at least one and a half cores, because a
 node that starts needs several at once, and one that is starved counts as failed. The queue is strict: a small class never overtakes a large one, which could
 otherwise wait until the end and make the run as much longer as it takes.
 
-The first table was recorded at a load of 50 to 90, beside other builds. Its times are therefore too long and its cores too few. Their product, which decides the run's length, is about right.
+I first charged such classes half as much again, and at least two cores. A run of 6,580 tests then took 15 min 45 s and used 318 core-minutes. Other programs took about 12 cores in its first half. In its
+second half a fifth of the machine was idle. For that run's classes, the charges add up to 14.2 minutes of 32 cores by the first rule, 12.4 by the present one, and 10.4 with no slack at all. The build adds one minute.
+
+The table is from that run. So the long classes' times are too long and their cores too few, though their product is about right. No run on a quiet machine had been timed when this was written.
 
 Classes that judge real time own four cores each, and together at most half of the machine. They start first and hand their cores on, because a core can only be owned if no running
 class may use it. Owning has a price on a machine that others use too: at a load of 150, the checker's two classes took 770 s on their four cores, against 220 to 260 s unpinned at a load of 55.
