@@ -17,6 +17,7 @@ A batch has up to 10,000 rows or 1,024 windows, and may reach far past the links
 Judging the tags' file alone would have refused a late chargeback in a period that the links cover.
 
 The key follows from a batch's rows, so a second run does not bring back a tag that was removed by hand. A file that has changed does, for its changed batches. To avoid that, the command would have to read which accounts once had the tag.
+A restored cluster has no keys, and its replay runs the same command again. My first version would have brought back every removed tag there. Rows from before the backup's end are now `late`, as links are.
 
 **Measured** with three nodes of 2 GiB on eight cores that other work shared, at a load of 45 to 90 on 32 cores, once each. A million payments gave 2.9 million links in one-minute windows over 90 days.
 

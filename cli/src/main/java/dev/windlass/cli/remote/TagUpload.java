@@ -32,12 +32,16 @@ final class TagUpload {
     private final Tally tally;
     private final Status cluster;
 
+    /** That of the backup from which the cluster was restored, or -1. */
+    private final long restoredWindow;
+
     /** The rows that count from a later window than their own, and the last such window. */
     private final LongAdder moved = new LongAdder();
 
     private final LongAccumulator lastMovedTo = new LongAccumulator(Math::max, -1);
 
-    TagUpload(String name, Tag tag, SortedRows rows, Tally tally, Status cluster) {
+    TagUpload(String name, Tag tag, SortedRows rows, Tally tally, Status cluster, long restoredWindow) {
+        this.restoredWindow = restoredWindow;
         this.name = name;
         this.tag = tag;
         this.rows = rows;
@@ -57,6 +61,10 @@ final class TagUpload {
     void addNextTo(Pipeline pipeline, Horizon horizon) throws InterruptedException {
         Rows batch = new Rows(TagFile.WIDTH);
         long first = rows.nextWindow();
+        if (first <= restoredWindow) {
+            refuseNextWindow(batch);
+            return;
+        }
         long last = first;
         for (int windows = 0;
                 rows.hasNext() && batch.size() < MAX_ROWS && windows < FileBatches.MAX_WINDOWS;
@@ -73,6 +81,17 @@ final class TagUpload {
                 horizon.noteRestamped(cluster.startOf(lastMovedTo.get()));
             }
         });
+    }
+
+    /** A restored cluster has no keys. To send these rows again would bring back the tags that were taken away before its backup. */
+    private void refuseNextWindow(Rows batch) {
+        rows.take(batch, MAX_ROWS);
+        for (int row = 0; row < batch.size(); row++) {
+            tally.refuse(
+                    TagFile.place(batch, row),
+                    Tally.LATE,
+                    "it is from before the end of the cluster's backup, whose tags stay as they are");
+        }
     }
 
     /** A key keeps its verdict, so rows that were too far ahead for an earlier run go again under a key of their own. */

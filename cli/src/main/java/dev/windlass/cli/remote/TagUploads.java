@@ -69,7 +69,13 @@ final class TagUploads implements AutoCloseable {
             Tally tally = new Tally(err);
             SortedRows rows = TagFile.read(each.file, ofLinks, linksTime, Duration.ofMillis(cluster.windowMs()), tally);
             Tag tag = client.tag(each.tag);
-            uploads.add(new TagUpload(each.tag, tag, rows, tally, cluster));
+            uploads.add(new TagUpload(
+                    each.tag,
+                    tag,
+                    rows,
+                    tally,
+                    cluster,
+                    client.backups().restoredWindow().orElse(-1)));
             tag.add(List.of());
         }
     }

@@ -111,6 +111,33 @@ class IngestTagsIT {
     }
 
     @Test
+    void aReplayBringsBackNoTagThatWasRemovedBeforeTheBackup() throws IOException {
+        String backup = folder.resolve("backup").toString();
+        String first = "a,b," + START;
+        String tags = file("account,time\n", Stream.of("a,2024-01-01 00:00", "b,2024-01-01 00:05"));
+        try (RunningCluster cluster = start("--clock", "manual");
+                WindlassClient client = new WindlassClient(URI.create(url))) {
+            run(
+                    "ingest",
+                    file("src,dst,time\n", Stream.of(first)),
+                    "--tags=fraud=" + file("account,time\n", Stream.of("a,2024-01-01 00:00")));
+            cluster.publish(client.tag("fraud").remove(List.of("a")));
+            assertThat(run("backup", backup).exitCode()).isZero();
+        }
+
+        folder = Files.createDirectory(folder.resolve("restored"));
+        try (RunningCluster _ = start("--for-backup", backup);
+                WindlassClient client = new WindlassClient(URI.create(url))) {
+            assertThat(run("restore", backup).exitCode()).isZero();
+            assertThat(run("replay").exitCode()).isZero();
+            CommandRun replay = run("ingest", file("src,dst,time\n", Stream.of(first)), "--tags=fraud=" + tags);
+
+            assertThat(replay.out()).contains("Tag fraud: 3 rows read: 1 accepted, 1 refused (1 late)");
+            assertThat(client.latest().account("a").orElseThrow().tags()).isEqualTo(Map.of("fraud", 1L));
+        }
+    }
+
+    @Test
     void onTheWallClockEveryRowCountsFromNow() throws IOException {
         String none = file("src,dst,time\n", Stream.empty());
         String tags = file("account,time\n", Stream.of("1,2024-01-01", "2,2099-01-01"));
