@@ -20,7 +20,7 @@ import java.util.regex.Pattern;
 /**
  * One process's hold on a node's data directory.
  *
- * <p>An empty file names the directory's format, node and cluster size, such as {@code windlass-format-7.node-2-of-5}.
+ * <p>An empty file names the directory's format, node and cluster size, such as {@code windlass-format-8.node-2-of-5}.
  * Having no contents, it cannot be damaged into a claim that would keep a node from starting. Once the cluster's
  * nodes have been changed it leaves out the size.
  *
