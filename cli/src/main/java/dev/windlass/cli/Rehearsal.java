@@ -25,7 +25,8 @@ public final class Rehearsal {
             {"results": [{"account": "1", "label": "1", "size": 2, "tags": {"a": 1}}], "tags": ["a"],
              "label": "1", "size": 2, "members": ["1", "2"], "next": null,
              "components": [{"label": "1", "size": 2, "growth": 2, "tags": {}}],
-             "connected": true, "links": [{"src": "1", "dst": "2", "time": 0, "kind": null}]}""";
+             "connected": true, "links": [{"src": "1", "dst": "2", "time": 0, "kind": null}],
+             "window_ms": 1, "nodes": [], "caps": {}}""";
 
     private Rehearsal() {}
 

@@ -42,6 +42,7 @@ class EveryOptionIT {
             "links",
             "links 1",
             "busiest",
+            "full-accounts",
             "retractions",
             "retractions r-0-0",
             "watchlists");
@@ -111,6 +112,8 @@ class EveryOptionIT {
             --zone=Asia/Tokyo|2,3,1970-01-01T00:00:00,2,3,3,5
             --encoding=UTF-16
             --format=parquet
+            --bind-kinds=card
+            --cap=*=0
             --store=missing
             --jar=missing
             --param=missing

@@ -142,7 +142,7 @@ public final class ReadCommands {
         @Override
         void checkArguments(WindlassClient client, WindowReader window) {
             named.requireUndamaged(ids, client, () -> NamedIds.seenIn(window, ids));
-            hasCaps = !client.status().caps().isEmpty();
+            hasCaps = !client.recentStatus().caps().isEmpty();
         }
 
         @Override
@@ -363,7 +363,7 @@ public final class ReadCommands {
 
         @Override
         void checkArguments(WindlassClient client, WindowReader window) {
-            mayNotBind = id != null && !client.status().allLinksBind();
+            mayNotBind = id != null && !client.recentStatus().allLinksBind();
         }
 
         @Override
