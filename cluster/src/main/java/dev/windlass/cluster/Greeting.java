@@ -24,10 +24,10 @@ public record Greeting(int sender, long firstList, Optional<UUID> cluster) {
     private static final UUID NO_CLUSTER = new UUID(0, 0);
 
     /** Raised by a release that adds something which a later one may come to depend on. */
-    static final int NEWEST_VERSION = 5;
+    static final int NEWEST_VERSION = 6;
 
     /** Raised by a release that can no longer work beside nodes which lack what a version added. */
-    static final int OLDEST_VERSION = 5;
+    static final int OLDEST_VERSION = 6;
 
     /** Returns what this node sends on a connection with another. */
     public static byte[] of(NodeConfig config, int receiver, Port port) {

@@ -25,6 +25,12 @@ class GreetingTest {
                 .hasMessageContaining("this node speaks version " + NEWEST_VERSION);
     }
 
+    /** Such a node would confirm links without a receipt, and close windows during a replay. */
+    @Test
+    void aNodeOfRelease6IsRefused() {
+        assertThatThrownBy(() -> greetWith(5, 5)).hasMessageContaining("it speaks protocol version 5");
+    }
+
     private static int greetWith(int oldest, int newest) throws ProtocolException {
         ByteBuffer greeting = ByteBuffer.wrap(Greeting.of(node(1), 0, Port.ENGINE))
                 .putInt(4, newest)
