@@ -15,6 +15,7 @@ and names classes as they were then. One that is superseded says so at its top. 
 | [Where the time goes](decisions/loop/where-the-time-goes.md) | What do windows wait for on twelve machines and on fifty, and what is the limit? |
 | [Closing by delays](decisions/closing/closing-by-delays.md) | When may a window close if senders say nothing? |
 | [Named writers](decisions/closing/named-writers.md) | When may it close if they do? |
+| [Who closes after a restore](decisions/closing/who-closes-after-a-restore.md) | How can senders that do not know of each other replay without a loss? |
 | [An hour of keys](decisions/ingest/an-hour-of-keys.md) | How does each of millions of retries get its first verdict? |
 | [State in pages](decisions/state/state-in-pages.md) | Why is state outside the heap? |
 | [Taking links back](decisions/state/taking-links-back.md) | How can a link be removed exactly? |
@@ -22,10 +23,13 @@ and names classes as they were then. One that is superseded says so at its top. 
 | [Repairs on fifty machines](decisions/state/repairs-on-fifty-machines.md) | Why were they slow there, and what is left? |
 | [A rebuild in bounded steps](decisions/state/a-rebuild-in-bounded-steps.md) | How can all labels be made again while windows stay on time? |
 | [Splitting the forest](decisions/state/splitting-the-forest.md) | How does the cost of a removal follow what splits off? |
+| [Removal by heights](decisions/state/removal-by-heights.md) | How can a removal cost the same in a ring of any size? [The plan](decisions/state/removal-by-heights-plan.md) has what is left to build. |
+| [Links that bind](decisions/state/links-that-bind.md) | How do caps keep rings apart without a read for each link? |
 | [Standbys or scattered restore](decisions/state/standbys-or-scattered-restore.md) | What does a quick failover cost? |
 | [Memory and disk as budgets](decisions/state/memory-and-disk-budgets.md) | How does a full cluster refuse instead of dying? |
 | [Two old disks outvoted a third](decisions/storage/two-disks-outvote.md) | When may a ledger end? |
 | [Sealing on one witness](decisions/storage/sealing-on-one-witness.md) | Why may two of a ledger's three copies be down? |
+| [Receipts on a fourth node](decisions/storage/receipts-on-a-fourth-node.md) | How is a disk found out that has lost only its last moment? |
 | [The boot gate](decisions/storage/boot-gate.md) | Why can ZooKeeper not be trusted with an old disk? |
 | [Directives and reports](decisions/cluster/directives-and-reports.md) | Why does the coordinator never retry? |
 | [One model of health](decisions/cluster/one-model-of-health.md) | When is a node given up? |
