@@ -34,6 +34,9 @@ class AwaitedRestoreIT {
         created.close();
         try (RunningCluster cluster = created.resume()) {
             Caller caller = cluster.node(0);
+            RunningCluster.await(
+                    "the status to say so",
+                    () -> caller.get("/v1/status").text().contains("windlass restore"));
             caller.csv("early", "1,2,120000").problem(503, "windlass restore");
             caller.watermark(600_000).problem(503, "windlass restore");
             Stream.of("clock", "writers/early", "tags/fraud/add", "retractions", "deny-list/add", "watchlists/a/add")

@@ -68,6 +68,11 @@ final class Closer {
     private long lookedAtNanos = System.nanoTime();
     private long lookIntervalNanos;
 
+    /** Where a topic of tags ended when Kafka was last asked, and when to ask again. */
+    private List<Sighting> ends = List.of();
+
+    private long topicDueNanos = System.nanoTime();
+
     /** A source that stops at each start is as good as stopped, and must not use up the group's hold. */
     private boolean countsForGroup;
 
@@ -203,16 +208,7 @@ final class Closer {
                 return false;
             }
             if (!sendsLinks) {
-                lookIntervalNanos = MAX_COUNTED_INTERVAL.toNanos();
-                topics.requireSameTopic(commits);
-                if (tagMarks.areNeededIn(cluster)) {
-                    lookIntervalNanos = MIN_LOOK_INTERVAL.toNanos();
-                    if (tagMarks.tend(changes, topics.sightings(commits), cluster) && !cluster.awaitingSenders()) {
-                        // The whole replay may be waiting for this source to see that a window is open.
-                        lookIntervalNanos = HASTY_LOOK_INTERVAL.toNanos();
-                        statusDueNanos = System.nanoTime();
-                    }
-                }
+                lookAtChanges(changes);
                 return true;
             }
             learnOfReplay();
@@ -227,6 +223,22 @@ final class Closer {
             lookedAtNanos = System.nanoTime();
             countedFromNanos = lookedAtNanos;
             hasLostCluster = lookedAtNanos - unsureSinceNanos.orElse(lookedAtNanos) >= CLUSTER_PATIENCE.toNanos();
+        }
+    }
+
+    /** Kafka is asked only now and then, since a record that was written in between is of the present. */
+    private void lookAtChanges(List<TagMarks.Unsent> changes) throws InterruptedException {
+        boolean isReplaying = tagMarks.areNeededIn(cluster);
+        lookIntervalNanos = (isReplaying ? MIN_LOOK_INTERVAL : MAX_COUNTED_INTERVAL).toNanos();
+        if (System.nanoTime() - topicDueNanos >= 0) {
+            topics.requireSameTopic(commits);
+            ends = isReplaying ? topics.sightings(commits) : List.of();
+            topicDueNanos = System.nanoTime() + MAX_COUNTED_INTERVAL.toNanos();
+        }
+        if (isReplaying && tagMarks.tend(changes, ends, cluster) && !cluster.awaitingSenders()) {
+            // The whole replay may be waiting for this source to see that a window is open.
+            lookIntervalNanos = HASTY_LOOK_INTERVAL.toNanos();
+            statusDueNanos = System.nanoTime();
         }
     }
 

@@ -33,6 +33,12 @@ class SettingsTest {
     }
 
     @Test
+    void noClusterWaitsForARestoreThatItCouldNotTake() {
+        assertThatThrownBy(() -> options("--await-restore").forNewCluster(1)).hasMessageContaining("--clock manual");
+        assertThatThrownBy(() -> options("--await-restore").forFounding(1)).hasMessageContaining("--clock manual");
+    }
+
+    @Test
     void resumingKeepsWhatIsLeftOut() {
         assertThat(options("--window 2000ms").forResuming(created, 3)).isEqualTo(created);
         assertThat(options("--grace 9s").forResuming(created, 3).grace()).isEqualTo(Duration.ofSeconds(9));

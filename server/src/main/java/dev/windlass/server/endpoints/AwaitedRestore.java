@@ -10,6 +10,8 @@ import java.util.List;
  * restore has ended. A write that came first would either make the restore impossible, or outlast it and contradict the backup.
  */
 final class AwaitedRestore {
+    static final String REASON = "This cluster takes no writes until 'windlass restore' has loaded its backup";
+
     /** These calls are the restore itself, or change no data. */
     private static final List<String> ALLOWED = List.of("/v1/restore", "/v1/nodes/", "/v1/tokens/");
 
@@ -36,7 +38,7 @@ final class AwaitedRestore {
     private void requireOver() {
         try {
             if (!isOver && isAwaitedBy(backend)) {
-                throw new Problem(503, "This cluster takes no writes until 'windlass restore' has loaded its backup");
+                throw new Problem(503, REASON);
             }
         } catch (EngineException e) {
             throw Problem.of(e);

@@ -150,6 +150,11 @@ record Monitoring(Backend backend) {
                 .orElse(null);
     }
 
+    /** The engine does not know that its cluster waits for a restore. */
+    private String blockedBy(ClusterStatus cluster) {
+        return cluster.ready() && AwaitedRestore.isAwaitedBy(backend) ? AwaitedRestore.REASON : cluster.blockedBy();
+    }
+
     private @Nullable Long restoredWindow() {
         try {
             OptionalLong window = backend.restoredWindow();
@@ -206,7 +211,7 @@ record Monitoring(Backend backend) {
                 due == null || published == null
                         ? null
                         : Math.max(0, settings.startOf(due) - settings.startOf(published)),
-                hidden && stopped.matches() ? stopped.group(1) + HIDDEN_CAUSE : cluster.blockedBy(),
+                hidden && stopped.matches() ? stopped.group(1) + HIDDEN_CAUSE : blockedBy(cluster),
                 cluster.jobFailure().isEmpty() ? null : hidden ? HIDDEN_CAUSE : cluster.jobFailure(),
                 reserves.shortage() == null ? null : reserves.shortage().resource(),
                 reserves.rooms().stream()

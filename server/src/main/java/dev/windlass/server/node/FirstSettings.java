@@ -2,7 +2,6 @@ package dev.windlass.server.node;
 
 import dev.windlass.api.JobPlan;
 import dev.windlass.engine.Allowances;
-import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.coordinator.StoredShape;
 import dev.windlass.engine.platform.Metadata;
@@ -90,7 +89,6 @@ final class FirstSettings {
             // A mistake in the job's name must not become the cluster's.
             options.forNode(first, nodes).job().load();
             if (options.awaitsRestore()) {
-                requireManualClock(first);
                 var _ = metadata.compareAndSet(FOR_RESTORE_KEY, Metadata.ABSENT, new byte[] {1})
                         .get();
             }
@@ -103,13 +101,6 @@ final class FirstSettings {
                 Settings.isFromBeforeTheRecord(stored.get())
                         ? SettingsRecord.of(upgraded(metadata, created, options), new Beginning(/* upgrade= */ true))
                         : founded(created, options));
-    }
-
-    private static void requireManualClock(Settings first) {
-        if (first.clock() != ClockMode.MANUAL) {
-            throw new CommandFailure(
-                    "A restore needs a cluster with --clock manual. Give --for-backup, or all the options that 'windlass verify-backup' prints");
-        }
     }
 
     /** To note each node's first start costs a write, which only another rule for ids needs. */

@@ -124,7 +124,7 @@ public final class SettingsOptions {
     public Settings forNewCluster(int nodes) {
         Settings base = defaults(backup, nodes);
         jobOptions.requireValues(base.job());
-        return checked(over(base, nodes));
+        return checkedAsNew(over(base, nodes));
     }
 
     /** Returns these options, with a cluster's stored settings for those that were left out. */
@@ -173,7 +173,7 @@ public final class SettingsOptions {
      */
     Settings forFounding(int nodes) {
         Settings base = defaults(backup, nodes);
-        Settings own = checked(over(base, nodes));
+        Settings own = checkedAsNew(over(base, nodes));
         List<String> decided = own.job().builtIn().isPresent()
                 ? Stream.concat(Stream.of(Choice.LINK_STORE, TagPrefixOption.CHOICE), BindingOptions.CHOICES.stream())
                         .toList()
@@ -239,6 +239,15 @@ public final class SettingsOptions {
             parameters.remove(Choice.LINK_STORE_PARAMETER, "on");
         }
         return new JobSpec(spec.name(), spec.jar(), parameters);
+    }
+
+    /** On the wall clock, a cluster that waits for a restore could neither get one nor take links. */
+    private Settings checkedAsNew(Settings settings) {
+        if (awaitsRestore() && settings.clock() != ClockMode.MANUAL) {
+            throw new IllegalArgumentException(
+                    "A restore needs a cluster with --clock manual. Give --for-backup, or all the options that 'windlass verify-backup' prints");
+        }
+        return checked(settings);
     }
 
     private static Settings checked(Settings settings) {
