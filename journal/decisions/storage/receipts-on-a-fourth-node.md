@@ -59,6 +59,19 @@ which these runs are too noisy to show. On a disk that takes 10 ms for a sync, e
 
 The six runs on sixteen nodes [ended without their answers checked or their latencies](../ingest/what-a-request-costs.md#a-lead), with receipts and without. An earlier set, with 32 nodes, passed its time limit and gave no figures. Nothing larger has run.
 
+Further runs had eight cores of a machine whose other load changed from minute to minute, at 20,000 links a second. They do not settle what receipts cost in time on many nodes.
+
+| One run each | Without receipts | With them |
+|---|---|---|
+| Sixteen nodes, one run after the other, both exact: the voters' writes a second | 15 | 37 |
+| Acknowledgement p99, ms | 118 | 1,114 |
+| Until readable around a kill, p99, s | 1.8 | 9.3 |
+| Nine nodes, both runs at once on the same starved cores: the voters' writes a second | 29.5 | 30.3 |
+| The lag of their last windows, s, when the time limit ended them unchecked | up to 69 | about 40 |
+
+The first pair looks bad. I take it for the other load, because the pair that shared its load showed no difference, and because a starved run of sixteen nodes without receipts, at 50,000 links a second, had 64 writes a second and a lag of 57 s.
+That is not proof. Two more runs of sixteen with receipts did not get ready within 30 s on starved cores. The comparison should be repeated on quiet machines.
+
 ## What is left
 
 **Three nodes have no fourth.** If two whole disks go back and the third stays away, the voters on those disks have gone back too, so noting entries with the voters would not have helped either. The earlier trial passed its test only because that test cuts
