@@ -31,3 +31,4 @@ It is left out of the stored form while it is off, so an old backup's descriptio
 
 `Doubt` used to clear an id by one pass over its bytes, unless it had a point, a comma or no digit. So every e-mail and IP address met four patterns, which a node cannot afford for each link. It now clears printable ASCII eight bytes at a time, and uses
 the patterns only for an id that ends as a reformatted number can. Hashes cost one look into a table by the last eight bytes. `DoubtTest` compares the quick tests with the patterns on 300,000 random ids.
+`components` on three million links between e-mail and IP addresses took 28 to 31 processor seconds in three runs, against 30 to 40 in 0.6.0, on a busy machine. The cost on a node was not measured.

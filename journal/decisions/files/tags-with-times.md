@@ -42,5 +42,6 @@ They held 22 MB for seconds, and a refusal half-way wasted all of a call. My gue
 | 512 and 96 | 4.0 | | |
 
 The command now also waits ten minutes for a call, as `ingest` does. All four million sizes and counts of tags matched a union-find in Python.
+They also did with windows of an hour, after `ingest` was killed and run again and a node was killed beside the second run. That lookup took 27 s.
 
 The goal is 30 s. The nodes took 202 processor seconds and the command 58, which is 33 s on eight cores. So more concurrency cannot reach it. The next step is to read a call's windows together, with one message for each node and step.

@@ -10,6 +10,7 @@ import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 
 /** What {@code ingest} reports is what the cluster has and has published. */
+@ReplayedCluster.StartedWith("--no-strict-ids")
 class IngestTotalsIT extends ReplayedCluster {
     private static final long YEAR = 365 * 1_440 * MINUTE;
 

@@ -5,14 +5,18 @@ import static java.util.stream.Collectors.joining;
 import dev.windlass.cli.CommandRun;
 import dev.windlass.fixtures.RunningCluster;
 import java.io.IOException;
+import java.lang.annotation.Retention;
+import java.lang.annotation.RetentionPolicy;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -28,9 +32,19 @@ abstract class ReplayedCluster {
 
     long start;
 
+    /** Gives a class's cluster further options. */
+    @Retention(RetentionPolicy.RUNTIME)
+    @interface StartedWith {
+        String[] value();
+    }
+
     @BeforeAll
-    static void startCluster() throws IOException {
-        cluster = RunningCluster.create(folder, 1, "--clock", "manual", "--keep-links", "20", "--no-strict-ids");
+    static void startCluster(TestInfo test) throws IOException {
+        List<String> options = new ArrayList<>(List.of("--clock", "manual", "--keep-links", "20"));
+        test.getTestClass()
+                .map(type -> type.getAnnotation(StartedWith.class))
+                .ifPresent(further -> options.addAll(List.of(further.value())));
+        cluster = RunningCluster.create(folder, 1, options.toArray(String[]::new));
         run("watermark 2024-01-01T00:00:00Z");
     }
 
