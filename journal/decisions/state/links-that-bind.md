@@ -40,13 +40,13 @@ A partition tells an owner of at most cap + 1 distinct neighbours of a busy id. 
 
 ## Results
 
-[Performance](../../../docs/performance.md#caps) has the figures, which are from a busy machine.
+[Performance](../../../docs/performance.md#caps) has the figures, most of which are from a busy machine.
 
 | Goal | Outcome |
 |---|---|
 | The oracle's rings | Met, by `components` and by three nodes. In windows of a minute the largest ring has 4,525 accounts, of which 947 are customers: 0.09% of those. |
-| 1.3 times the processor time | Met on the generator's payments, at 1.17 and 1.26. **Missed, at 1.48, where all payments come five times.** In a profile of that, the census took a sixth of all samples, nearly all in reads of the store. |
-| 2 bytes an id | Met by the layout: 15 ids share 8 bytes with caps up to 14, and 4 do with a cap of 10,000. |
+| 1.3 times the processor time | Met on the generator's payments, at 1.18 and 1.26. **Missed, at 1.48, where all payments come five times.** In a profile of that, the census took a sixth of all samples, nearly all in reads of the store. |
+| 2 bytes an id | Met by the layout: 15 ids share 8 bytes with caps up to 14, and 4 do with a cap of 10,000. Caps of 10 added 5 MB to the fullest node's need, with 5.3 million accounts. |
 | The placeholder | It bound nobody, and took 6 supersteps where joining it takes 28. |
 
 `components` gains less from being local. With caps it needs real windows and a link store, and took 136 s in windows of a day and 193 s in those of a minute, against 71 s.
@@ -60,6 +60,7 @@ Three oracles share no code with the job: `BindingOracle` for `MixedRunTest` and
 | `MixedRunTest`, 500 seeds with caps, retractions, shared passes and lost heaps | Two found [a fault in comparing forests](../../bugs/state/a-search-climbed-into-an-ended-ring.md). |
 | `scripts/simulate --caps 1 500` | No wrong answer. Seeds 16 and 163 miss `MAKES_PROGRESS`. |
 | `check local mixed --retract --bind-kinds ,card,device --cap card:=4 --cap '*=12' --restore-onto 3` | Passed: 13 faults, 6 million links, 22 retractions, about 70,000 full ids and 10,636 reads. |
+| The same with `--cap '*=3'` alone, expiry and no restore | Passed: 5 faults, 1.6 million links and 7,419 reads. The machine was overloaded, and the median lag was a minute. |
 
 Both failing seeds of the simulation have passes of 128 bytes, windows of 100 ms and a saved loop after every superstep, which is [a known way](../testing/stalls-tried-again.md#the-simulation) to run fewer windows than close. Seed 16 fails with the rules off too. `CappedRunTest` stops at seed 12.
 
