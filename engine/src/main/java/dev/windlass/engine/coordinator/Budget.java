@@ -240,8 +240,27 @@ final class Budget {
         return NodeComparison.canWriteLedgers(liveReports());
     }
 
+    /** A process without an allowance takes any input. So in a shortage, one that has started since the last review gets an empty one. */
     Optional<Allowance> allowanceOf(int node) {
-        return Optional.ofNullable(allowances.get(node));
+        Allowance last = allowances.get(node);
+        return roster.live(node)
+                .filter(report -> shortage != null && (last == null || last.incarnation() != report.incarnation()))
+                .map(report -> emptyAllowance(report.incarnation()))
+                .or(() -> Optional.ofNullable(last));
+    }
+
+    private Allowance emptyAllowance(long incarnation) {
+        return new Allowance(incarnation, 0, 0, shortage, isDiskScarce(), 0, 0, warnings(), 0, 0, 0);
+    }
+
+    private boolean isDiskScarce() {
+        return forecasts.values().stream()
+                .map(Forecast::room)
+                .anyMatch(room -> room.resource() == Resource.DISK && room.deservesWarning());
+    }
+
+    private List<Room> warnings() {
+        return roomsWithAllUp.values().stream().filter(Room::deservesWarning).toList();
     }
 
     ClusterStatus.Reserves reserves(Control control, int partitionsWithoutStandby, List<String> zoneWarnings) {
@@ -308,11 +327,8 @@ final class Budget {
         long shareBytes = Math.ceilDiv(tightest.inputBytes(), plan.ownerNodes().length);
         long nextShareBytes = Math.ceilDiv(nextWindow.inputBytes(), plan.ownerNodes().length);
         long ownShareBytes = Math.ceilDiv(ownBytes, plan.ownerNodes().length);
-        boolean diskIsScarce = forecasts.values().stream()
-                .map(Forecast::room)
-                .anyMatch(room -> room.resource() == Resource.DISK && room.deservesWarning());
-        List<Room> warnings =
-                roomsWithAllUp.values().stream().filter(Room::deservesWarning).toList();
+        boolean diskIsScarce = isDiskScarce();
+        List<Room> warnings = warnings();
         reports.forEach((node, report) -> allowances.put(
                 node,
                 new Allowance(
