@@ -71,6 +71,33 @@ class ReplayingSourceTest extends SourceFixture {
         assertThat(cluster.accepted()).isEqualTo(ids(5));
     }
 
+    /** The cluster's clock is set back to the links' times, so that an idle group's mark stays before the later ones. */
+    @Test
+    void anotherGroupOfTheTopicHoldsItsWindowsOnceItsIdleSourceHasStopped() throws Exception {
+        cluster.clockLeadMillis = 1_500 - System.currentTimeMillis();
+        cluster.restore(0, SavedTurns.NONE.ofLiveCluster());
+        produce(0, 0, 2, 1_500);
+        Running idle = start(Duration.ZERO, NEVER);
+        await(() -> committedOffsets() == 2 && !cluster.caughtUp.isEmpty());
+        idle.stop();
+        long stoppedAt = cluster.firstOpenWindow();
+        cluster.clockLeadMillis = 0;
+        produce(0, 2, 4, (stoppedAt + 1) * ModelCluster.WINDOW_MILLIS);
+        produce(0, 4, 6, (stoppedAt + 4) * ModelCluster.WINDOW_MILLIS);
+        group = topic + "-devices";
+        start(Duration.ZERO, NEVER);
+        await(() -> cluster.latestMarkedWindow() > stoppedAt + 4);
+        assertThat(cluster.firstOpenWindow()).isEqualTo(stoppedAt);
+
+        group = topic;
+        start(Duration.ZERO, NEVER);
+
+        await(() -> committedOffsets() == 6 && cluster.firstOpenWindow() > stoppedAt + 4);
+        assertThat(cluster.accepted())
+                .filteredOn(id -> Integer.parseInt(id) >= 2)
+                .hasSize(8);
+    }
+
     /** A mark never moves back, so the right reset would come too late. */
     @Test
     void aSourceThatStopsAtAWrongResetHasNotMovedItsMark() throws Exception {

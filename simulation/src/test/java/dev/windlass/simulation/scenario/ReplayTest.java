@@ -196,6 +196,54 @@ class ReplayTest {
     }
 
     @Test
+    void aWriterThatHasFilledTheClusterLeavesRoomForOneThatIsBehindIt() {
+        s.memoryBytes = 400_000;
+        afterRestore(() -> {
+            mark("fast", 5_000);
+            int batches = 0;
+            for (int refusedInARow = 0; refusedInARow < 20; batches++) {
+                assertThat(batches).as("batches until the cluster is full").isLessThan(2_000);
+                refusedInARow = isTaken("fast-" + batches, 6 + batches % 20, 5) ? 0 : refusedInARow + 1;
+            }
+            mark("slow", 0);
+            call(s, doing(Node::confirmSenders));
+
+            for (long next = 1; next < 5; next++) {
+                long window = next;
+                s.await("room for window " + window, () -> isTaken("slow-" + window, window, window));
+                mark("slow", (window + 1) * 1_000);
+            }
+            call(s, doing(node -> node.endWriter("slow")));
+
+            assertThatItStaysAt(5);
+            s.await("room for the fast writer", () -> isTaken("fast-last", 5, 5));
+        });
+    }
+
+    /** Tells whether the cluster has room for a batch whose sender keeps an earlier window open. It must not be late. */
+    private boolean isTaken(String key, long window, long heldWindow) {
+        Rows records = new Rows(s.cluster.plan().inputWidth());
+        IntStream.range(0, 200).forEach(_ -> workload.addRecord(records, window * 1_000, s.world.random()));
+        var submission = new Submission(
+                key,
+                0,
+                records,
+                new byte[0],
+                Submission.UNTIL_PRESENT_IN_A_REPLAY,
+                Verdict.NO_READING,
+                heldWindow * 1_000,
+                null,
+                /* restamps= */ false);
+        CompletableFuture<Verdict> answer = BackupTest.settle(s, node -> node.submit(submission));
+        if (answer.isCompletedExceptionally()) {
+            assertThat(answer.exceptionNow()).hasMessageContaining("is full of input");
+            return false;
+        }
+        assertThat(answer.join().accepts(window * 1_000)).isTrue();
+        return true;
+    }
+
+    @Test
     void onlyARestoredClusterHasAReplay() {
         s.run(() -> {
             assertRefused(s, "not restored", doing(Node::confirmSenders));
