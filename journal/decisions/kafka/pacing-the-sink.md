@@ -17,6 +17,11 @@ Only the last was built.
 
 The sink also flushes its progress record before the commit. A commit waits only 15 s, and a quota can hold a record up for longer.
 
+## Cost without a quota
+
+One window of 4 million changes went to eight partitions of a local broker, with both releases in turn, on a machine at a load of about 30. Release 0.6.0 took 5.7, 4.7 and 3.6 s, and the paced sink 4.4, 5.3 and 4.5 s.
+Both used about 20 s of processor time. The noise is larger than the difference. Only the number of records was checked.
+
 ## Tests
 
 `KafkaSinkTest.aWindowIsHandedToTheProducerOnlyAsFastAsKafkaTakesIt` saw 20,002 records wait before Kafka had taken any. `SendPaceTest` runs the rule on simulated time, from 2 kB/s to 5 MB/s.
