@@ -21,6 +21,7 @@ spec:
   selector: {app: windlass}
   ports:
     - {name: https, port: 7400}
+    - {name: resp, port: 7407}
 ---
 apiVersion: policy/v1
 kind: PodDisruptionBudget
@@ -95,6 +96,7 @@ spec:
             - {name: WINDLASS_JAVA_OPTS, value: -Dsun.net.inetaddr.ttl=2}
           ports:
             - {name: https, containerPort: 7400}
+            - {name: resp, containerPort: 7407}
           resources:
             # A node takes three quarters of the limit. A limit on the CPU would make it look slow.
             requests: {cpu: "2", memory: 8Gi}

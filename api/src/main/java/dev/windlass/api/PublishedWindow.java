@@ -1,5 +1,6 @@
 package dev.windlass.api;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -63,5 +64,15 @@ public interface PublishedWindow {
     default CompletableFuture<List<Rows>> followEach(Query query, List<Rows> starts) {
         return CompletableFuture.completedFuture(
                 starts.stream().map(start -> follow(query, start)).toList());
+    }
+
+    /**
+     * Like {@link #followEach}, for a batch of 1 to 16,384 rows. With a {@link Query.BatchHandler} it makes no object for each. Rows that no node
+     * answers for do not keep the others from ending. The batch must not be changed afterwards.
+     */
+    default CompletableFuture<Ends> followAll(Query query, Rows starts) {
+        Rows[] ends = new Rows[starts.size()];
+        Arrays.setAll(ends, row -> follow(query, starts.copyOf(row)));
+        return CompletableFuture.completedFuture(new Ends(ends, new int[ends.length], null));
     }
 }

@@ -23,4 +23,20 @@ public record Query(String name, Routing routing, Handler handler) implements De
      */
     @FunctionalInterface
     public interface BriefHandler extends Handler {}
+
+    /** A brief handler that is given many followed rows at once. It answers each with one row of the same width, in the same order. */
+    @FunctionalInterface
+    public interface BatchHandler extends BriefHandler {}
+
+    /** Returns the same query with a handler that wraps its own, and is of the same kind. */
+    public Query answeredBy(Handler wrapper) {
+        return new Query(
+                name,
+                routing,
+                switch (handler) {
+                    case BatchHandler _ -> (BatchHandler) wrapper::answer;
+                    case BriefHandler _ -> (BriefHandler) wrapper::answer;
+                    default -> wrapper;
+                });
+    }
 }

@@ -183,6 +183,13 @@ public final class Rows implements RowView {
         return row;
     }
 
+    /** Returns a new batch with a copy of one row. */
+    public Rows copyOf(int row) {
+        Rows copy = new Rows(width, 1);
+        copy.addCopy(this, row);
+        return copy;
+    }
+
     /** Adds copies of the rows from {@code from} up to {@code to} of another batch of the same width. */
     public void addRange(Rows source, int from, int to) {
         if (source.width != width) {

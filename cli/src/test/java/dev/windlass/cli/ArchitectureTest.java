@@ -120,7 +120,14 @@ class ArchitectureTest {
                 .resideOutsideOfPackage(CLUSTER)
                 .should()
                 .dependOnClassesThat()
-                .resideInAnyPackage("org.apache.zookeeper..", "org.apache.bookkeeper..", "io.netty..")
+                .resideInAnyPackage("org.apache.zookeeper..", "org.apache.bookkeeper..")
+                .check(PRODUCT);
+        noClasses()
+                .that()
+                .resideOutsideOfPackages(CLUSTER, "dev.windlass.server.resp")
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage("io.netty..")
                 .check(PRODUCT);
         noClasses()
                 .that()

@@ -68,6 +68,10 @@ final class Nodes {
         return new Choice(best, Duration.ofNanos(Math.max(0, best.notBeforeNanos - now)));
     }
 
+    synchronized List<URI> urls() {
+        return nodes.stream().map(node -> node.url).toList();
+    }
+
     synchronized int count() {
         return nodes.size();
     }

@@ -3,10 +3,14 @@ package dev.windlass.client;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 
@@ -53,6 +57,8 @@ public final class WindlassClient implements AutoCloseable {
     private final Nodes nodes;
     private final Transport transport;
     private final AutomaticWriter automaticWriter;
+    private final LookupPipeline lookups;
+    private final AtomicBoolean hasLookedUp = new AtomicBoolean();
 
     /** Takes the URLs of some of the nodes, and connects only when it is called. */
     public WindlassClient(List<URI> urls, ClientOptions options) {
@@ -60,6 +66,14 @@ public final class WindlassClient implements AutoCloseable {
         nodes = new Nodes(urls);
         transport = new Transport(nodes, options);
         automaticWriter = new AutomaticWriter(transport, options, this::recentStatus, AutomaticWriter.IDLE_LIMIT);
+        // Each client has an order of its own, so that many spread over the nodes.
+        long order = new SplittableRandom().nextLong();
+        lookups = new LookupPipeline(
+                () -> nodes.urls().stream()
+                        .sorted(Comparator.comparingLong(
+                                url -> new SplittableRandom(order + url.hashCode()).nextLong()))
+                        .toList(),
+                new Login(options.token(), options.tls()));
     }
 
     public WindlassClient(URI... urls) {
@@ -117,6 +131,27 @@ public final class WindlassClient implements AutoCloseable {
         return batch.headers().containsKey(Call.WRITER)
                 ? transport.json(batch, Verdict.class)
                 : automaticWriter.begin().send(batch, () -> BatchTimes.of(batch));
+    }
+
+    /**
+     * Looks up 1 to 1,000 accounts in the latest window, and returns at once. The future fails with a {@link WindlassException} when the deadline has
+     * passed, and a node that fails is left well before that. It completes on a thread of the client's, so what depends on it must not wait.
+     *
+     * <p>It uses the nodes' port for the Redis protocol, which is their HTTP port plus 7, and so must reach them without a proxy for HTTP.
+     */
+    public CompletableFuture<LatestAccounts> lookupAsync(List<String> ids, Duration deadline) {
+        if (!hasLookedUp.get() && hasLookedUp.compareAndSet(false, true)) {
+            Thread.ofVirtual().start(Transport.inBackground(this::learnNodes));
+        }
+        return lookups.lookUp(ids, deadline);
+    }
+
+    private void learnNodes() {
+        try {
+            var _ = recentStatus();
+        } catch (WindlassException _) {
+            // The lookups say what is wrong, and use the nodes that were given.
+        }
     }
 
     /** Returns the {@linkplain Batch#inTurn turn} whose verdict a key holds. Its number is 0 if there is none. */
@@ -310,6 +345,7 @@ public final class WindlassClient implements AutoCloseable {
     /** Ends the calls that are under way, which throw. Close any {@link LinkWriter} first. */
     @Override
     public void close() {
+        lookups.close();
         transport.stopRetrying();
         automaticWriter.close();
         transport.close();

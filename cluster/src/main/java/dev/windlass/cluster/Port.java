@@ -8,7 +8,9 @@ public enum Port {
     ZOOKEEPER_CLIENT(3),
     ZOOKEEPER_QUORUM(4),
     ZOOKEEPER_ELECTION(5),
-    BOOT_GATE(6);
+    BOOT_GATE(6),
+    /** Lookups by the Redis protocol, unless they are turned off. */
+    RESP(7);
 
     /** How many consecutive ports are set aside for one node. */
     public static final int PER_NODE = 10;

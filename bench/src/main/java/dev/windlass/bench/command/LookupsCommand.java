@@ -30,11 +30,18 @@ public final class LookupsCommand extends ManualClockCommand {
     @Option(
             names = "--warm-up",
             paramLabel = "N",
-            description = "Windows at the last rate before the first step. Nodes take 90 s to reach their speed.")
+            description =
+                    "Windows that rise to the last rate, before the first step. Nodes take 90 s to reach their speed.")
     int warmUpWindows = 3;
 
     @Option(names = "--connections", paramLabel = "N", description = "Connections to all nodes together.")
     int connections = 500;
+
+    @Option(
+            names = "--pipelines",
+            paramLabel = "N",
+            description = "Looks up by the Redis protocol, from so many clients that each pipeline their calls.")
+    int pipelines;
 
     @Option(
             names = "--per-lookup",
@@ -53,11 +60,18 @@ public final class LookupsCommand extends ManualClockCommand {
                 traffic.preload > 0
                         && stepWindows > 0
                         && connections > 0
+                        && pipelines >= 0
                         && ids.stream().allMatch(count -> count > 0)
                         && rates.stream().allMatch(rate -> rate > 0),
                 "--preload, --rates, --step-windows, --connections and --per-lookup must be above 0");
         Duration step = traffic.window.multipliedBy(stepWindows);
         new LookupsBenchmark(runs.apply(prepareWallClock(runs.apply(0))), traffic.preload)
-                .run(rates, traffic.window.multipliedBy(warmUpWindows), step, connections, ids, plain);
+                .run(
+                        rates,
+                        traffic.window.multipliedBy(warmUpWindows),
+                        step,
+                        new LookupsBenchmark.Clients(connections, pipelines),
+                        ids,
+                        plain);
     }
 }

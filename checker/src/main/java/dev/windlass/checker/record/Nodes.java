@@ -4,7 +4,10 @@ import dev.windlass.checker.history.Call;
 import dev.windlass.checker.history.Event;
 import dev.windlass.client.Exchanges;
 import dev.windlass.client.FailedNodes;
+import dev.windlass.client.LatestAccounts;
 import dev.windlass.client.Login;
+import dev.windlass.client.LookupPipeline;
+import dev.windlass.client.WindlassException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -15,8 +18,11 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpTimeoutException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -31,6 +37,7 @@ public final class Nodes implements AutoCloseable {
     static final String CLUSTER = "Windlass-Cluster";
 
     private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
+    private static final Duration PIPELINED_PATIENCE = Duration.ofSeconds(1);
 
     record Request(String path, HttpRequest.Builder builder, boolean slow) {
         static Request get(String path) {
@@ -74,6 +81,10 @@ public final class Nodes implements AutoCloseable {
     private final Consumer<Event> history;
     private final HttpClient client;
     private final FailedNodes failed;
+
+    /** Each keeps to one node, and is shared by all readers. */
+    private final Map<Integer, LookupPipeline> pipelines = new ConcurrentHashMap<>();
+
     private volatile Optional<String> clusterId = Optional.empty();
 
     public Nodes(List<URI> urls, Duration timeout, Login login, Consumer<Event> history) {
@@ -174,6 +185,23 @@ public final class Nodes implements AutoCloseable {
         return Optional.empty();
     }
 
+    /** Looks up by the Redis protocol, and returns nothing if the node has no answer now. */
+    Optional<LatestAccounts> lookUpPipelined(int node, List<String> ids) throws InterruptedException {
+        long startUs = Clock.nowUs();
+        LookupPipeline pipeline =
+                pipelines.computeIfAbsent(node, _ -> new LookupPipeline(() -> List.of(urls.get(node)), login));
+        try {
+            return Optional.of(pipeline.lookUp(ids, PIPELINED_PATIENCE).get());
+        } catch (ExecutionException e) {
+            if (!(e.getCause() instanceof WindlassException refusal
+                    && refusal.status() == WindlassException.NO_ANSWER)) {
+                history.accept(new Event.Malformed(
+                        new Call(node, startUs, Clock.nowUs()), "MGET", String.valueOf(e.getCause())));
+            }
+            return Optional.empty();
+        }
+    }
+
     private <T> T exchange(int node, Request request, Parser<T> parser) throws IOException, InterruptedException {
         Duration limit = request.slow() ? timeout.multipliedBy(4) : timeout;
         HttpRequest.Builder builder =
@@ -198,5 +226,6 @@ public final class Nodes implements AutoCloseable {
     @Override
     public void close() {
         client.shutdownNow();
+        pipelines.values().forEach(LookupPipeline::close);
     }
 }

@@ -1,7 +1,10 @@
 package dev.windlass.checker.record;
 
+import tools.jackson.databind.node.ObjectNode;
+import dev.windlass.client.WindowReader;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.windlass.checker.history.Call;
 import dev.windlass.checker.history.Digest;
 import dev.windlass.checker.history.Event;
 import dev.windlass.checker.history.ReadKind;
@@ -9,6 +12,7 @@ import dev.windlass.checker.history.Result;
 import dev.windlass.checker.record.Nodes.Request;
 import dev.windlass.checker.traffic.Accounts;
 import dev.windlass.checker.traffic.Traffic;
+import dev.windlass.client.LatestAccounts;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.net.URLEncoder;
@@ -25,6 +29,7 @@ import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /** Makes each kind of read, about accounts of its own choice, and records the answer. One client uses one instance. */
 final class Reads {
@@ -51,6 +56,9 @@ final class Reads {
 
     /** Reads {@code window}, or the latest if null, and returns whether the node showed it. */
     boolean read(int node, ReadKind kind, @Nullable Long window) throws InterruptedException {
+        if (kind == ReadKind.LOOKUP && window == null && random.nextBoolean()) {
+            return lookUpPipelined(node);
+        }
         String at = window == null ? "" : parameterFor(window);
         String windowPath = "/v1/windows/" + (window == null ? "latest" : window);
         Question question = switch (kind) {
@@ -82,6 +90,31 @@ final class Reads {
         });
         read.ifPresent(history);
         return read.map(Event.Read::named).isPresent();
+    }
+
+    /** A reply that has only unseen accounts names no window, and so cannot be judged. */
+    private boolean lookUpPipelined(int node) throws InterruptedException {
+        int[] asked = someAccounts();
+        long startUs = Clock.nowUs();
+        LatestAccounts found = nodes.lookUpPipelined(
+                        node, Arrays.stream(asked).mapToObj(Accounts::id).toList())
+                .orElse(null);
+        if (found == null || found.window() == null) {
+            return false;
+        }
+        Call call = new Call(node, startUs, Clock.nowUs());
+        try {
+            List<JsonNode> rows = found.accounts().stream().map(Reads::asInReply).toList();
+            history.accept(new Event.Read(ReadKind.LOOKUP, call, null, found.window(), Replies.labelled(asked, rows)));
+        } catch (Reply.MalformedException | NumberFormatException e) {
+            history.accept(new Event.Malformed(call, "MGET", String.valueOf(e.getMessage())));
+        }
+        return true;
+    }
+
+    private static JsonNode asInReply(WindowReader.Account account) {
+        ObjectNode row = JsonMapper.shared().valueToTree(account);
+        return account.full() ? row : row.without("full");
     }
 
     /** Follows the events after window {@code last}, moving it along, until the stream breaks. */

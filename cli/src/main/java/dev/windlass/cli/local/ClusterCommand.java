@@ -8,6 +8,7 @@ import dev.windlass.server.Addresses;
 import dev.windlass.server.node.MemoryOption;
 import dev.windlass.server.node.PendingOptions;
 import dev.windlass.server.node.PidFile;
+import dev.windlass.server.node.RespOption;
 import dev.windlass.server.node.Settings;
 import dev.windlass.server.node.SettingsCopy;
 import dev.windlass.server.node.SettingsOptions;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -30,7 +32,7 @@ import picocli.CommandLine.Option;
         name = "cluster",
         description = {
             "Run a cluster on this machine, with one process for each node.",
-            "Run again on the same DIR, it resumes that cluster, and options that are left out keep their values, apart from --memory and --standbys."
+            "Run again on the same DIR, it resumes that cluster, and options that are left out keep their values, apart from --memory, --standbys and --resp."
         },
         sortOptions = false)
 @SuppressWarnings("NullAway.Init") // Picocli fills in the required option.
@@ -71,6 +73,9 @@ public final class ClusterCommand implements Callable<Integer> {
     private StandbysOption standbys = new StandbysOption();
 
     @Mixin
+    private RespOption resp = new RespOption();
+
+    @Mixin
     private SettingsOptions options = new SettingsOptions();
 
     @Override
@@ -100,7 +105,10 @@ public final class ClusterCommand implements Callable<Integer> {
                     settings,
                     firstPort,
                     secure || Files.exists(directory.credentials().root()),
-                    new NodeJvm(memory.bytes(), standbys.arguments()));
+                    new NodeJvm(
+                            memory.bytes(),
+                            Stream.concat(standbys.arguments().stream(), resp.arguments().stream())
+                                    .toList()));
             cluster.setZones(zones != null ? zones : directory.readZones());
             PendingOptions pending = earlier.plus(options.named(), stored.orElse(settings), settings, copies);
             cluster.setNamedOptions(pending.options());

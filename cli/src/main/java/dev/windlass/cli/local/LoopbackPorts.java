@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -46,7 +47,8 @@ public final class LoopbackPorts {
     /** Returns a port that the nodes would need and cannot have, with the reason. */
     static Optional<String> findBusy(List<NodeAddress> addresses) {
         for (NodeAddress node : addresses) {
-            for (Port port : Port.values()) {
+            // A node may do without that one, and says itself if it cannot have it.
+            for (Port port : EnumSet.complementOf(EnumSet.of(Port.RESP))) {
                 try (ServerSocket probe = new ServerSocket()) {
                     probe.bind(new InetSocketAddress(node.host(), node.port(port)));
                 } catch (IOException e) {

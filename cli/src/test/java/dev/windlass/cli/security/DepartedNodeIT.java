@@ -90,7 +90,7 @@ class DepartedNodeIT {
         InternalPorts ports = new InternalPorts(caller, credentials);
 
         assertThat(ports.servedTo(InternalPorts.contextOf(credentials.folderOf(STAYING))))
-                .hasSize(Port.values().length - 1);
+                .hasSize(Port.values().length - 2);
         assertThat(isTaken(keptSessions, 0, Port.ENGINE)).as("a kept session").isFalse();
         assertThat(ports.servedTo(keptSessions)).containsExactly(Port.BOOT_GATE);
         assertThat(ports.servedTo(InternalPorts.contextOf(credentials.folderOf(LEAVING))))

@@ -81,7 +81,7 @@ final class InternalPorts {
         int node = findZooKeeperLeader();
         List<Port> served = new ArrayList<>();
         for (Port port : Port.values()) {
-            if (port != Port.HTTP && isServed(node, port, tls)) {
+            if (port != Port.HTTP && port != Port.RESP && isServed(node, port, tls)) {
                 served.add(port);
             }
         }
@@ -93,7 +93,7 @@ final class InternalPorts {
         SSLContext foreign = foreign(cluster.directory());
         int node = findZooKeeperLeader();
         for (Port port : Port.values()) {
-            if (port != Port.HTTP) {
+            if (port != Port.HTTP && port != Port.RESP) {
                 assertThat(isServed(node, port, null))
                         .as("%s in plain text", port)
                         .isFalse();
@@ -202,7 +202,7 @@ final class InternalPorts {
                 request.put(Greeting.of(caller, node, port));
                 request.putInt(40).put(new byte[40]);
             }
-            case HTTP -> throw new IllegalArgumentException("Not an internal port");
+            case HTTP, RESP -> throw new IllegalArgumentException("Not an internal port");
         }
         return Arrays.copyOf(request.array(), request.position());
     }

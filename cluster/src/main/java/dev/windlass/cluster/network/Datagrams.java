@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.DatagramPacket;
 import java.io.IOException;
@@ -16,6 +17,7 @@ import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 
@@ -40,6 +42,7 @@ final class Datagrams {
     private final List<Outlet> filling = new ArrayList<>();
     private final Map<Long, Inlet> inlets = new ConcurrentHashMap<>();
     private final Channel channel;
+    private final EventLoop thread;
 
     /** Where datagrams go, and the frames for the next one. */
     record Outlet(InetSocketAddress address, DatagramKey key, ByteBuffer frames) {
@@ -56,6 +59,7 @@ final class Datagrams {
         ChannelFuture binding =
                 sockets.datagrams().handler(new Arrivals(warn)).bind(address).awaitUninterruptibly();
         channel = binding.channel();
+        thread = binding.isSuccess() ? channel.eventLoop() : sockets.nextThread();
         if (binding.isSuccess()) {
             sockets.own(channel);
             // Loading the cipher would hold up a network thread for a tenth of a second.
@@ -83,6 +87,15 @@ final class Datagrams {
             } catch (RejectedExecutionException _) {
                 // The network has been closed.
             }
+        }
+    }
+
+    /** Runs a task on the socket's thread. Any thread may call this. */
+    void runAfter(long delayNanos, Runnable task) {
+        try {
+            thread.schedule(task, delayNanos, TimeUnit.NANOSECONDS);
+        } catch (RejectedExecutionException _) {
+            // The network has been closed.
         }
     }
 

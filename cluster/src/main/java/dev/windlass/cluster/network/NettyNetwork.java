@@ -98,6 +98,11 @@ public final class NettyNetwork implements Network, AutoCloseable {
     }
 
     @Override
+    public void runAmongFrames(long delayNanos, Runnable task) {
+        datagrams.runAfter(delayNanos, task);
+    }
+
+    @Override
     public void watchCrashes(IntConsumer watcher) {
         crashWatcher = watcher;
     }

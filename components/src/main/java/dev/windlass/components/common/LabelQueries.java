@@ -119,9 +119,10 @@ public final class LabelQueries {
 
     private Rows tagsOfRoots(Rows request, PartitionView state) {
         Rows answer = new Rows(1, request.size());
+        RingTags.Appender counts = tags.in(state);
         for (int row = 0; row < request.size(); row++) {
             answer.add(request.get(row, 1));
-            tags.appendTo(answer, state, Keys.addressIndex(request.get(row, 0)));
+            counts.appendTo(answer, Keys.addressIndex(request.get(row, 0)));
         }
         return answer;
     }

@@ -7,6 +7,7 @@ import dev.windlass.api.Rows;
 import dev.windlass.components.link.AccountId;
 import dev.windlass.components.link.AccountIds;
 import dev.windlass.components.read.ComponentsReader;
+import dev.windlass.components.read.LabelBatch;
 import dev.windlass.components.read.Labels;
 import dev.windlass.components.read.TaggedLabels;
 import java.util.AbstractList;
@@ -40,8 +41,6 @@ public class LabelReader implements ComponentsReader {
     private static final int GROWTH_OF_SMALL_ROUND = 4;
 
     private static final long NO_ROOT = -1;
-    private static final Located UNSEEN =
-            new Located(NO_ROOT, new Root(NO_ROOT, AccountId.of(0), 0, Map.of()), /* isFull= */ false);
 
     private final PublishedWindow window;
     private final LabelQueries queries;
@@ -81,12 +80,17 @@ public class LabelReader implements ComponentsReader {
 
     @Override
     public final CompletableFuture<TaggedLabels> lookupAsync(AccountIds accounts) {
-        return queries.walk.rootsOf(window, accounts).thenApply(roots -> labelsOf(accounts, roots));
+        return lookupBatch(accounts).thenApply(LabelReader::detached);
+    }
+
+    @Override
+    public final CompletableFuture<LabelBatch> lookupBatch(AccountIds accounts) {
+        return queries.walk.lookUp(window, accounts);
     }
 
     private TaggedLabels lookup(AccountIds accounts, boolean withTags) {
         if (accounts.size() == 1) {
-            return labelsOf(accounts, List.of(locate(accounts.get(0))));
+            return queries.walk.lookUpOne(window, accounts);
         }
         // Row 0 stands for the label of an unseen account.
         Rows roots = new Rows(3);
@@ -113,21 +117,21 @@ public class LabelReader implements ComponentsReader {
                 found.full());
     }
 
-    private static TaggedLabels labelsOf(AccountIds accounts, List<Optional<Located>> found) {
-        AccountIds labels = new AccountIds(accounts.size());
-        long[] sizes = new long[accounts.size()];
-        List<Map<String, Long>> tags = new ArrayList<>(accounts.size());
-        Map<Long, Map<String, Long>> byRoot = new HashMap<>();
-        BitSet full = new BitSet(0);
-        for (int index = 0; index < sizes.length; index++) {
-            Located located = found.get(index).orElse(UNSEEN);
-            Root root = located.root();
-            full.set(index, located.isFull());
-            labels.add(root.label());
-            sizes[index] = root.size();
-            tags.add(root.tags().isEmpty() ? root.tags() : byRoot.computeIfAbsent(root.address(), _ -> root.tags()));
+    /** Returns a whole answer that holds no messages, and each ring's tags only once. */
+    private static TaggedLabels detached(LabelBatch batch) {
+        if (batch.failure() != null) {
+            throw batch.failure();
         }
-        return new TaggedLabels(new Labels(accounts, labels, sizes), tags, full);
+        TaggedLabels found = batch.found();
+        List<Map<String, Long>> tags = new ArrayList<>(found.tags());
+        Map<AccountId, Map<String, Long>> byLabel = new HashMap<>();
+        for (int index = 0; index < tags.size(); index++) {
+            Map<String, Long> own = tags.get(index);
+            if (!own.isEmpty()) {
+                tags.set(index, byLabel.computeIfAbsent(found.labels().labels().get(index), _ -> own));
+            }
+        }
+        return new TaggedLabels(found.labels(), tags, found.full());
     }
 
     /** Returns the counts of tags for each of some roots' addresses. Each is unpacked when it is read, since maps are large. */

@@ -16,25 +16,21 @@ public interface RingTags {
         }
 
         @Override
-        public Map<String, Long> countsOf(PartitionView state, int root) {
-            return Map.of();
+        public Appender in(PartitionView state) {
+            return (_, _) -> {};
         }
     };
+
+    /** Writes the counts of one partition's roots. */
+    interface Appender {
+        /** Appends a root's counts that are not 0 to the bytes of the last row. */
+        void appendTo(Rows out, int root);
+    }
 
     /** Tells whether any partition may have a count. */
     boolean areUsed(PartitionView state);
 
-    /** Returns the counts that are not 0, in the order of their names. */
-    Map<String, Long> countsOf(PartitionView state, int root);
-
-    /** Appends a root's counts to the bytes of the last row. */
-    default void appendTo(Rows out, PartitionView state, int root) {
-        Map<String, Long> counts = countsOf(state, root);
-        if (!counts.isEmpty()) {
-            byte[] packed = TagCounts.pack(counts);
-            out.appendBytes(packed, 0, packed.length);
-        }
-    }
+    Appender in(PartitionView state);
 
     /** Reads the label whose key is in a field, and whose text is the first {@code length} bytes of a row. */
     static AccountId labelIn(Rows rows, int row, int field, int length) {
@@ -47,6 +43,9 @@ public interface RingTags {
     /** Reads the counts that follow the first {@code skipped} bytes of a row. */
     static Map<String, Long> read(Rows rows, int row, int skipped) {
         int start = rows.bytesOffset(row);
-        return TagCounts.of(Arrays.copyOfRange(rows.bytes(), start + skipped, start + rows.bytesLength(row)));
+        int length = rows.bytesLength(row);
+        return length == skipped
+                ? Map.of()
+                : TagCounts.of(Arrays.copyOfRange(rows.bytes(), start + skipped, start + length));
     }
 }

@@ -1,5 +1,6 @@
 package dev.windlass.components.common;
 
+import dev.windlass.api.Ends;
 import dev.windlass.api.KeyedRows;
 import dev.windlass.api.Keys;
 import dev.windlass.api.PartitionView;
@@ -10,12 +11,18 @@ import dev.windlass.api.Rows;
 import dev.windlass.api.TableView;
 import dev.windlass.components.link.AccountId;
 import dev.windlass.components.link.AccountIds;
-import java.util.ArrayList;
-import java.util.List;
+import dev.windlass.components.read.LabelBatch;
+import dev.windlass.components.read.Labels;
+import dev.windlass.components.read.TaggedLabels;
+import java.util.AbstractList;
+import java.util.BitSet;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
-/** Finds one account's root with a row that goes from partition to partition, and returns only at the end. */
+/** Finds each account's root with a row that goes from partition to partition, and returns only at the end. */
 final class RootWalk {
     private static final int NEXT = 0;
 
@@ -40,7 +47,7 @@ final class RootWalk {
     /** Is added to the account's address, or to the 0 in its place, if it is full. */
     private static final long IS_FULL = 1L << 62;
 
-    final Query step = new Query("root-walk", Routing.BY_ADDRESS, (Query.BriefHandler) this::step);
+    final Query step = new Query("root-walk", Routing.BY_ADDRESS, (Query.BatchHandler) this::step);
 
     private final AccountLayout layout;
     private final RingTags tags;
@@ -52,36 +59,7 @@ final class RootWalk {
 
     /** Returns nothing for an account that the window has not seen. */
     Optional<LabelReader.Located> locate(PublishedWindow window, AccountId account) {
-        return outcome(window.follow(step, start(window, AccountIds.of(account), 0, /* wantsAddress= */ true)));
-    }
-
-    /** The accounts' own addresses are left out. */
-    CompletableFuture<List<Optional<LabelReader.Located>>> rootsOf(PublishedWindow window, AccountIds accounts) {
-        if (accounts.size() == 0) {
-            return CompletableFuture.completedFuture(List.of());
-        }
-        List<Rows> starts = new ArrayList<>(accounts.size());
-        for (int index = 0; index < accounts.size(); index++) {
-            starts.add(start(window, accounts, index, /* wantsAddress= */ false));
-        }
-        return window.followEach(step, starts).thenApply(ends -> {
-            List<Optional<LabelReader.Located>> roots = new ArrayList<>(ends.size());
-            ends.forEach(end -> roots.add(outcome(end)));
-            return roots;
-        });
-    }
-
-    private static Rows start(PublishedWindow window, AccountIds accounts, int index, boolean wantsAddress) {
-        Rows start = new Rows(WIDTH, 1);
-        long key = start.get(start.addCopy(accounts.rows(), index), 0);
-        start.set(0, ID, key);
-        start.set(0, NEXT, Keys.address(Keys.partitionOf(key, window.partitions()), 0));
-        start.set(0, WANTS_ADDRESS, wantsAddress ? 1 : 0);
-        start.set(0, ACCOUNT, NOWHERE);
-        return start;
-    }
-
-    private static Optional<LabelReader.Located> outcome(Rows end) {
+        Rows end = window.follow(step, starts(window, AccountIds.of(account), /* wantAddresses= */ true));
         if (end.get(0, ACCOUNT) == NOWHERE) {
             return Optional.empty();
         }
@@ -91,38 +69,144 @@ final class RootWalk {
                 RingTags.labelIn(end, 0, ID, labelBytes),
                 end.get(0, SIZE),
                 RingTags.read(end, 0, labelBytes));
-        return Optional.of(
-                new LabelReader.Located(end.get(0, ACCOUNT) & ~IS_FULL, root, (end.get(0, ACCOUNT) & IS_FULL) != 0));
+        return Optional.of(new LabelReader.Located(end.get(0, ACCOUNT) & ~IS_FULL, root, isFull(end, 0)));
+    }
+
+    /** Looks one account up, and waits for a failover if need be. */
+    TaggedLabels lookUpOne(PublishedWindow window, AccountIds account) {
+        Rows end = window.follow(step, starts(window, account, /* wantAddresses= */ false));
+        return labelsOf(account, new Ends(new Rows[] {end}, new int[1], null)).found();
+    }
+
+    CompletableFuture<LabelBatch> lookUp(PublishedWindow window, AccountIds accounts) {
+        CompletableFuture<Ends> ends = accounts.size() == 0
+                ? CompletableFuture.completedFuture(new Ends(new Rows[0], new int[0], null))
+                : window.followAll(step, starts(window, accounts, /* wantAddresses= */ false));
+        return ends.thenApply(found -> labelsOf(accounts, found));
+    }
+
+    private static Rows starts(PublishedWindow window, AccountIds accounts, boolean wantAddresses) {
+        Rows starts = new Rows(WIDTH, accounts.size());
+        starts.reserveBytes(accounts.rows().bytesOffset(accounts.size()));
+        for (int row = 0; row < accounts.size(); row++) {
+            long key = accounts.rows().get(row, 0);
+            starts.add(
+                    Keys.address(Keys.partitionOf(key, window.partitions()), 0), key, NOWHERE, wantAddresses ? 1 : 0);
+            starts.appendBytesOf(accounts.rows(), row);
+        }
+        return starts;
+    }
+
+    private static LabelBatch labelsOf(AccountIds accounts, Ends ends) {
+        AccountIds labels = new AccountIds(ends.size());
+        long[] sizes = new long[ends.size()];
+        BitSet full = new BitSet(0);
+        BitSet unanswered = new BitSet(0);
+        int longestBytes = 0;
+        for (int index = 0; index < sizes.length; index++) {
+            Rows batch = ends.batchOf(index);
+            int row = ends.rowOf(index);
+            if (!ends.hasEnded(index)) {
+                unanswered.set(index);
+                labels.add(0);
+                continue;
+            }
+            // The row of an unseen account has only zeros here.
+            labels.addKey(batch.get(row, ID), batch.bytes(), batch.bytesOffset(row), (int) batch.get(row, LABEL_BYTES));
+            sizes[index] = batch.get(row, SIZE);
+            longestBytes = Math.max(longestBytes, batch.bytesLength(row));
+            if (isFull(batch, row)) {
+                full.set(index);
+            }
+        }
+        TaggedLabels found = new TaggedLabels(new Labels(accounts, labels, sizes), new TagsAt(ends), full);
+        return new LabelBatch(found, unanswered, ends.failure(), longestBytes);
+    }
+
+    private static boolean isFull(Rows ends, int row) {
+        return ends.get(row, ACCOUNT) != NOWHERE && (ends.get(row, ACCOUNT) & IS_FULL) != 0;
+    }
+
+    /** Unpacks each ring's counts when they are asked for. */
+    private static final class TagsAt extends AbstractList<Map<String, Long>> {
+        private final Ends ends;
+
+        TagsAt(Ends ends) {
+            this.ends = ends;
+        }
+
+        @Override
+        public Map<String, Long> get(int index) {
+            Rows batch = ends.batchOf(index);
+            int row = ends.rowOf(index);
+            return ends.hasEnded(index) ? RingTags.read(batch, row, (int) batch.get(row, LABEL_BYTES)) : Map.of();
+        }
+
+        @Override
+        public int size() {
+            return ends.size();
+        }
     }
 
     private Rows step(Rows request, PartitionView state) {
-        TableView accounts = state.table(layout.table());
-        Rows answer = new Rows(WIDTH, 1);
-        long account = request.get(0, ACCOUNT);
-        int slot = Keys.addressIndex(request.get(0, NEXT));
-        if (account == NOWHERE) {
-            int own = accounts.find(request.get(0, ID), request.bytes(), 0, request.bytesLength(0));
-            slot = layout.nodeOf(accounts, own);
-            if (slot == KeyedRows.ABSENT) {
-                answer.add(PublishedWindow.END, 0, NOWHERE);
-                return answer;
+        Step step = new Step(state, request.size());
+        for (int row = 0; row < request.size(); row++) {
+            step.take(request, row);
+        }
+        return step.answer;
+    }
+
+    /** One partition's answer to some rows. It opens the tables that only some rows need when the first of those comes. */
+    private final class Step {
+        final Rows answer;
+        private final PartitionView state;
+        private final TableView accounts;
+        private @Nullable IntPredicate full;
+        private @Nullable TableView labelTexts;
+        private RingTags.@Nullable Appender counts;
+
+        Step(PartitionView state, int rows) {
+            this.state = state;
+            this.accounts = state.table(layout.table());
+            this.answer = new Rows(WIDTH, rows);
+        }
+
+        void take(Rows request, int row) {
+            long account = request.get(row, ACCOUNT);
+            int slot = Keys.addressIndex(request.get(row, NEXT));
+            if (account == NOWHERE) {
+                int own = accounts.find(
+                        request.get(row, ID), request.bytes(), request.bytesOffset(row), request.bytesLength(row));
+                slot = layout.nodeOf(accounts, own);
+                if (slot == KeyedRows.ABSENT) {
+                    answer.add(PublishedWindow.END, 0, NOWHERE);
+                    return;
+                }
+                full = full == null ? layout.fullAccounts(state) : full;
+                account = request.get(row, WANTS_ADDRESS) == 0 ? 0 : Keys.address(state.partition(), slot);
+                account |= full.test(own) ? IS_FULL : 0;
             }
-            account = request.get(0, WANTS_ADDRESS) == 0 ? 0 : Keys.address(state.partition(), slot);
-            account |= layout.fullAccounts(state).test(own) ? IS_FULL : 0;
+            long parent = layout.parent(accounts, state.partition(), slot);
+            if (parent == Keys.address(state.partition(), slot)) {
+                addRoot(slot, parent);
+            } else {
+                answer.add(parent);
+            }
+            answer.set(row, ACCOUNT, account);
         }
-        long parent = layout.parent(accounts, state.partition(), slot);
-        if (parent == Keys.address(state.partition(), slot)) {
-            layout.addLabel(accounts, state.table(AccountLayout.LABEL_TEXTS), slot, answer);
-            answer.set(0, ID, answer.get(0, 0));
-            answer.set(0, NEXT, PublishedWindow.END);
-            answer.set(0, ROOT, parent);
-            answer.set(0, SIZE, layout.size(accounts, slot));
-            answer.set(0, LABEL_BYTES, answer.bytesLength(0));
-            tags.appendTo(answer, state, slot);
-        } else {
-            answer.add(parent);
+
+        private void addRoot(int slot, long address) {
+            if (labelTexts == null || counts == null) {
+                labelTexts = state.table(AccountLayout.LABEL_TEXTS);
+                counts = tags.in(state);
+            }
+            int row = layout.addLabel(accounts, labelTexts, slot, answer);
+            answer.set(row, ID, answer.get(row, 0));
+            answer.set(row, NEXT, PublishedWindow.END);
+            answer.set(row, ROOT, address);
+            answer.set(row, SIZE, layout.size(accounts, slot));
+            answer.set(row, LABEL_BYTES, answer.bytesLength(row));
+            counts.appendTo(answer, slot);
         }
-        answer.set(0, ACCOUNT, account);
-        return answer;
     }
 }

@@ -39,6 +39,27 @@ public final class AccountIds {
         rows.appendBytesOf(source, row);
     }
 
+    /** Adds the id that some bytes of UTF-8 spell, and throws {@link IllegalArgumentException} if they spell none. */
+    public void addSpelled(byte[] bytes, int offset, int length) {
+        int stored = Spelling.storedLength("An account id", bytes, offset, length);
+        addKey(Spelling.key(bytes, offset, length, stored), bytes, offset, stored);
+    }
+
+    /** Adds an id as a table holds it: its key, and its text unless it is an integer. */
+    public void addKey(long key, byte[] text, int offset, int length) {
+        rows.add(key);
+        rows.appendBytes(text, offset, length);
+    }
+
+    public void addAll(AccountIds others) {
+        rows.addRange(others.rows, 0, others.size());
+    }
+
+    /** Drops all but the first {@code size} ids. */
+    public void truncate(int size) {
+        rows.truncate(size);
+    }
+
     public int size() {
         return rows.size();
     }

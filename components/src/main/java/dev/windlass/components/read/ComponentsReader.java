@@ -24,6 +24,9 @@ public interface ComponentsReader {
     /** Like {@link #lookupWithTags}, for a few accounts. It does not block, and what depends on the future must not. */
     CompletableFuture<TaggedLabels> lookupAsync(AccountIds accounts);
 
+    /** Like {@link #lookupAsync}, for up to 16,384 accounts, and with no object for each. The answer holds on to the messages that it came in. */
+    CompletableFuture<LabelBatch> lookupBatch(AccountIds accounts);
+
     /**
      * Returns one of {@code parts} disjoint shares of all accounts, numbered from 0, in any order. Each page is fetched
      * when it is asked for, holds a few megabytes, and may be empty.

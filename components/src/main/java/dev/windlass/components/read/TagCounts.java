@@ -2,6 +2,7 @@ package dev.windlass.components.read;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import dev.windlass.api.Rows;
 import java.nio.ByteBuffer;
 import java.util.AbstractMap;
 import java.util.Collections;
@@ -10,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 
 /** How many accounts of a ring have each tag. They are unpacked whenever they are read, since a map takes ten times the heap. */
 public final class TagCounts extends AbstractMap<String, Long> {
@@ -21,20 +23,19 @@ public final class TagCounts extends AbstractMap<String, Long> {
         this.packed = packed;
     }
 
-    /** Takes over what {@link #pack} has made. */
+    /** Takes over what {@link #append} has made. */
     public static Map<String, Long> of(byte[] packed) {
         return packed.length == 0 ? Map.of() : new TagCounts(packed);
     }
 
-    public static byte[] pack(Map<String, Long> counts) {
-        byte[] packed = new byte
-                [counts.keySet().stream()
-                        .mapToInt(name -> 1 + name.length() + Long.BYTES)
-                        .sum()];
-        ByteBuffer out = ByteBuffer.wrap(packed);
-        counts.forEach((name, count) ->
-                out.put((byte) name.length()).put(name.getBytes(US_ASCII)).putLong(count));
-        return packed;
+    /** Packs one count after the bytes of the last row. Counts come in the order of their names. */
+    public static void append(Rows out, byte[] name, long count) {
+        byte[] packed = ByteBuffer.allocate(1 + name.length + Long.BYTES)
+                .put((byte) name.length)
+                .put(name)
+                .putLong(count)
+                .array();
+        out.appendBytes(packed, 0, packed.length);
     }
 
     /** For counts that {@link #of} has returned. One that is there several times counts once. */
@@ -52,13 +53,18 @@ public final class TagCounts extends AbstractMap<String, Long> {
     }
 
     @Override
+    public void forEach(BiConsumer<? super String, ? super Long> action) {
+        for (ByteBuffer in = ByteBuffer.wrap(packed); in.hasRemaining(); ) {
+            int length = in.get();
+            String name = new String(packed, in.position(), length, US_ASCII);
+            action.accept(name, in.position(in.position() + length).getLong());
+        }
+    }
+
+    @Override
     public Set<Entry<String, Long>> entrySet() {
         Map<String, Long> counts = new LinkedHashMap<>();
-        for (ByteBuffer in = ByteBuffer.wrap(packed); in.hasRemaining(); ) {
-            byte[] name = new byte[in.get()];
-            in.get(name);
-            counts.put(new String(name, US_ASCII), in.getLong());
-        }
+        forEach(counts::put);
         return Collections.unmodifiableMap(counts).entrySet();
     }
 }

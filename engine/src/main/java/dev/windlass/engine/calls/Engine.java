@@ -170,6 +170,15 @@ public interface Engine {
         return window.isPresent() ? read.apply(open(window.getAsLong())) : readLatest(read);
     }
 
+    /**
+     * Like {@link #readAsync} of the latest window, but closes the read only when the node next asks the voters. All who join until then
+     * share that question and the read's messages, and none gets an earlier window than any client had been shown when it joined.
+     */
+    default <T> CompletableFuture<T> readGathered(GatheredRead<T> read) {
+        var _ = read.close();
+        return readAsync(OptionalLong.empty(), read::read);
+    }
+
     /** Hands over the accepted records of a published window, in no particular order, on the calling thread. */
     void readInput(long window, Consumer<Rows> consumer);
 

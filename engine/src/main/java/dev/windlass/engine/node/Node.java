@@ -19,6 +19,7 @@ import dev.windlass.engine.WriterTerms;
 import dev.windlass.engine.backup.Backups;
 import dev.windlass.engine.calls.ClusterStatus;
 import dev.windlass.engine.calls.Engine;
+import dev.windlass.engine.calls.GatheredRead;
 import dev.windlass.engine.coordinator.Election;
 import dev.windlass.engine.coordinator.SharedVersionReads;
 import dev.windlass.engine.coordinator.StoredProgress;
@@ -309,6 +310,12 @@ public final class Node implements Engine {
             OptionalLong window, Function<PublishedWindow, CompletableFuture<T>> read) {
         turnAwayIfSlow();
         return reads.readAsync(window, read);
+    }
+
+    @Override
+    public <T> CompletableFuture<T> readGathered(GatheredRead<T> read) {
+        turnAwayIfSlow();
+        return reads.readGathered(read);
     }
 
     @Override

@@ -46,6 +46,14 @@ public interface Network {
     /** Says that small frames come by the thousand just now. For a moment, each frame may then wait a fraction of a millisecond for others. */
     default void noteCrowd() {}
 
+    /**
+     * Runs a quick task after a delay, which may be 0, on a thread that receives frames. So it sees all that have come by then, and what it sends
+     * wakes no other thread.
+     */
+    default void runAmongFrames(long delayNanos, Runnable task) {
+        task.run();
+    }
+
     /** Tells whether a client's request follows a handshake. A node that was paused then cannot see what one that has given up was about to send. */
     default boolean clientsShakeHands() {
         return false;

@@ -211,6 +211,11 @@ public final class LatestWindow {
         return findFor(Reader.LOOKUP);
     }
 
+    /** Says that one read serves several lookups, which counts like several reads in one round. */
+    synchronized void noteCrowd() {
+        crowdEndsAt = node.fibers().now() + CROWD_MILLIS;
+    }
+
     boolean hasStalled() {
         Round round = running;
         return round != null && round.ticks.get() >= STALLED_AFTER_TICKS;
@@ -448,7 +453,7 @@ public final class LatestWindow {
         }
     }
 
-    private static EngineException tooFewVoters() {
+    static EngineException tooFewVoters() {
         return EngineException.unavailable(
                 "Too few voters have answered this node, so it cannot be sure of the latest window");
     }

@@ -1,6 +1,7 @@
 package dev.windlass.engine.read;
 
 import dev.windlass.api.Aggregate;
+import dev.windlass.api.Ends;
 import dev.windlass.api.PublishedWindow;
 import dev.windlass.api.Query;
 import dev.windlass.api.Rows;
@@ -9,6 +10,7 @@ import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.Kept;
 import dev.windlass.engine.Requester;
 import dev.windlass.engine.WindowSummary;
+import dev.windlass.engine.calls.GatheredRead;
 import dev.windlass.engine.memory.CallMemory;
 import dev.windlass.engine.memory.Use;
 import dev.windlass.engine.protocol.ClusterView;
@@ -41,6 +43,7 @@ public final class Reads {
     private final LatestWindow latest;
     private final Holders holders;
     private final Walks walks;
+    private final Gatherings gatherings;
     private final ExportPace pace;
     private final AnswerSizes sizes;
     private final AtomicLong opened = new AtomicLong();
@@ -53,7 +56,13 @@ public final class Reads {
 
         this.holders = new Holders(node, copies);
         this.walks = new Walks(node, copies, holders);
-        this.latest = new LatestWindow(node, walks::depart);
+        this.latest = new LatestWindow(node, this::beforeRound);
+        this.gatherings = new Gatherings(latest, view::publication, this::routed);
+    }
+
+    private void beforeRound() {
+        gatherings.beginAll();
+        walks.depart();
     }
 
     /** Takes what this node has just read in the control record, as a voter. */
@@ -114,12 +123,17 @@ public final class Reads {
         // Its first rows leave with the questions for the latest window, and so share their packets with all reads of
         // that round.
         AtomicBoolean isBeforeRound = new AtomicBoolean(true);
-        CompletableFuture<T> early = CompletableFuture.completedFuture(
-                        routed(known.window(), known.epoch(), onThisThreadWhile(isBeforeRound)))
+        CompletableFuture<T> early = CompletableFuture.completedFuture(routed(
+                        known.window(), known.epoch(), onThisThreadWhile(isBeforeRound), Walks.Patience.IF_SEATED))
                 .thenCompose(read);
         isBeforeRound.set(false);
         return latest.findSoon()
                 .thenCompose(later -> later.window() == known.window() ? early : read.apply(routed(later)));
+    }
+
+    /** Any thread may call this. */
+    public <T> CompletableFuture<T> readGathered(GatheredRead<T> read) {
+        return gatherings.add(read);
     }
 
     private static BooleanSupplier onThisThreadWhile(AtomicBoolean condition) {
@@ -145,18 +159,22 @@ public final class Reads {
     }
 
     private PublishedWindow routed(Publication latestOne) {
+        return routed(latestOne, Walks.Patience.IF_SEATED);
+    }
+
+    private PublishedWindow routed(Publication latestOne, Walks.Patience patience) {
         if (latestOne.window() == CarriedState.NO_WINDOW) {
             throw EngineException.nonePublished();
         }
-        return routed(latestOne.window(), latestOne.epoch());
+        return routed(latestOne.window(), latestOne.epoch(), () -> false, patience);
     }
 
     private PublishedWindow routed(long window, long epoch) {
-        return routed(window, epoch, () -> false);
+        return routed(window, epoch, () -> false, Walks.Patience.IF_SEATED);
     }
 
     /** The answers count against the call that the calling thread serves, whichever thread asks. */
-    private PublishedWindow routed(long window, long epoch, BooleanSupplier isBeforeRound) {
+    private PublishedWindow routed(long window, long epoch, BooleanSupplier isBeforeRound, Walks.Patience patience) {
         Optional<CallMemory> caller = CallMemory.current();
         // The node forgets this commit at the next one, and the read would then have to wait for a coordinator.
         Optional<Commit> knownCommit = view.commitOf(window);
@@ -189,8 +207,8 @@ public final class Reads {
             @Override
             public Rows follow(Query query, Rows start) {
                 return node.fibers()
-                        .join(walks.follow(
-                                window, epoch, query, List.of(start), /* mayWait= */ false, /* isPatient= */ true))
+                        .join(walks.follow(window, epoch, query, start, /* mayWait= */ false, Walks.Patience.FULL))
+                        .eachAlone()
                         .getFirst();
             }
 
@@ -201,7 +219,14 @@ public final class Reads {
 
             @Override
             public CompletableFuture<List<Rows>> followEach(Query query, List<Rows> starts) {
-                return walks.follow(window, epoch, query, starts, isBeforeRound.getAsBoolean(), /* isPatient= */ false);
+                Rows all = new Rows(starts.stream().mapToInt(Rows::width).max().orElse(1), starts.size());
+                starts.forEach(start -> all.addCopy(start, 0));
+                return followAll(query, all).thenApply(Ends::eachAlone);
+            }
+
+            @Override
+            public CompletableFuture<Ends> followAll(Query query, Rows starts) {
+                return walks.follow(window, epoch, query, starts, isBeforeRound.getAsBoolean(), patience);
             }
 
             @Override

@@ -25,7 +25,11 @@ final class Shortcuts {
     /** A shortcut costs a message more than one walk does, so it is not made for a row that merely came twice. */
     private static final int OFTEN = 3;
 
+    /** A row in a batch costs no message, so only one that is among every few dozen is worth a shortcut. */
+    private static final int BATCH_SIGHTING_SLOTS = 1 << 5;
+
     private static final long COUNT_MASK = 7;
+    private static final long FIELD_FACTOR = 0x9E3779B97F4A7C15L;
 
     /** Past this, all are dropped. Those that matter are soon back. */
     private static final long MAX_BYTES = 512 << 10;
@@ -36,47 +40,66 @@ final class Shortcuts {
     /** A row's hash, whose lowest bits count how often it has come, in any window, less the other rows that have come to its slot. */
     private final long[] sightings = new long[SIGHTING_SLOTS];
 
+    private final long[] batchSightings = new long[BATCH_SIGHTING_SLOTS];
+
     private record Shortcut(long hash, long window, String query, Rows row, CompletableFuture<Rows> end) {}
 
     /** Returns the end of a row's way if that is known or soon will be. For a row that has now come often, it starts {@code walk}. */
     @Nullable
-    CompletableFuture<Rows> endOf(long window, String query, Rows row, Function<Rows, CompletableFuture<Rows>> walk) {
-        long hash = hashOf(row);
-        long count = countSighting(hash);
-        Shortcut known = find(hash, window, query, row);
+    CompletableFuture<Rows> endOf(
+            long window, String query, Rows rows, int row, Function<Rows, CompletableFuture<Rows>> walk) {
+        long hash = hashOf(rows, row);
+        long count = countSighting(sightings, hash);
+        Shortcut known = find(hash, window, query, rows, row);
         if (known != null) {
             return known.end();
         }
-        if (count < OFTEN) {
+        return count < OFTEN ? null : make(hash, window, query, rows.copyOf(row), walk);
+    }
+
+    /** Like {@link #endOf}, but gives only an end that is there already, since the rows of a batch wait for each other. */
+    @Nullable
+    CompletableFuture<Rows> knownEndInBatch(
+            long window, String query, Rows rows, int row, Function<Rows, CompletableFuture<Rows>> walk) {
+        long hash = hashOf(rows, row);
+        // Only frequent rows get this far, which spares the others a look at the slots.
+        if (countSighting(batchSightings, hash) < COUNT_MASK - 1) {
             return null;
         }
+        Shortcut known = find(hash, window, query, rows, row);
+        CompletableFuture<Rows> end = known != null ? known.end() : make(hash, window, query, rows.copyOf(row), walk);
+        return end.isDone() ? end : null;
+    }
+
+    /** Like {@link #endOf}, but counts and starts nothing. */
+    @Nullable
+    CompletableFuture<Rows> begunEndOf(long window, String query, Rows rows, int row) {
+        Shortcut known = find(hashOf(rows, row), window, query, rows, row);
+        return known == null ? null : known.end();
+    }
+
+    /** Like {@link #begunEndOf}, but gives only an end that is there already. */
+    @Nullable
+    CompletableFuture<Rows> knownEndOf(long window, String query, Rows rows, int row) {
+        CompletableFuture<Rows> end = begunEndOf(window, query, rows, row);
+        return end != null && end.isDone() ? end : null;
+    }
+
+    private CompletableFuture<Rows> make(
+            long hash, long window, String query, Rows row, Function<Rows, CompletableFuture<Rows>> walk) {
         CompletableFuture<Rows> end = walk.apply(row);
         slots.set(slotOf(hash, window), new Shortcut(hash, window, query, row, end));
         var _ = end.whenComplete((found, _) -> count(row.encodedBytes() + (found == null ? 0 : found.encodedBytes())));
         return end;
     }
 
-    /** Like {@link #endOf}, but counts and starts nothing. */
-    @Nullable
-    CompletableFuture<Rows> begunEndOf(long window, String query, Rows row) {
-        Shortcut known = find(hashOf(row), window, query, row);
-        return known == null ? null : known.end();
-    }
-
-    /** Like {@link #begunEndOf}, but gives only an end that is there already. */
-    @Nullable
-    CompletableFuture<Rows> knownEndOf(long window, String query, Rows row) {
-        CompletableFuture<Rows> end = begunEndOf(window, query, row);
-        return end != null && end.isDone() ? end : null;
-    }
-
-    private @Nullable Shortcut find(long hash, long window, String query, Rows row) {
+    private @Nullable Shortcut find(long hash, long window, String query, Rows rows, int row) {
         Shortcut known = slots.get(slotOf(hash, window));
         boolean fits = known != null
                 && known.hash() == hash
                 && known.window() == window
                 && known.query().equals(query)
-                && areEqual(known.row(), row)
+                && areEqual(known.row(), rows, row)
                 && !known.end().isCompletedExceptionally();
         return fits ? known : null;
     }
@@ -85,8 +108,8 @@ final class Shortcuts {
         return (int) ((hash >>> Integer.SIZE) + window) & (SLOTS - 1);
     }
 
-    private long countSighting(long hash) {
-        int slot = (int) (hash >>> Integer.SIZE) & (SIGHTING_SLOTS - 1);
+    private static long countSighting(long[] sightings, long hash) {
+        int slot = (int) (hash >>> Integer.SIZE) & (sightings.length - 1);
         long seen = sightings[slot];
         long count = seen & COUNT_MASK;
         if (count > 0 && (seen & ~COUNT_MASK) != (hash & ~COUNT_MASK)) {
@@ -108,23 +131,26 @@ final class Shortcuts {
         }
     }
 
-    private static long hashOf(Rows row) {
-        long hash = row.hasBytes() ? Keys.hash(row.bytes(), 0, row.bytesLength(0)) : 0;
-        for (int field = 0; field < row.width(); field++) {
-            hash = Keys.mix(hash + row.get(0, field));
+    private static long hashOf(Rows rows, int row) {
+        int length = rows.bytesLength(row);
+        long hash = length > 0 ? Keys.hash(rows.bytes(), rows.bytesOffset(row), length) : 0;
+        for (int field = 0; field < rows.width(); field++) {
+            hash = Long.rotateLeft(hash * FIELD_FACTOR, Byte.SIZE) + rows.get(row, field);
         }
-        return hash;
+        return Keys.mix(hash);
     }
 
-    private static boolean areEqual(Rows one, Rows other) {
-        if (one.width() != other.width()) {
+    private static boolean areEqual(Rows alone, Rows rows, int row) {
+        if (alone.width() != rows.width()) {
             return false;
         }
-        for (int field = 0; field < one.width(); field++) {
-            if (one.get(0, field) != other.get(0, field)) {
+        for (int field = 0; field < alone.width(); field++) {
+            if (alone.get(0, field) != rows.get(row, field)) {
                 return false;
             }
         }
-        return Arrays.equals(one.bytes(), 0, one.bytesLength(0), other.bytes(), 0, other.bytesLength(0));
+        int start = rows.bytesOffset(row);
+        return Arrays.equals(
+                alone.bytes(), 0, alone.bytesLength(0), rows.bytes(), start, start + rows.bytesLength(row));
     }
 }

@@ -1,6 +1,5 @@
 package dev.windlass.engine.read;
 
-import dev.windlass.api.Rows;
 import dev.windlass.engine.read.WalkNotices.Route;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,16 +22,31 @@ final class Tour {
     private @Nullable Stop lead;
     private int nextNode;
 
-    private record Stop(long ticket, int steps, Rows row) {}
+    /** Rows of one tour have the same. */
+    record Name(int origin, long number) {
+        static Name of(Party party, int row) {
+            return new Name(party.origin(row), party.ticket(row) >> ROW_BITS);
+        }
+    }
 
-    static boolean joins(long ticket, long other) {
-        return ticket >> ROW_BITS == other >> ROW_BITS;
+    private record Stop(Party party, int row) {
+        int steps() {
+            return party.steps(row);
+        }
+
+        void sendOn(int holder, Route route, Parcels out) {
+            out.addOnward(holder, route, party.ticket(row), party.origin(row), steps(), party.rows, row);
+        }
+
+        void sendBack(Route route, Parcels out) {
+            out.addBack(route, party.ticket(row), party.origin(row), steps(), party.rows, row);
+        }
     }
 
     /** The row with the fewest steps leads, so that the others wait for it below a root that they may share. */
-    void addOnward(int holder, long ticket, int steps, Rows row) {
-        Stop stop = new Stop(ticket, steps, row);
-        if (lead != null && lead.steps() <= steps) {
+    void addOnward(int holder, Party party, int row) {
+        Stop stop = new Stop(party, row);
+        if (lead != null && lead.steps() <= stop.steps()) {
             riders.add(stop);
             return;
         }
@@ -43,23 +57,17 @@ final class Tour {
         nextNode = holder;
     }
 
-    void addEnd(long ticket, int steps, Rows row) {
-        riders.add(new Stop(ticket, steps, row));
+    void addEnd(Party party, int row) {
+        riders.add(new Stop(party, row));
     }
 
-    /** Hands over its rows, the lead first, and is then empty. */
+    /** Hands over its rows, the lead first. */
     void goOn(Route route, Parcels out) {
-        if (lead != null) {
-            out.addOnward(nextNode, route, lead.ticket(), lead.steps(), lead.row());
+        if (lead == null) {
+            riders.forEach(rider -> rider.sendBack(route, out));
+        } else {
+            lead.sendOn(nextNode, route, out);
+            riders.forEach(rider -> rider.sendOn(nextNode, route, out));
         }
-        for (Stop rider : riders) {
-            if (lead == null) {
-                out.addBack(route, rider.ticket(), rider.steps(), rider.row());
-            } else {
-                out.addOnward(nextNode, route, rider.ticket(), rider.steps(), rider.row());
-            }
-        }
-        riders.clear();
-        lead = null;
     }
 }

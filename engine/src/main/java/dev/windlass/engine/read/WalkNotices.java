@@ -2,6 +2,7 @@ package dev.windlass.engine.read;
 
 import dev.windlass.api.Rows;
 import dev.windlass.engine.wire.Message;
+import java.util.Arrays;
 
 /** The messages of {@link Walks}. Each carries rows of many walks. A row's <em>ticket</em> tells its origin whose it is. */
 public final class WalkNotices {
@@ -16,7 +17,9 @@ public final class WalkNotices {
         /** Back to its origin after each node, and never in a datagram. That is for a row which has not come back whole the quick way. */
         CAREFUL,
         /** Like {@link #QUICK}, with other rows as a {@link Tour}. */
-        TOUR
+        TOUR,
+        /** Like {@link #QUICK}, for the rows of many lookups. Each node takes all that have come in a {@linkplain Ticks tick} together. */
+        BATCH
     }
 
     /**
@@ -24,14 +27,23 @@ public final class WalkNotices {
      *
      * @param late nodes that have not answered the origin. Those on the way get no answers, and so cannot notice that.
      */
-    public record Route(int origin, long epoch, long window, String query, int[] late, Gait gait) {
+    public record Route(long epoch, long window, String query, int[] late, Gait gait) {
         Route with(Gait other) {
-            return new Route(origin, epoch, window, query, late, other);
+            return new Route(epoch, window, query, late, other);
+        }
+
+        /** Tells whether rows of the two can share a message. */
+        boolean isLike(Route other) {
+            return window == other.window
+                    && gait == other.gait
+                    && epoch == other.epoch
+                    && query.equals(other.query)
+                    && Arrays.equals(late, other.late);
         }
     }
 
     /** Brings rows to a holder of the partitions that they name. {@code steps} counts those that each has taken. */
-    public record Walk(Route route, long[] tickets, int[] steps, Rows rows) implements Message {
+    public record Walk(Route route, long[] tickets, int[] origins, int[] steps, Rows rows) implements Message {
         @Override
         public boolean repeat() {
             return route.gait() == Gait.CAREFUL;

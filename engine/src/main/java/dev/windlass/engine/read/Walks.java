@@ -1,5 +1,6 @@
 package dev.windlass.engine.read;
 
+import dev.windlass.api.Ends;
 import dev.windlass.api.PublishedWindow;
 import dev.windlass.api.Query;
 import dev.windlass.api.Rows;
@@ -9,14 +10,20 @@ import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.read.WalkNotices.Gait;
 import dev.windlass.engine.read.WalkNotices.Route;
 import dev.windlass.engine.read.WalkNotices.Walked;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * {@linkplain PublishedWindow#follow Follows} rows for this node's reads. A row goes in up to three ways, each dearer and surer than the last:
@@ -37,6 +44,9 @@ final class Walks implements Walker.Origin {
     /** Among so few, the rows of different lookups share their messages as soon as there are enough to matter. */
     private static final int MOST_NODES_WITHOUT_TOURS = 16;
 
+    /** More rows than one usual lookup has travel as a batch. */
+    private static final int MOST_ROWS_WITHOUT_BATCH = 4;
+
     /** The second way costs only about twice the messages, so it is taken long before a node would be doubted. */
     private static final long LEAST_LATE_MILLIS = 10;
 
@@ -51,6 +61,15 @@ final class Walks implements Walker.Origin {
 
     /** All nodes may be waiting for the same row. */
     private static final long GAP_MILLIS_PER_NODE = 3;
+
+    /** Whether rows wait for a failover. */
+    enum Patience {
+        FULL,
+        /** Only if few others do. */
+        IF_SEATED,
+        /** They are of many callers, who would all have to wait for the few that need it. */
+        NONE
+    }
 
     private final NodeContext node;
     private final Holders holders;
@@ -68,6 +87,7 @@ final class Walks implements Walker.Origin {
     private final AtomicLong nextNumber;
 
     private volatile int[] lateNodes = {};
+    private volatile @Nullable WalkGroup lastGroup;
 
     private final UsualTime usual = new UsualTime();
 
@@ -85,20 +105,30 @@ final class Walks implements Walker.Origin {
     }
 
     /** If rows {@code mayWait}, those that have to leave this node do so at the next {@link #depart}, which the caller sees to. */
-    CompletableFuture<List<Rows>> follow(
-            long window, long epoch, Query query, List<Rows> starts, boolean mayWait, boolean isPatient) {
+    CompletableFuture<Ends> follow(
+            long window, long epoch, Query query, Rows starts, boolean mayWait, Patience patience) {
         Query declared =
                 walker.queryNamed(query.name()).orElseGet(() -> node.catalog().requireQuery(query.name()));
-        Gait brief = node.lineup().count() > MOST_NODES_WITHOUT_TOURS ? Gait.TOUR : Gait.QUICK;
-        Gait gait = declared.handler() instanceof Query.BriefHandler ? brief : Gait.WHOLE_WAY;
-        Route route = new Route(node.id(), epoch, window, query.name(), lateNodes, gait);
-        if (mayWait && gait != Gait.TOUR) {
-            return begin(route, declared, starts, waiting, departures.get(), isPatient);
+        Gait gait = gaitOf(declared, starts.size());
+        Route route = new Route(epoch, window, query.name(), lateNodes, gait);
+        if (mayWait && gait == Gait.QUICK) {
+            return begin(route, declared, starts, waiting, departures.get(), patience);
         }
         Parcels out = new Parcels(node.rpc());
-        CompletableFuture<List<Rows>> ends = begin(route, declared, starts, out, -1, isPatient);
+        CompletableFuture<Ends> ends = begin(route, declared, starts, out, -1, patience);
         out.send();
         return ends;
+    }
+
+    private Gait gaitOf(Query query, int rows) {
+        int nodes = node.lineup().count();
+        if (!(query.handler() instanceof Query.BriefHandler)) {
+            return Gait.WHOLE_WAY;
+        }
+        if (nodes > MOST_NODES_WITHOUT_TOURS && rows < nodes) {
+            return Gait.TOUR;
+        }
+        return rows > MOST_ROWS_WITHOUT_BATCH ? Gait.BATCH : Gait.QUICK;
     }
 
     void depart() {
@@ -108,14 +138,14 @@ final class Walks implements Walker.Origin {
 
     @Override
     public CompletableFuture<Rows> walkWholeWay(Route like, Query query, Rows row, Parcels out) {
-        Route route = new Route(node.id(), like.epoch(), like.window(), like.query(), lateNodes, Gait.WHOLE_WAY);
-        return begin(route, query, List.of(row), out, -1, /* isPatient= */ false)
-                .thenApply(List::getFirst);
+        Route route = new Route(like.epoch(), like.window(), like.query(), lateNodes, Gait.WHOLE_WAY);
+        return begin(route, query, row, out, -1, Patience.IF_SEATED)
+                .thenApply(ends -> ends.eachAlone().getFirst());
     }
 
     @Override
-    public void takeBack(long ticket, int steps, Rows row, Parcels out) {
-        WalkGroup group = underWay.get(WalkGroup.numberIn(ticket));
+    public void takeBack(long ticket, int steps, Rows rows, int row, Parcels out) {
+        WalkGroup group = groupNumbered(WalkGroup.numberIn(ticket));
         int index = WalkGroup.indexIn(ticket);
         if (group == null) {
             return;
@@ -126,22 +156,34 @@ final class Walks implements Walker.Origin {
                 stalls.noteAnswered(before.partition());
             }
         }
-        if (!group.advance(index, steps, row)) {
+        if (!group.advance(index, steps, rows, row)) {
             return;
         }
         if (group.ends.isDone()) {
             underWay.remove(group.number);
             stalls.noteEnded(group.leftAt);
             usual.note(group.leftAt, node.fibers().now());
-        } else if (!Walker.isEnd(row) && (steps == Walked.BLOCKED || !group.isBrief())) {
+        } else if (Walker.isEnd(rows, row)) {
+            return;
+        } else if (steps == Walked.BLOCKED || !group.isBrief()) {
             goOnByCalls(group);
         } else {
             var _ = sendToAllHolders(group, index, /* hasMoved= */ true, out);
         }
     }
 
-    private CompletableFuture<List<Rows>> begin(
-            Route route, Query query, List<Rows> starts, Parcels out, long departuresBefore, boolean isPatient) {
+    /** Rows of one group mostly come back one after the other. */
+    private @Nullable WalkGroup groupNumbered(long number) {
+        WalkGroup group = lastGroup;
+        if (group == null || group.number != number || group.ends.isDone()) {
+            group = underWay.get(number);
+            lastGroup = group;
+        }
+        return group;
+    }
+
+    private CompletableFuture<Ends> begin(
+            Route route, Query query, Rows starts, Parcels out, long departuresBefore, Patience patience) {
         WalkGroup group = new WalkGroup(
                 nextNumber.getAndIncrement(),
                 route,
@@ -149,7 +191,7 @@ final class Walks implements Walker.Origin {
                 starts,
                 node.fibers().now(),
                 departuresBefore);
-        group.isPatient = isPatient || !group.isBrief();
+        group.patience = group.isBrief() ? patience : Patience.FULL;
         underWay.put(group.number, group);
         ticker.wake();
         walker.begin(group, starts, out);
@@ -158,8 +200,8 @@ final class Walks implements Walker.Origin {
 
     private void receive(Walked walked) {
         Parcels out = new Parcels(node.rpc());
-        for (int index = 0; index < walked.tickets().length; index++) {
-            takeBack(walked.tickets()[index], walked.steps()[index], Walker.rowOf(walked.rows(), index), out);
+        for (int row = 0; row < walked.tickets().length; row++) {
+            takeBack(walked.tickets()[row], walked.steps()[row], walked.rows(), row, out);
         }
         out.send();
     }
@@ -167,7 +209,7 @@ final class Walks implements Walker.Origin {
     /** Returns the nodes that it has sent the row to. */
     private List<Integer> sendToAllHolders(WalkGroup group, int index, boolean hasMoved, Parcels out) {
         WalkGroup.Place place = group.placeOf(index);
-        if (Walker.isEnd(place.row())
+        if (place.isEnd()
                 || place.steps() == Walked.BLOCKED
                 || group.isCalling.get()
                 || walker.takeShortcut(group, index, place, hasMoved, out)) {
@@ -178,7 +220,8 @@ final class Walks implements Walker.Origin {
         List<Integer> well = all.stream().filter(holders::seemsWell).toList();
         // The one that seems well may lack the window.
         List<Integer> asked = well.isEmpty() || group.repeats > 1 ? all : well;
-        asked.forEach(holder -> out.addOnward(holder, route, group.ticket(index), place.steps(), place.row()));
+        asked.forEach(holder ->
+                out.addOnward(holder, route, group.ticket(index), node.id(), place.steps(), place.rows(), place.row()));
         return asked;
     }
 
@@ -219,8 +262,10 @@ final class Walks implements Walker.Origin {
             if (!meetsStall && group.repeats < (now - group.leftAt >= LONG_MILLIS ? 2 : REPEATS)) {
                 return true;
             }
-            group.isPatient = group.isPatient || stalls.seat(group.ends);
-            if (group.isPatient) {
+            if (group.patience == Patience.IF_SEATED && stalls.seat(group.ends)) {
+                group.patience = Patience.FULL;
+            }
+            if (group.patience == Patience.FULL) {
                 goOnByCalls(group);
                 return false;
             }
@@ -245,11 +290,10 @@ final class Walks implements Walker.Origin {
     private void refuse(WalkGroup group) {
         group.awaitedPartitions().forEach(stalls::noteStalled);
         underWay.remove(group.number);
-        group.ends.completeExceptionally(EngineException.unavailable(
+        group.giveUp(EngineException.unavailable(
                 "No node answers for a partition that this lookup needs. Lookups of other accounts may succeed"));
     }
 
-    /** Rows share a message only if their routes have the very same array. */
     private void noteLateNodes() {
         int[] late = node.rpc()
                 .lateNodes()
@@ -265,37 +309,67 @@ final class Walks implements Walker.Origin {
         if (group.isCalling.compareAndSet(false, true)) {
             var _ = node.fibers().begin(() -> call(group)).whenComplete((_, failure) -> {
                 underWay.remove(group.number);
-                if (failure != null) {
+                Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+                if (cause instanceof RuntimeException refusal) {
+                    group.giveUp(refusal);
+                } else if (failure != null) {
                     group.ends.completeExceptionally(failure);
                 }
             });
         }
     }
 
+    /** Each round asks each partition once, about all its rows if the handler takes a batch. */
     private WalkGroup call(WalkGroup group) {
         Route route = group.route;
         Requester requester = requesterOf(group);
-        for (int index = 0; index < group.size(); index++) {
-            Rows row = walker.awaitShortcut(route, group.placeOf(index).row());
-            while (!Walker.isEnd(row) && !group.ends.isDone()) {
-                int partition = group.query
-                        .routing()
-                        .partitionOf(row.get(0, 0), node.settings().partitions());
-                Ask ask = new Ask(
-                        route.epoch(),
-                        route.window(),
-                        route.query(),
-                        List.of(new PartitionRows(partition, row)),
-                        false,
-                        Ask.rankOf(node.id(), group.number));
-                row = new Scatter(node, holders, ask, requester, (_, _) -> {})
-                        .run()
-                        .getFirst();
-                row = walker.awaitShortcut(route, row);
+        Rows[] places = new Rows[group.size()];
+        Arrays.setAll(places, index -> group.placeOf(index).copy());
+        while (true) {
+            SortedMap<Integer, List<Integer>> asked = nextRound(group, places);
+            if (asked.isEmpty() || group.ends.isDone()) {
+                return group;
             }
-            var _ = group.advance(index, Walked.BLOCKED, row);
+            List<PartitionRows> requests = new ArrayList<>();
+            asked.forEach((partition, indexes) -> {
+                Rows request = new Rows(places[indexes.getFirst()].width(), indexes.size());
+                indexes.forEach(index -> request.addCopy(places[index], 0));
+                requests.add(new PartitionRows(partition, request));
+            });
+            long rank = Ask.rankOf(node.id(), group.number);
+            Ask ask = new Ask(route.epoch(), route.window(), route.query(), requests, false, rank);
+            Iterator<Rows> answers = new Scatter(node, holders, ask, requester, (_, _) -> {})
+                    .run()
+                    .iterator();
+            for (List<Integer> indexes : asked.values()) {
+                Rows answer = answers.next();
+                for (int row = 0; row < indexes.size(); row++) {
+                    places[indexes.get(row)] = indexes.size() == 1 ? answer : answer.copyOf(row);
+                }
+            }
         }
-        return group;
+    }
+
+    /** Hands the group the rows that have ended, and returns those to ask about, by partition. */
+    private SortedMap<Integer, List<Integer>> nextRound(WalkGroup group, Rows[] places) {
+        SortedMap<Integer, List<Integer>> asked = new TreeMap<>();
+        for (int index = 0; index < places.length; index++) {
+            if (!Walker.isEnd(places[index], 0)) {
+                places[index] = walker.awaitShortcut(group.route, places[index]);
+            }
+            if (Walker.isEnd(places[index], 0)) {
+                var _ = group.advance(index, Walked.BLOCKED, places[index], 0);
+                continue;
+            }
+            int partition = group.query
+                    .routing()
+                    .partitionOf(places[index].get(0, 0), node.settings().partitions());
+            List<Integer> ofPartition = asked.computeIfAbsent(partition, _ -> new ArrayList<>());
+            if (ofPartition.isEmpty() || group.query.handler() instanceof Query.BatchHandler) {
+                ofPartition.add(index);
+            }
+        }
+        return asked;
     }
 
     /** Nobody tells a walk that its client has left. A brief step that takes long is stuck, so it is given up. */

@@ -40,7 +40,7 @@ class ShortcutsTest {
     private CompletableFuture<Rows> endOf(long window, String query, long address) {
         Rows row = new Rows(1);
         row.add(address);
-        return shortcuts.endOf(window, query, row, _ -> {
+        return shortcuts.endOf(window, query, row, 0, _ -> {
             walks.add(new CompletableFuture<>());
             return walks.getLast();
         });

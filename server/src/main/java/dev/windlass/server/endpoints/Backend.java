@@ -35,7 +35,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -372,10 +371,5 @@ public final class Backend {
     public <T> T read(Call call, Function<PublishedWindow, T> read) {
         Optional<Long> named = windowInQuery(call);
         return named.isPresent() ? read.apply(engine().open(named.get())) : engine().readLatest(read);
-    }
-
-    /** Like {@link #read}, for a read that never blocks. */
-    public <T> CompletableFuture<T> readAsync(CallHead call, Function<PublishedWindow, CompletableFuture<T>> read) {
-        return engine().readAsync(windowInQuery(call).map(OptionalLong::of).orElseGet(OptionalLong::empty), read);
     }
 }

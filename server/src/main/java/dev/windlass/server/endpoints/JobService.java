@@ -5,6 +5,7 @@ import dev.windlass.engine.budget.Resource;
 import dev.windlass.engine.budget.Spare;
 import dev.windlass.engine.host.Platform;
 import dev.windlass.server.http.Route;
+import dev.windlass.server.resp.Keyspace;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -45,6 +46,11 @@ public interface JobService {
 
     /** Says in a sentence which of the job's own work would lack a resource, if any. */
     default Optional<String> workWithoutRoom(Resource resource, Spare spare) {
+        return Optional.empty();
+    }
+
+    /** Returns what clients of the Redis protocol can look up. */
+    default Optional<Keyspace> keyspace() {
         return Optional.empty();
     }
 

@@ -9,7 +9,7 @@ import java.util.concurrent.Executors;
  * Sends the replies that have no thread, and whose guard may wait for a disk before it lets them go. It prepares all that have gathered before it
  * sends the first, so that they share one write. It has one thread, because they all append to one file.
  */
-final class AuditedReplies implements AutoCloseable {
+public final class AuditedReplies implements AutoCloseable {
     private final ExecutorService thread = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("http-replies").daemon().factory());
     private List<Waiting> waiting = new ArrayList<>();
@@ -17,7 +17,7 @@ final class AuditedReplies implements AutoCloseable {
     private record Waiting(Runnable prepare, Runnable send) {}
 
     /** Neither task may throw. */
-    void add(Runnable prepare, Runnable send) {
+    public void add(Runnable prepare, Runnable send) {
         synchronized (this) {
             waiting.add(new Waiting(prepare, send));
             if (waiting.size() > 1) {

@@ -1,5 +1,6 @@
 package dev.windlass.server.http;
 
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Decides who is let in, and follows what they are given. */
@@ -88,6 +89,9 @@ public interface Guard {
 
         /** Comes before the body has any effect, and may throw a {@link Problem} to stop that. */
         default void onJsonBody(byte[] body) {}
+
+        /** Says that it stands for several lookups, whose ids are to be recorded in full if at all. */
+        default void onLookups(int count, Supplier<byte[]> json) {}
 
         /** May come just before {@link #beforeSending}, for many visits in a row, which can then share its work. It never throws. */
         default void prepareSending() {}

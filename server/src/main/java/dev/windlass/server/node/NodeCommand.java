@@ -28,6 +28,8 @@ import dev.windlass.server.http.Guard;
 import dev.windlass.server.http.HttpServer;
 import dev.windlass.server.http.Route;
 import dev.windlass.server.jobs.ColumnPlaces;
+import dev.windlass.server.resp.Keyspace;
+import dev.windlass.server.resp.RespServer;
 import dev.windlass.server.security.AuditOptions;
 import dev.windlass.server.security.CertificateExpiry;
 import dev.windlass.server.security.NodeSecurity;
@@ -160,6 +162,9 @@ public final class NodeCommand implements Callable<Integer> {
 
     @Mixin
     private StandbysOption standbys = new StandbysOption();
+
+    @Mixin
+    private RespOption resp = new RespOption();
 
     @Mixin
     private SettingsOptions options = new SettingsOptions();
@@ -315,6 +320,30 @@ public final class NodeCommand implements Callable<Integer> {
             throw new CommandFailure("Cannot listen on " + address + ": " + cause.getMessage(), e);
         }
         LoggerFactory.getLogger(NodeCommand.class).info("It serves HTTP on {}", address);
+        backend.services().stream()
+                .flatMap(service -> service.keyspace().stream())
+                .filter(_ -> resp.isOn())
+                .findFirst()
+                .ifPresent(keyspace -> serveResp(config, backend, capacity, guard, keyspace));
+    }
+
+    private void serveResp(NodeConfig config, Backend backend, Capacity capacity, Guard guard, Keyspace keyspace) {
+        String address = bind + ":" + config.self().port(Port.RESP);
+        try {
+            var _ = new RespServer(
+                    config.listenAddress(Port.RESP),
+                    config.tls().map(NodeTls::context),
+                    guard,
+                    keyspace,
+                    capacity.memory(),
+                    backend.metrics()::countRequest);
+        } catch (IOException e) {
+            throw new CommandFailure(
+                    "Cannot listen on " + address + ": " + e.getMessage()
+                            + ". With --resp off, the node does without that port",
+                    e);
+        }
+        LoggerFactory.getLogger(NodeCommand.class).info("It serves the Redis protocol on {}", address);
     }
 
     private void requireSafeAddress(NodeConfig config) {

@@ -18,9 +18,15 @@ import tools.jackson.core.util.JsonRecyclerPools;
  *
  * @param status null for a call that has no reply, or none yet
  * @param maxBodyChars how much of the body is shown
+ * @param calls how many lookups of the Redis protocol it stands for, and otherwise 1
  */
 record AuditLine(
-        Arrival call, @Nullable Token token, @Nullable Integer status, byte @Nullable [] jsonBody, int maxBodyChars) {
+        Arrival call,
+        @Nullable Token token,
+        @Nullable Integer status,
+        byte @Nullable [] jsonBody,
+        int maxBodyChars,
+        int calls) {
     static final int MAX_TEXT_CHARS = 4_096;
     private static final int FORMAT = 1;
     private static final int USUAL_BYTES = 256;
@@ -32,7 +38,7 @@ record AuditLine(
             .build();
 
     AuditLine(Arrival call, @Nullable Token token, @Nullable Integer status) {
-        this(call, token, status, null, 0);
+        this(call, token, status, null, 0, 1);
     }
 
     /** {@code lostBefore} counts the lines that could not be written since the last that was. Finer times would be a third of a compressed line. */
@@ -60,10 +66,28 @@ record AuditLine(
                 json.writeStringProperty("body", excerpt(start, maxBodyChars))
                         .writeNumberProperty("body_bytes", jsonBody.length);
             }
+            if (calls > 1) {
+                json.writeNumberProperty("reads", calls);
+            }
             if (lostBefore > 0) {
                 json.writeNumberProperty("lost_before", lostBefore);
             }
             json.writeEndObject().writeRaw('\n');
+        }
+        return line.toByteArray();
+    }
+
+    /** Returns the line that stands for a token's reads in one minute. */
+    static byte[] ofCount(Instant minute, String token, long reads) {
+        ByteArrayOutputStream line = new ByteArrayOutputStream(USUAL_BYTES);
+        try (JsonGenerator json = JSON.createGenerator(ObjectWriteContext.empty(), line)) {
+            json.writeStartObject()
+                    .writeNumberProperty("format", FORMAT)
+                    .writeStringProperty("time", minute.toString())
+                    .writeStringProperty("token", token)
+                    .writeNumberProperty("reads", reads)
+                    .writeEndObject()
+                    .writeRaw('\n');
         }
         return line.toByteArray();
     }

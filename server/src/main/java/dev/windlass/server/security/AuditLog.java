@@ -73,6 +73,8 @@ final class AuditLog {
     private final long fileBytes;
     private final AtomicLong unwritten = new AtomicLong();
     private final Map<String, Long> bytesTodayByToken = new ConcurrentHashMap<>();
+    private final ReadCounts counts = new ReadCounts();
+    private volatile boolean lacksCounts;
     private Group gathering = new Group();
     private LocalDate today;
     private volatile double fill;
@@ -88,6 +90,31 @@ final class AuditLog {
         files = new AuditFiles(directory, kind.word(), fileBytes, clock);
     }
 
+    /** Tells whether it keeps only each token's number of calls in each minute. */
+    boolean countsOnly() {
+        return kind == Kind.READ && options.reads == AuditOptions.Reads.COUNTS;
+    }
+
+    /** Writes all counts, also those of this minute. That is for the end of the process. */
+    void finish() {
+        writeCountsUpTo(clock.instant().plus(Duration.ofMinutes(1)));
+    }
+
+    /** While counts cannot be written, further reads are refused, as they are when a line cannot. */
+    private void writeCountsUpTo(Instant time) {
+        try {
+            counts.writeUpTo(time, this::appendCounts);
+            lacksCounts = false;
+        } catch (IOException e) {
+            lacksCounts = true;
+            failures.warn("Cannot write the audit log '%s': %s".formatted(kind.word(), e));
+        }
+    }
+
+    private synchronized void appendCounts(byte[] lines) throws IOException {
+        files.append(lines, false);
+    }
+
     /** Tells whether the line was written. If not, the caller must refuse the call. */
     boolean tryRecord(AuditLine line) {
         return write(add(line));
@@ -95,6 +122,14 @@ final class AuditLog {
 
     /** Has a line written with the next {@link #write}, which the caller must see to. */
     Group add(AuditLine line) {
+        if (countsOnly() && line.token() != null) {
+            Group counted = new Group();
+            counted.isWritten = !lacksCounts;
+            if (counted.isWritten) {
+                counts.add(clock.instant(), line.token().name(), line.calls());
+            }
+            return counted;
+        }
         long lostBefore = unwritten.get() == 0 ? 0 : unwritten.getAndSet(0);
         byte[] json = line.toJson(clock.instant(), lostBefore);
         if (!kind.safeAge.isZero() && line.token() != null) {
@@ -150,8 +185,9 @@ final class AuditLog {
         return isFull() && bytesTodayByToken.getOrDefault(token.name(), 0L) > options.bytes / DAILY_PARTS;
     }
 
-    /** Deletes and compresses older files. For one thread, which calls it every few seconds. */
+    /** Writes the counts that are due, and deletes and compresses older files. For one thread, which calls it every few seconds. */
     void tidy() {
+        writeCountsUpTo(clock.instant());
         LocalDate day = LocalDate.ofInstant(clock.instant(), ZoneOffset.UTC);
         if (!day.equals(today)) {
             today = day;

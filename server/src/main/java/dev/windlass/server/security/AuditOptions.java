@@ -13,6 +13,22 @@ public final class AuditOptions {
     @Option(names = "--audit-keep", paramLabel = "D", description = "How long audit logs are kept. Default: 400d.")
     Duration age = Duration.ofDays(400);
 
+    /** What the log of reads keeps. */
+    enum Reads {
+        ALL,
+        COUNTS
+    }
+
+    /**
+     * With {@code counts}, a node that scores payments writes a line a minute for each token in place of gigabytes a day. It is off because the log
+     * then no longer says who has looked at which account. Turn it on if nobody needs that. See journal/decisions/reads/the-redis-protocol.md.
+     */
+    @Option(
+            names = "--audit-reads",
+            paramLabel = "WHAT",
+            description = "Record all reads, or only counts of them for each token and minute. Default: all.")
+    Reads reads = Reads.ALL;
+
     long bytes = 1 << 30;
     private boolean isSizeGiven;
     private long diskBytes;

@@ -98,6 +98,7 @@ public final class NodeSecurity implements Guard {
             };
             var _ = tidier.scheduleWithFixedDelay(tidy, 0, TIDY_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
         }
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> audit.values().forEach(AuditLog::finish)));
         CertificateExpiry expiry = CertificateExpiry.of(tls);
         metrics.showCertificateExpiry(expiry.time());
         var _ = tidier.scheduleWithFixedDelay(() -> expiry.warning().ifPresent(LOG::warn), 0, 1, TimeUnit.HOURS);

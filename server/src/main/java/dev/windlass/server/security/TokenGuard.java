@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -173,6 +174,7 @@ record TokenGuard(KnownTokens tokens, Function<Kind, AuditLog> audit, InstantSou
 
         private AuditLog.@Nullable Group prepared;
         private int successStatus = 200;
+        private int lookups;
 
         Watched(Arrival arrival, Token token, Optional<Kind> kind) {
             this.arrival = arrival;
@@ -203,6 +205,12 @@ record TokenGuard(KnownTokens tokens, Function<Kind, AuditLog> audit, InstantSou
             if (owed.equals(Optional.of(Kind.ADMIN))) {
                 announceChange(lineFor(Kind.ADMIN, null));
             }
+        }
+
+        @Override
+        public void onLookups(int count, Supplier<byte[]> json) {
+            lookups = count;
+            jsonBody = audit.apply(Kind.READ).countsOnly() ? null : json.get();
         }
 
         @Override
@@ -262,8 +270,8 @@ record TokenGuard(KnownTokens tokens, Function<Kind, AuditLog> audit, InstantSou
         }
 
         private AuditLine lineFor(Kind kind, @Nullable Integer status) {
-            return new AuditLine(
-                    arrival, token, status, jsonBody, kind == Kind.ADMIN ? MAX_CHANGE_CHARS : AuditLine.MAX_TEXT_CHARS);
+            int maxChars = kind == Kind.ADMIN || lookups > 0 ? MAX_CHANGE_CHARS : AuditLine.MAX_TEXT_CHARS;
+            return new AuditLine(arrival, token, status, jsonBody, maxChars, Math.max(1, lookups));
         }
     }
 }

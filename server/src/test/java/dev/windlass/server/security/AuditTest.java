@@ -146,6 +146,33 @@ class AuditTest {
     }
 
     @Test
+    void countsTakeThePlaceOfReadsOnceTheirMinuteIsOver() throws IOException, InterruptedException {
+        options.reads = AuditOptions.Reads.COUNTS;
+        now = Instant.parse("2026-03-05T14:30:59Z");
+        admit(Access.READ, "/v1/accounts/ann").beforeSending();
+        Visit pipelined = admit(Access.READ, "");
+        pipelined.onLookups(40, () -> "ann".getBytes(UTF_8));
+        pipelined.prepareSending();
+        pipelined.beforeSending();
+        admit(Access.INGEST, "/v1/links").beforeSending();
+        tidy();
+        assertThat(linesOf("read")).isEmpty();
+
+        now = now.plusSeconds(1);
+        admit(Access.READ, "/v1/accounts/unseen").onFailure(404);
+        tidy();
+        assertThat(linesOf("read")).hasSize(1);
+        logs.get(Kind.READ).finish();
+
+        assertThat(linesOf("read"))
+                .map(JsonNode::toString)
+                .containsExactly(
+                        "{\"format\":1,\"time\":\"2026-03-05T14:30:00Z\",\"token\":\"ann\",\"reads\":41}",
+                        "{\"format\":1,\"time\":\"2026-03-05T14:31:00Z\",\"token\":\"ann\",\"reads\":1}");
+        assertThat(linesOf("ingest")).hasSize(1);
+    }
+
+    @Test
     void aSecretInTheWrongPlaceIsNotRecorded() {
         assertRefused(401, () -> guard.admit(new Arrival(Access.READ, "here", "GET", "/?t=" + secret, secret, secret)));
 

@@ -29,6 +29,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -37,6 +38,8 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
+import tools.jackson.core.SerializableString;
+import tools.jackson.core.io.SerializedString;
 
 /** Looks up the label, the size and the tags of accounts' components. */
 record Accounts(Backend backend, Components components) {
@@ -64,7 +67,21 @@ record Accounts(Backend backend, Components components) {
 
     private static final int MAX_QUICK_BODY_BYTES = 3 << 10;
 
-    private record Found(long window, List<TaggedLabels> slices) {}
+    private static final SerializableString WINDOW = new SerializedString("window");
+    private static final SerializableString AS_OF = new SerializedString("as_of");
+    private static final SerializableString ACCOUNT = new SerializedString("account");
+    private static final SerializableString LABEL = new SerializedString("label");
+    private static final SerializableString SIZE = new SerializedString("size");
+    private static final SerializableString TAGS = new SerializedString("tags");
+
+    /** The accounts of an answer from one place up to another. The rest may be other callers'. */
+    private record Slice(TaggedLabels all, int from, int to) {
+        Slice(TaggedLabels all) {
+            this(all, 0, all.tags().size());
+        }
+    }
+
+    private record Found(long window, List<Slice> slices) {}
 
     private CompletableFuture<QuickReply> quickOne(QuickCall call) {
         return walk(call, AccountIds.of(call.argument(AccountId::parse)))
@@ -83,11 +100,22 @@ record Accounts(Backend backend, Components components) {
     /** Each account's question goes from node to node by itself, which for a few is cheaper than rounds of questions. */
     private CompletableFuture<Found> walk(CallHead call, AccountIds accounts) {
         ComponentsJob job = components.requireJob();
-        return backend.readAsync(
-                call,
-                window -> job.reader(window)
-                        .lookupAsync(accounts)
-                        .thenApply(labels -> new Found(window.window(), List.of(labels))));
+        Optional<Long> named = backend.windowInQuery(call);
+        if (named.isPresent()) {
+            return backend.engine()
+                    .readAsync(
+                            OptionalLong.of(named.get()),
+                            window -> job.reader(window).lookupAsync(accounts))
+                    .thenApply(labels -> new Found(named.get(), List.of(new Slice(labels))));
+        }
+        return components.lookUpLatest(accounts, 1).thenApply(share -> {
+            RuntimeException failure = share.failureIn(0, accounts.size());
+            if (failure != null) {
+                throw failure;
+            }
+            return new Found(
+                    share.window(), List.of(new Slice(share.all(), share.from(), share.from() + accounts.size())));
+        });
     }
 
     List<Route> routes(Lanes lanes) {
@@ -115,15 +143,26 @@ record Accounts(Backend backend, Components components) {
     }
 
     private Optional<Problem> refusalOfOne(Found found) {
-        Labels result = found.slices().getFirst().labels();
-        return result.sizes()[0] > 0
+        Slice only = found.slices().getFirst();
+        Labels result = only.all().labels();
+        return result.sizes()[only.from()] > 0
                 ? Optional.empty()
-                : Optional.of(unseen(result.accounts().get(0), found.window()).with("as_of", asOf(found)));
+                : Optional.of(unseen(result.accounts().get(only.from()), found.window())
+                        .with("as_of", asOf(found)));
     }
 
     private void writeOne(Found found, JsonGenerator json) {
-        json.writeStartObject().writeNumberProperty("window", found.window()).writeNumberProperty("as_of", asOf(found));
-        writeResult(found.slices().getFirst(), 0, json);
+        Slice only = found.slices().getFirst();
+        writeOne(found.window(), asOf(found), only.all(), only.from(), json);
+    }
+
+    static void writeOne(long window, long asOf, TaggedLabels tagged, int i, JsonGenerator json) {
+        json.writeStartObject()
+                .writeName(WINDOW)
+                .writeNumber(window)
+                .writeName(AS_OF)
+                .writeNumber(asOf);
+        writeResult(tagged, i, json);
         json.writeEndObject();
     }
 
@@ -132,10 +171,10 @@ record Accounts(Backend backend, Components components) {
                 .writeNumberProperty("window", found.window())
                 .writeNumberProperty("as_of", asOf(found))
                 .writeArrayPropertyStart("results");
-        for (TaggedLabels slice : found.slices()) {
-            for (int i = 0; i < slice.tags().size(); i++) {
+        for (Slice slice : found.slices()) {
+            for (int i = slice.from(); i < slice.to(); i++) {
                 json.writeStartObject();
-                writeResult(slice, i, json);
+                writeResult(slice.all(), i, json);
                 json.writeEndObject();
             }
         }
@@ -158,7 +197,7 @@ record Accounts(Backend backend, Components components) {
                 window -> new Found(
                         window.window(),
                         slices.stream()
-                                .map(slice -> lookUp(slice, job.reader(window), call.room()))
+                                .map(slice -> new Slice(lookUp(slice, job.reader(window), call.room())))
                                 .toList()));
     }
 
@@ -220,15 +259,26 @@ record Accounts(Backend backend, Components components) {
     static void writeResult(TaggedLabels tagged, int i, JsonGenerator json) {
         Labels found = tagged.labels();
         long size = found.sizes()[i];
-        json.writeStringProperty("account", found.accounts().get(i).toString())
-                .writeStringProperty(
-                        "label", size == 0 ? null : found.labels().get(i).toString())
-                .writeNumberProperty("size", size)
-                .writeObjectPropertyStart("tags");
+        writeId(found.accounts(), i, json.writeName(ACCOUNT));
+        if (size == 0) {
+            json.writeName(LABEL).writeNull();
+        } else {
+            writeId(found.labels(), i, json.writeName(LABEL));
+        }
+        json.writeName(SIZE).writeNumber(size).writeName(TAGS).writeStartObject();
         tagged.tags().get(i).forEach(json::writeNumberProperty);
         json.writeEndObject();
         if (tagged.full().get(i)) {
             json.writeBooleanProperty("full", true);
+        }
+    }
+
+    static void writeId(AccountIds ids, int i, JsonGenerator json) {
+        RowView rows = ids.rows();
+        if (rows.bytesLength(i) == 0) {
+            json.writeString(Long.toString(rows.get(i, 0)));
+        } else {
+            json.writeUTF8String(rows.bytes(), rows.bytesOffset(i), rows.bytesLength(i));
         }
     }
 }

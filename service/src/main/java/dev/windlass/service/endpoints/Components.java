@@ -7,6 +7,7 @@ import dev.windlass.components.contraction.Contraction;
 import dev.windlass.components.contraction.caps.BindingRules;
 import dev.windlass.components.contraction.removal.RetractionReader;
 import dev.windlass.components.contraction.split.Rebuild;
+import dev.windlass.components.link.AccountIds;
 import dev.windlass.components.link.RowType;
 import dev.windlass.components.read.ComponentsReader;
 import dev.windlass.components.read.RingReader;
@@ -20,12 +21,14 @@ import dev.windlass.server.endpoints.JobService;
 import dev.windlass.server.endpoints.Lanes;
 import dev.windlass.server.http.Problem;
 import dev.windlass.server.http.Route;
+import dev.windlass.server.resp.Keyspace;
 import dev.windlass.service.lists.NotOwnerException;
 import dev.windlass.service.lists.WatchlistSweeper;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -37,6 +40,7 @@ public final class Components implements JobService {
     private static final double FORESEEN_GROWTH = 1.25;
 
     private final Backend backend;
+    private final LookupBatches lookups = new LookupBatches();
     private volatile @Nullable Services services;
 
     public Components(Backend backend) {
@@ -155,6 +159,17 @@ public final class Components implements JobService {
     @Override
     public Optional<BackedUpLists> lists() {
         return Optional.of(new ListBackups(backend, this));
+    }
+
+    @Override
+    public Optional<Keyspace> keyspace() {
+        return Optional.of(new AccountKeyspace(backend, this));
+    }
+
+    /** Looks up the accounts of so many lookups, together with all others that this node has just got. */
+    CompletableFuture<LookupBatches.Share> lookUpLatest(AccountIds accounts, int count) {
+        ComponentsJob job = requireJob();
+        return lookups.lookUp(backend.engine(), job, accounts, count);
     }
 
     Optional<ComponentsJob> job() {

@@ -26,6 +26,11 @@ record SimNetwork(Site site, NodeProcess process) implements Network {
     }
 
     @Override
+    public void runAmongFrames(long delayNanos, Runnable task) {
+        process.after(delayNanos / 1_000, task);
+    }
+
+    @Override
     public long quietMillis(int sender) {
         return site.topology().isBulkCut(sender, process.node()) ? Long.MAX_VALUE : 0;
     }

@@ -8,7 +8,6 @@ import dev.windlass.api.JobPlan;
 import dev.windlass.api.Loop;
 import dev.windlass.api.LoopContext;
 import dev.windlass.api.Query;
-import dev.windlass.api.Routing;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
 import java.io.UncheckedIOException;
@@ -62,14 +61,11 @@ final class Probe {
                     anyCall.run();
                     channel.combiner().combine(into, intoRow, from, fromRow);
                 });
-            case Query(String name, Routing routing, Query.Handler handler) -> {
-                Query.Handler probed = (request, state) -> {
+            case Query query ->
+                query.answeredBy((request, state) -> {
                     anyCall.run();
-                    return answer.apply(handler.answer(request, state));
-                };
-                Query.BriefHandler brief = probed::answer;
-                yield new Query(name, routing, handler instanceof Query.BriefHandler ? brief : probed);
-            }
+                    return answer.apply(query.handler().answer(request, state));
+                });
             default -> declared;
         };
     }

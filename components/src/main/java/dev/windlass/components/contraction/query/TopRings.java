@@ -174,7 +174,7 @@ final class TopRings {
         answer.set(row, 1, Forest.size(accounts, root));
         answer.set(row, 2, growth);
         answer.set(row, 3, answer.bytesLength(row));
-        TagBook.OF_RINGS.appendTo(answer, state, root);
+        TagBook.OF_RINGS.in(state).appendTo(answer, root);
     }
 
     private record Grown(int root, long growth) {}

@@ -25,11 +25,7 @@ public final class ForestView implements PartitionView {
     /** Declares queries that read the forest. */
     public static void declare(Dataflow flow, Query... queries) {
         for (Query query : queries) {
-            Query.Handler handler = (request, state) -> query.handler().answer(request, of(state));
-            flow.declare(new Query(
-                    query.name(),
-                    query.routing(),
-                    query.handler() instanceof Query.BriefHandler ? (Query.BriefHandler) handler::answer : handler));
+            flow.declare(query.answeredBy((request, state) -> query.handler().answer(request, of(state))));
         }
     }
 

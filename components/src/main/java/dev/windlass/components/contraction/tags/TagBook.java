@@ -11,10 +11,8 @@ import dev.windlass.api.TableView;
 import dev.windlass.components.common.RingTags;
 import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.Nodes;
+import dev.windlass.components.read.TagCounts;
 import java.util.Arrays;
-import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.function.Function;
 
 /**
@@ -50,8 +48,8 @@ public final class TagBook {
         }
 
         @Override
-        public Map<String, Long> countsOf(PartitionView state, int root) {
-            return areUsed(state) ? new TagBook(state).countsOf(root) : Map.of();
+        public Appender in(PartitionView state) {
+            return areUsed(state) ? new TagBook(state).appender() : NONE.in(state);
         }
     };
 
@@ -91,18 +89,20 @@ public final class TagBook {
                 Arrays.stream(prefixes).anyMatch(prefix -> prefix[0] == '-' || Character.isDigit(prefix[0]));
     }
 
-    /** Returns how many accounts of a root's ring have each tag, without the zeros. */
-    private SortedMap<String, Long> countsOf(int root) {
-        SortedMap<String, Long> counts = new TreeMap<>();
-        long own = ownOfSlot(root);
-        for (int row = 0; row < tags(); row++) {
-            int tag = (int) names.get(row, NUMBER);
-            long count = below(root, tag) + (has(own, tag) ? 1 : 0);
-            if (count > 0) {
-                counts.put(nameInRow(row), count);
+    private RingTags.Appender appender() {
+        record Tag(byte[] name, int number) {}
+        Tag[] byName = new Tag[tags()];
+        Arrays.setAll(byName, row -> new Tag(names.copyBytes(row), (int) names.get(row, NUMBER)));
+        Arrays.sort(byName, (one, other) -> Arrays.compare(one.name, other.name));
+        return (out, root) -> {
+            long own = ownOfSlot(root);
+            for (Tag tag : byName) {
+                long count = below(root, tag.number) + (has(own, tag.number) ? 1 : 0);
+                if (count > 0) {
+                    TagCounts.append(out, tag.name, count);
+                }
             }
-        }
-        return counts;
+        };
     }
 
     public static boolean has(long tags, int tag) {

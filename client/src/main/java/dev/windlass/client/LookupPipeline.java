@@ -1,0 +1,361 @@
+package dev.windlass.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends all of a program's small lookups to one node, one after the other and without waiting for their replies. That costs a node far less than
+ * a request for each. {@link WindlassClient#lookupAsync} uses one. Any thread may call it.
+ *
+ * <p>It turns to the next node when its node ends the connection, says "try again", or is silent for longer than usual. The lookups that are under way
+ * are then sent there too, and the first answer counts. It keeps a connection to that next node ready. A cluster that is slow for all must not get
+ * everything twice, so only a few of a silent node's lookups are sent again until another node has answered some.
+ */
+public final class LookupPipeline implements AutoCloseable {
+    private static final long WATCH_MILLIS = 2;
+
+    /** A node that waits for a paused one answers from its standby after 10 to 20 ms. */
+    private static final long LEAST_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+
+    private static final int SILENT_AFTER_USUAL_TIMES = 4;
+
+    /** The usual time is about the mean of so many replies. */
+    private static final int USUAL_WEIGHT = 256;
+
+    /** A lookup leaves a silent node after this part of its time at the latest. */
+    private static final int PARTS_OF_DEADLINE = 3;
+
+    private static final long DEAD_AFTER_NANOS = TimeUnit.SECONDS.toNanos(10);
+    private static final long RECONNECT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long FIRST_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final int RETRY_DOUBLINGS = 8;
+    private static final int FIRST_HANDED_ON = 16;
+    private static final int MOST_LINES = 4;
+    private static final int MOST_UNDER_WAY = 100_000;
+    private static final int TOO_MANY = 429;
+
+    private final Supplier<List<URI>> nodes;
+    private final Login login;
+    private final Map<URI, Line> lines = new HashMap<>();
+    private final Map<URI, Long> endedAtNanos = new HashMap<>();
+    private final Queue<PendingLookup> byDeadline = new PriorityQueue<>(earliest(lookup -> lookup.deadlineNanos));
+    private final Queue<PendingLookup> toRetry = new PriorityQueue<>(earliest(lookup -> lookup.retryAtNanos));
+    private final LongAdder underWay = new LongAdder();
+    private final LongAdder repeats = new LongAdder();
+    private @Nullable Line current;
+    private @Nullable URI lastChosen;
+    private long usualNanos;
+
+    /** When the latest lookup that has got its values was sent. */
+    private long lastAnsweredWasSentAtNanos = System.nanoTime();
+
+    private String lastFailure = "no node has answered";
+    private boolean isWatched;
+    private boolean isClosed;
+
+    /** Takes the nodes' HTTP addresses, in the order in which they are to be tried. It connects at the first lookup. */
+    public LookupPipeline(Supplier<List<URI>> nodes, Login login) {
+        this.nodes = nodes;
+        this.login = login;
+    }
+
+    /** See {@link WindlassClient#lookupAsync}. */
+    public CompletableFuture<LatestAccounts> lookUp(List<String> ids, Duration deadline) {
+        PendingLookup lookup = new PendingLookup(ids, deadline);
+        if (underWay.sum() >= MOST_UNDER_WAY) {
+            lookup.fail(TOO_MANY, "This client has " + MOST_UNDER_WAY + " lookups under way");
+        } else if (begin(lookup)) {
+            underWay.increment();
+            var _ = lookup.answer.whenComplete((_, _) -> underWay.decrement());
+        } else {
+            lookup.fail(WindlassException.NO_ANSWER, "The client is closed");
+        }
+        return lookup.answer;
+    }
+
+    /** Returns how often a lookup has been sent again, after a refusal or a failure. */
+    public long repeats() {
+        return repeats.sum();
+    }
+
+    @Override
+    public void close() {
+        List<PendingLookup> left;
+        synchronized (this) {
+            isClosed = true;
+            lines.values().forEach(line -> line.connection.close());
+            left = List.copyOf(byDeadline);
+            byDeadline.clear();
+            notifyAll();
+        }
+        left.forEach(lookup -> lookup.fail(WindlassException.NO_ANSWER, "The client is closed"));
+    }
+
+    private synchronized boolean begin(PendingLookup lookup) {
+        if (isClosed) {
+            return false;
+        }
+        if (!isWatched) {
+            isWatched = true;
+            Thread.ofPlatform().name("windlass-lookups").daemon().start(this::watch);
+        }
+        if (byDeadline.isEmpty()) {
+            notifyAll();
+        }
+        byDeadline.add(lookup);
+        send(lookup);
+        return true;
+    }
+
+    private void send(PendingLookup lookup) {
+        if (current == null) {
+            turnToNextNode();
+        }
+        if (current != null) {
+            current.send(lookup);
+        } else {
+            retryLater(lookup);
+        }
+    }
+
+    private void retryLater(PendingLookup lookup) {
+        lookup.retryAtNanos = System.nanoTime() + (FIRST_RETRY_NANOS << Math.min(lookup.refusals++, RETRY_DOUBLINGS));
+        toRetry.add(lookup);
+    }
+
+    /** Keeps the node that it has if no other is any better. */
+    private void turnToNextNode() {
+        Line next = lineAfter(lastChosen);
+        if (next != null) {
+            current = next;
+            lastChosen = next.node;
+            Line spare = lineAfter(lastChosen);
+            lines.values().stream()
+                    .filter(line -> lines.size() > MOST_LINES && line.sent.isEmpty())
+                    .filter(line -> !line.equals(next) && !line.equals(spare))
+                    .forEach(line -> line.connection.close());
+        }
+    }
+
+    /** Returns a connection to the first node after one that is not silent and has not just failed, and makes it if need be. */
+    private @Nullable Line lineAfter(@Nullable URI node) {
+        List<URI> all = nodes.get();
+        int start = node == null ? 0 : all.indexOf(node) + 1;
+        long now = System.nanoTime();
+        for (int step = 0; step < all.size() && !isClosed; step++) {
+            URI candidate = all.get((start + step) % all.size());
+            Line line = lines.get(candidate);
+            if (line != null && !line.isSilent && !line.equals(current)) {
+                return line;
+            }
+            if (line == null && now - endedAtNanos.getOrDefault(candidate, now - RECONNECT_NANOS) >= RECONNECT_NANOS) {
+                return open(candidate);
+            }
+        }
+        return null;
+    }
+
+    private Line open(URI node) {
+        Line line = new Line(node);
+        lines.put(node, line);
+        String token = login.token();
+        // Its reply also shows that the node is there.
+        line.connection.send(
+                token == null
+                        ? RespLine.command("PING", List.of())
+                        : RespLine.command("AUTH", List.of(token.getBytes(UTF_8))));
+        line.connection.start();
+        return line;
+    }
+
+    private void watch() {
+        try {
+            for (List<PendingLookup> expired = awaitExpired(); expired != null; expired = awaitExpired()) {
+                expired.forEach(lookup -> lookup.fail(
+                        WindlassException.NO_ANSWER,
+                        "No answer within the deadline. The last failure: " + lastFailure()));
+                Thread.sleep(WATCH_MILLIS);
+            }
+        } catch (InterruptedException _) {
+            close();
+        }
+    }
+
+    private synchronized String lastFailure() {
+        return lastFailure;
+    }
+
+    /** Sends what is due again, and returns the lookups whose time is up, or null once the pipeline is closed. */
+    private synchronized @Nullable List<PendingLookup> awaitExpired() throws InterruptedException {
+        while (byDeadline.isEmpty() && !isClosed) {
+            wait();
+        }
+        if (isClosed) {
+            return null;
+        }
+        long now = System.nanoTime();
+        List.copyOf(lines.values()).forEach(line -> line.leaveIfSilent(now));
+        while (!toRetry.isEmpty() && toRetry.element().retryAtNanos - now <= 0) {
+            sendAgain(toRetry.remove());
+        }
+        List<PendingLookup> expired = new ArrayList<>();
+        while (!byDeadline.isEmpty()
+                && (byDeadline.element().answer.isDone() || byDeadline.element().deadlineNanos - now <= 0)) {
+            PendingLookup first = byDeadline.remove();
+            if (!first.answer.isDone()) {
+                expired.add(first);
+            }
+        }
+        return expired;
+    }
+
+    private void sendAgain(PendingLookup lookup) {
+        if (!lookup.answer.isDone()) {
+            repeats.increment();
+            send(lookup);
+        }
+    }
+
+    private static Comparator<PendingLookup> earliest(ToLongFunction<PendingLookup> nanos) {
+        return (one, other) -> Long.signum(nanos.applyAsLong(one) - nanos.applyAsLong(other));
+    }
+
+    private record Sent(PendingLookup lookup, long nanos) {}
+
+    /** One connection, and the lookups that it owes a reply. The pipeline's lock guards its fields. */
+    private final class Line implements RespLine.Listener {
+        final URI node;
+        final RespLine connection;
+        final Queue<Sent> sent = new ArrayDeque<>();
+        boolean isSilent;
+        private long silentSinceNanos;
+        private boolean isGreeted;
+        private long heardAtNanos = System.nanoTime();
+
+        /** So many of the first lookups that it owes have been sent elsewhere too. */
+        private int handedOn;
+
+        /** Why its token was refused, which says more than the refusals of the lookups after it. */
+        private @Nullable String refusalOfToken;
+
+        Line(URI node) {
+            this.node = node;
+            this.connection = new RespLine(node, login, this);
+        }
+
+        void send(PendingLookup lookup) {
+            sent.add(new Sent(lookup, System.nanoTime()));
+            connection.send(lookup.command);
+        }
+
+        void leaveIfSilent(long now) {
+            Sent oldest = sent.peek();
+            long silence = oldest == null ? 0 : Math.min(now - oldest.nanos, now - heardAtNanos);
+            if (silence > DEAD_AFTER_NANOS) {
+                connection.close();
+            }
+            long limit = Math.max(LEAST_SILENCE_NANOS, SILENT_AFTER_USUAL_TIMES * usualNanos);
+            if (oldest == null || silence < Math.min(limit, oldest.lookup.patienceNanos / PARTS_OF_DEADLINE)) {
+                return;
+            }
+            silentSinceNanos = isSilent ? silentSinceNanos : now;
+            isSilent = true;
+            lastFailure = node + " is silent";
+            if (equals(current)) {
+                turnToNextNode();
+            }
+            int due = lastAnsweredWasSentAtNanos - silentSinceNanos >= 0
+                    ? sent.size()
+                    : Math.min(sent.size(), FIRST_HANDED_ON);
+            if (!equals(current) && handedOn < due) {
+                List<Sent> further = sent.stream().limit(due).skip(handedOn).toList();
+                handedOn = due;
+                further.forEach(each -> sendAgain(each.lookup));
+            }
+        }
+
+        @Override
+        public void onValues(List<byte @Nullable []> values) {
+            Reply reply = takeReply(/* hasValues= */ true);
+            if (reply != null && !reply.lookup.answer.isDone()) {
+                reply.lookup.take(values);
+            }
+        }
+
+        @Override
+        public void onError(String text) {
+            Reply reply = takeReply(/* hasValues= */ false);
+            boolean mayPass = text.startsWith("TRYAGAIN");
+            if (reply == null) {
+                refusalOfToken = text.replaceFirst("^WRONGPASS", "NOAUTH");
+                if (mayPass) {
+                    throw new IllegalStateException(text);
+                }
+            } else if (!mayPass) {
+                reply.lookup.fail(refusalOfToken != null ? refusalOfToken : text);
+            } else {
+                synchronized (LookupPipeline.this) {
+                    lastFailure = node + ": " + text;
+                    if (equals(current)) {
+                        turnToNextNode();
+                    }
+                    if (!reply.isHandedOn) {
+                        retryLater(reply.lookup);
+                    }
+                }
+            }
+        }
+
+        private record Reply(PendingLookup lookup, boolean isHandedOn) {}
+
+        /** Returns null for the reply to the greeting. */
+        private @Nullable Reply takeReply(boolean hasValues) {
+            synchronized (LookupPipeline.this) {
+                heardAtNanos = System.nanoTime();
+                isSilent = false;
+                if (!isGreeted) {
+                    isGreeted = true;
+                    return null;
+                }
+                Sent first = sent.remove();
+                Reply reply = new Reply(first.lookup, handedOn > 0);
+                if (hasValues && first.nanos - lastAnsweredWasSentAtNanos > 0) {
+                    lastAnsweredWasSentAtNanos = first.nanos;
+                }
+                if (reply.isHandedOn) {
+                    handedOn--;
+                } else if (hasValues) {
+                    usualNanos += (heardAtNanos - first.nanos - usualNanos) / USUAL_WEIGHT;
+                }
+                return reply;
+            }
+        }
+
+        @Override
+        public void onEnd(String reason) {
+            synchronized (LookupPipeline.this) {
+                lines.remove(node);
+                endedAtNanos.put(node, System.nanoTime());
+                lastFailure = node + ", on its port for the Redis protocol: " + reason;
+                current = equals(current) ? null : current;
+                sent.stream().skip(handedOn).toList().forEach(each -> sendAgain(each.lookup));
+            }
+        }
+    }
+}

@@ -1,0 +1,234 @@
+package dev.windlass.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.ByteArrayOutputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLParameters;
+import javax.net.ssl.SSLSocket;
+import org.jspecify.annotations.Nullable;
+
+/** One connection of the Redis protocol to a node. Sending never waits: what has gathered during one write leaves with the next. */
+final class RespLine implements AutoCloseable {
+    private static final int PORT_OFFSET = 7;
+    private static final int CONNECT_MILLIS = 2_000;
+    private static final int READ_BYTES = 64 << 10;
+
+    /** No reply of a node has more items, or a longer text. */
+    private static final int MAX_ITEMS = 1_000;
+
+    private static final int MAX_TEXT_BYTES = 32 << 10;
+
+    /** Hears of the replies in the order of their commands, on the line's thread. */
+    interface Listener {
+        /** A missing value is null. */
+        void onValues(List<byte @Nullable []> values);
+
+        /** The text begins with the error's code. */
+        void onError(String text);
+
+        /** Comes once, also after {@link #close}. */
+        void onEnd(String reason);
+    }
+
+    private final URI node;
+    private final Login login;
+    private final Listener listener;
+    private final Socket plain = new Socket();
+    private final byte[] buffer = new byte[READ_BYTES];
+    private int position;
+    private int end;
+    private ByteArrayOutputStream unsent = new ByteArrayOutputStream();
+
+    /** Takes the node's HTTP address. */
+    RespLine(URI node, Login login, Listener listener) {
+        this.node = node;
+        this.login = login;
+        this.listener = listener;
+    }
+
+    static byte[] command(String name, List<byte[]> arguments) {
+        ByteArrayOutputStream out = new ByteArrayOutputStream(32 * (1 + arguments.size()));
+        writeHead('*', 1 + arguments.size(), out);
+        writeString(name.getBytes(UTF_8), out);
+        arguments.forEach(argument -> writeString(argument, out));
+        return out.toByteArray();
+    }
+
+    void start() {
+        Thread.ofPlatform().name("windlass-lookups-in").daemon().start(this::run);
+    }
+
+    synchronized void send(byte[] command) {
+        if (unsent.size() == 0) {
+            notifyAll();
+        }
+        unsent.writeBytes(command);
+    }
+
+    @Override
+    public void close() {
+        try {
+            // Closing TLS would wait for a write that a paused node never takes.
+            plain.close();
+        } catch (IOException _) {
+            // It is closed all the same.
+        }
+        synchronized (this) {
+            notifyAll();
+        }
+    }
+
+    private void run() {
+        String reason = "the client has failed";
+        try {
+            Socket socket = connect();
+            InputStream in = socket.getInputStream();
+            OutputStream out = socket.getOutputStream();
+            Thread.ofPlatform().name("windlass-lookups-out").daemon().start(() -> keepWriting(out));
+            while (true) {
+                readReply(in);
+            }
+        } catch (IOException | NoSuchAlgorithmException | RuntimeException e) {
+            reason = e.toString();
+        } finally {
+            close();
+            listener.onEnd(reason);
+        }
+    }
+
+    private Socket connect() throws IOException, NoSuchAlgorithmException {
+        boolean isSecure = "https".equalsIgnoreCase(node.getScheme());
+        int port = (node.getPort() >= 0 ? node.getPort() : isSecure ? 443 : 80) + PORT_OFFSET;
+        plain.setTcpNoDelay(true);
+        plain.setKeepAlive(true);
+        plain.connect(new InetSocketAddress(node.getHost(), port), CONNECT_MILLIS);
+        if (!isSecure) {
+            return plain;
+        }
+        SSLContext trust = login.tls() != null ? login.tls() : SSLContext.getDefault();
+        SSLSocket secure = (SSLSocket) trust.getSocketFactory().createSocket(plain, node.getHost(), port, true);
+        SSLParameters parameters = secure.getSSLParameters();
+        parameters.setEndpointIdentificationAlgorithm("HTTPS");
+        secure.setSSLParameters(parameters);
+        secure.startHandshake();
+        return secure;
+    }
+
+    private void keepWriting(OutputStream out) {
+        try {
+            while (!plain.isClosed()) {
+                takeUnsent().writeTo(out);
+            }
+        } catch (IOException | InterruptedException _) {
+            close();
+        }
+    }
+
+    private synchronized ByteArrayOutputStream takeUnsent() throws InterruptedException {
+        while (unsent.size() == 0 && !plain.isClosed()) {
+            wait();
+        }
+        ByteArrayOutputStream due = unsent;
+        unsent = new ByteArrayOutputStream(Math.min(due.size(), READ_BYTES));
+        return due;
+    }
+
+    private void readReply(InputStream in) throws IOException {
+        switch (readByte(in)) {
+            case '+' -> {
+                var _ = readLine(in);
+                listener.onValues(List.of());
+            }
+            case '-' -> listener.onError(readLine(in));
+            case '*' -> {
+                int count = readLength(in, MAX_ITEMS);
+                List<byte @Nullable []> values = new ArrayList<>();
+                while (values.size() < count) {
+                    values.add(readValue(in));
+                }
+                listener.onValues(values);
+            }
+            default -> throw notOfANode();
+        }
+    }
+
+    private byte @Nullable [] readValue(InputStream in) throws IOException {
+        if (readByte(in) != '$') {
+            throw notOfANode();
+        }
+        int length = readLength(in, MAX_TEXT_BYTES);
+        if (length < 0) {
+            return null;
+        }
+        require(length + 2, in);
+        position += length + 2;
+        return Arrays.copyOfRange(buffer, position - length - 2, position - 2);
+    }
+
+    private int readLength(InputStream in, int most) throws IOException {
+        int length = Integer.parseInt(readLine(in));
+        if (length > most) {
+            throw notOfANode();
+        }
+        return length;
+    }
+
+    private String readLine(InputStream in) throws IOException {
+        int length = 0;
+        require(2, in);
+        while (buffer[position + length] != '\r') {
+            if (++length > MAX_TEXT_BYTES) {
+                throw notOfANode();
+            }
+            require(length + 2, in);
+        }
+        position += length + 2;
+        return new String(buffer, position - length - 2, length, UTF_8);
+    }
+
+    private int readByte(InputStream in) throws IOException {
+        require(1, in);
+        return buffer[position++];
+    }
+
+    /** Waits until the buffer has so many unread bytes. */
+    private void require(int bytes, InputStream in) throws IOException {
+        while (end - position < bytes) {
+            System.arraycopy(buffer, position, buffer, 0, end - position);
+            end -= position;
+            position = 0;
+            int read = in.read(buffer, end, buffer.length - end);
+            if (read < 0) {
+                throw new EOFException("the node has closed the connection");
+            }
+            end += read;
+        }
+    }
+
+    private static IOException notOfANode() {
+        return new IOException("the reply is not that of a Windlass node");
+    }
+
+    private static void writeString(byte[] text, ByteArrayOutputStream out) {
+        writeHead('$', text.length, out);
+        out.writeBytes(text);
+        out.write('\r');
+        out.write('\n');
+    }
+
+    private static void writeHead(char sign, int number, ByteArrayOutputStream out) {
+        out.writeBytes((sign + Integer.toString(number) + "\r\n").getBytes(UTF_8));
+    }
+}

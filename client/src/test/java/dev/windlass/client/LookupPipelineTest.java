@@ -1,0 +1,134 @@
+package dev.windlass.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(120)
+class LookupPipelineTest {
+    private static final Duration LONG = Duration.ofMinutes(1);
+    private static final String SILENCE = "";
+    private static final String END = "end";
+
+    private final List<AutoCloseable> open = new CopyOnWriteArrayList<>();
+
+    @AfterEach
+    void closeAll() throws Exception {
+        for (AutoCloseable each : open) {
+            each.close();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {SILENCE, END, "-TRYAGAIN Not now\r\n", "HTTP/1.1 400 Bad Request\r\n"})
+    void eachLookupGetsItsOwnAnswerFromTheNextNode(String ofFirstNode) throws IOException {
+        LookupPipeline pipeline = pipelineTo(node(_ -> ofFirstNode), node(LookupPipelineTest::answerTo));
+
+        List<CompletableFuture<LatestAccounts>> answers = IntStream.range(0, 300)
+                .mapToObj(id -> pipeline.lookUp(List.of("id" + id), LONG))
+                .toList();
+
+        for (int id = 0; id < answers.size(); id++) {
+            assertThat(answers.get(id).join())
+                    .isEqualTo(new LatestAccounts(7L, List.of(new WindowReader.Account("id" + id, "ring", 2))));
+        }
+    }
+
+    @Test
+    void aLoneNodeIsAskedAgainUntilItAnswers() throws IOException {
+        AtomicInteger tries = new AtomicInteger();
+        LookupPipeline pipeline = pipelineTo(node(id -> switch (tries.incrementAndGet()) {
+            case 1, 2 -> "-TRYAGAIN Not now\r\n";
+            case 3 -> END;
+            default -> answerTo(id);
+        }));
+
+        assertThat(pipeline.lookUp(List.of("a"), LONG).join().window()).isEqualTo(7);
+    }
+
+    @Test
+    void aLookupFailsAtItsDeadlineAndWhenTheClientIsClosed() throws IOException {
+        LookupPipeline pipeline = pipelineTo(node(_ -> SILENCE), node(_ -> SILENCE));
+        CompletableFuture<LatestAccounts> patient = pipeline.lookUp(List.of("a"), LONG);
+
+        assertThatThrownBy(pipeline.lookUp(List.of("b"), Duration.ofMillis(100))::join)
+                .hasCauseInstanceOf(WindlassException.class)
+                .hasMessageContaining("deadline");
+        assertThat(patient).isNotDone();
+        pipeline.close();
+        assertThatThrownBy(patient::join).hasMessageContaining("closed");
+    }
+
+    @Test
+    void anIdThatCannotBeSentAsItIsIsRefusedAtOnce() throws IOException {
+        LookupPipeline pipeline = pipelineTo(node(LookupPipelineTest::answerTo));
+
+        for (List<String> ids : List.of(List.<String>of(), List.of("\ud800"), List.of("x".repeat(129)))) {
+            assertThatThrownBy(() -> pipeline.lookUp(ids, LONG).join()).isInstanceOf(IllegalArgumentException.class);
+        }
+    }
+
+    private static String answerTo(String id) {
+        String json = "{\"window\":7,\"account\":\"%s\",\"label\":\"ring\",\"size\":2,\"tags\":{}}".formatted(id);
+        return "*1\r\n$" + json.length() + "\r\n" + json + "\r\n";
+    }
+
+    private LookupPipeline pipelineTo(URI... nodes) {
+        LookupPipeline pipeline = new LookupPipeline(() -> Stream.of(nodes).toList(), Login.NONE);
+        open.add(pipeline);
+        return pipeline;
+    }
+
+    /** Starts a node that answers lookups of one id, and returns the address that its HTTP would have. */
+    private URI node(UnaryOperator<String> replies) throws IOException {
+        ServerSocket listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
+        open.add(listener);
+        Thread.ofPlatform().daemon().start(() -> {
+            while (!listener.isClosed()) {
+                try (Socket socket = listener.accept()) {
+                    serve(socket, replies);
+                } catch (IOException _) {
+                    // The client has left, or the test is over.
+                }
+            }
+        });
+        return URI.create("http://127.0.0.1:" + (listener.getLocalPort() - 7));
+    }
+
+    private static void serve(Socket socket, UnaryOperator<String> replies) throws IOException {
+        BufferedReader in = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
+        for (String line = in.readLine(); line != null; line = in.readLine()) {
+            String reply = SILENCE;
+            if (line.equals("PING")) {
+                reply = "+PONG\r\n";
+            } else if (line.equals("MGET") && in.readLine() != null) {
+                reply = replies.apply(in.readLine());
+            }
+            if (reply.equals(END)) {
+                return;
+            }
+            socket.getOutputStream().write(reply.getBytes(UTF_8));
+        }
+    }
+}

@@ -1,0 +1,141 @@
+package dev.windlass.server.resp;
+
+import dev.windlass.engine.memory.Reservation;
+import dev.windlass.server.http.Problem;
+import dev.windlass.server.http.RequestObserver;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Commands that have come together on one connection, until their replies are written. Their lookups are admitted, read and audited as one.
+ * It is for the connection's thread.
+ */
+final class Burst {
+    /** It takes no further command beyond any of these. */
+    private static final int FULL_KEYS = 512;
+
+    private static final int FULL_COMMANDS = 512;
+    private static final int FULL_REPLY_BYTES = 16 << 10;
+
+    private static final int BYTES_PER_COMMAND = 40;
+    private static final String ROUTE = "RESP GET and MGET";
+
+    private sealed interface Command {}
+
+    private record Answered(byte[] reply) implements Command {}
+
+    /** {@code nil} is how the connection's protocol spells a missing value. */
+    private record Lookup(int from, int to, boolean isArray, byte[] nil) implements Command {}
+
+    final Keyspace.Keys keys;
+    final Reservation room;
+
+    /** The header that the connection's token would be in HTTP. */
+    final @Nullable String authorization;
+
+    private final long beganNanos = System.nanoTime();
+    private final List<Command> commands = new ArrayList<>();
+    private int lookups;
+    private long replyBytes;
+    private Keyspace.@Nullable Values values;
+    private @Nullable Problem refusal;
+
+    // How far the replies have been written.
+    private int nextCommand;
+    private int nextKey;
+
+    Burst(Keyspace.Keys keys, Reservation room, @Nullable String authorization) {
+        this.keys = keys;
+        this.room = room;
+        this.authorization = authorization;
+    }
+
+    void addReply(byte[] reply) {
+        commands.add(new Answered(reply));
+        replyBytes += reply.length;
+    }
+
+    /** Adds a command that has added the keys from one number on. */
+    void addLookup(int from, boolean isArray, byte[] nil) {
+        commands.add(new Lookup(from, keys.size(), isArray, nil));
+        lookups++;
+    }
+
+    boolean isFull() {
+        return keys.size() >= FULL_KEYS || commands.size() >= FULL_COMMANDS || replyBytes >= FULL_REPLY_BYTES;
+    }
+
+    int lookups() {
+        return lookups;
+    }
+
+    /** Returns the heap that it holds, or may come to hold while its keys are read. */
+    long bytes() {
+        long ofKeys = refusal != null ? 0 : values != null ? values.bytes() : keys.mostBytes();
+        return ofKeys + replyBytes + (long) commands.size() * BYTES_PER_COMMAND;
+    }
+
+    /** With null it waits for values again. */
+    void setValues(Keyspace.@Nullable Values found) {
+        values = found;
+    }
+
+    void refuse(Problem problem) {
+        refusal = problem;
+        values = null;
+    }
+
+    boolean isReady() {
+        return lookups == 0 || values != null || refusal != null;
+    }
+
+    /** Returns the window of its values, or the largest number if it has none. */
+    long window() {
+        return values == null ? Long.MAX_VALUE : values.window();
+    }
+
+    /** Adds replies until the buffer is full, and tells whether all are written. */
+    boolean writeTo(ReplyBuffer out, RequestObserver observer) {
+        long nanos = System.nanoTime() - beganNanos;
+        while (nextCommand < commands.size() && !out.isFull()) {
+            switch (commands.get(nextCommand)) {
+                case Answered(byte[] reply) -> {
+                    out.add(reply);
+                    nextCommand++;
+                }
+                case Lookup lookup -> write(lookup, out, observer, nanos);
+            }
+        }
+        return nextCommand == commands.size();
+    }
+
+    private void write(Lookup lookup, ReplyBuffer out, RequestObserver observer, long nanos) {
+        if (nextKey == lookup.from) {
+            Problem problem = problemOf(lookup);
+            observer.answered(ROUTE, problem == null ? 200 : problem.status(), nanos);
+            if (problem != null) {
+                out.add(Replies.of(problem));
+                nextKey = lookup.to;
+            } else if (lookup.isArray) {
+                out.addArrayHead(lookup.to - lookup.from);
+            }
+        }
+        while (values != null && nextKey < lookup.to) {
+            if (values.has(nextKey)) {
+                out.addValue(values, nextKey);
+            } else {
+                out.add(lookup.nil);
+            }
+            if (++nextKey < lookup.to && out.isFull()) {
+                return;
+            }
+        }
+        nextCommand++;
+    }
+
+    private @Nullable Problem problemOf(Lookup lookup) {
+        RuntimeException failure = values == null ? refusal : values.failureIn(lookup.from, lookup.to);
+        return failure == null ? null : Replies.problemOf(failure);
+    }
+}

@@ -1,0 +1,249 @@
+package dev.windlass.server.resp;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.ByteBuf;
+import java.util.Arrays;
+
+/**
+ * Cuts one connection's bytes into commands, each an array of strings. It leaves them where they are, and looks at each byte once, however a
+ * command is cut up on its way.
+ */
+final class CommandReader {
+    static final int MAX_COMMAND_BYTES = 1 << 20;
+
+    /** The places of further strings are not kept, since no command takes so many. */
+    static final int MAX_STRINGS = 1_002;
+
+    /** A buffer of up to this size is kept between commands. */
+    static final int KEPT_BYTES = 8 << 10;
+
+    /** Health checks send this line, which is the only command that is taken without an array. */
+    private static final byte[] PING_LINE = "PING\r\n".getBytes(US_ASCII);
+
+    private static final int MAX_DIGITS = 9;
+    private static final int INCOMPLETE = -1;
+    private static final int FIRST_STRINGS = 8;
+
+    /** Bytes that are no command. Nothing after them can be trusted to begin one. */
+    static final class Malformed extends Exception {
+        Malformed(String message) {
+            super(message, null, /* enableSuppression= */ false, /* writableStackTrace= */ false);
+        }
+    }
+
+    private byte[] bytes = {};
+    private int commandStart;
+    private int position;
+    private int end;
+
+    /** The strings of the command that is being read, or {@link #INCOMPLETE} before its head. */
+    private int wanted = INCOMPLETE;
+
+    private int count;
+
+    /** For each string, its offset from the command's start and its length. */
+    private int[] places = new int[2 * FIRST_STRINGS];
+
+    private int afterNumber;
+
+    void append(ByteBuf more) {
+        int length = more.readableBytes();
+        if (length > bytes.length - end) {
+            int needed = end - commandStart + length;
+            // Moving a backlog that still fills most of the buffer would soon have to be done again.
+            moveTo(needed <= bytes.length / 2 ? bytes : new byte[Math.max(needed, needed + (end - commandStart) / 2)]);
+        }
+        more.readBytes(bytes, end, length);
+        end += length;
+    }
+
+    /** Returns how many bytes have come after the last whole command. */
+    int unreadBytes() {
+        return wanted == count ? end - position : end - commandStart;
+    }
+
+    int capacity() {
+        return bytes.length;
+    }
+
+    /** Forgets the last command, and frees what a burst has taken. */
+    void trim() {
+        forgetWholeCommand();
+        if (bytes.length > KEPT_BYTES && end - commandStart <= KEPT_BYTES) {
+            moveTo(new byte[KEPT_BYTES]);
+        } else if (commandStart == end) {
+            moveTo(bytes);
+        }
+    }
+
+    /** Moves on to the next command, and tells whether all of it has come. */
+    boolean next() throws Malformed {
+        forgetWholeCommand();
+        while (wanted == INCOMPLETE) {
+            if (!readHead()) {
+                return false;
+            }
+        }
+        while (count < wanted) {
+            if (!readString()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Returns the number of the command's strings, with its name. */
+    int count() {
+        return count;
+    }
+
+    byte[] bytes() {
+        return bytes;
+    }
+
+    int offset(int string) {
+        return commandStart + places[2 * string];
+    }
+
+    int length(int string) {
+        return places[2 * string + 1];
+    }
+
+    String text(int string) {
+        return new String(bytes, offset(string), length(string), UTF_8);
+    }
+
+    /** Compares a string with a word of capital letters, in any case. */
+    boolean is(int string, String word) {
+        if (string >= count || length(string) != word.length()) {
+            return false;
+        }
+        for (int index = 0; index < word.length(); index++) {
+            if ((bytes[offset(string) + index] & ~('a' - 'A')) != word.charAt(index)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private void forgetWholeCommand() {
+        if (wanted == count) {
+            commandStart = position;
+            wanted = INCOMPLETE;
+            count = 0;
+        }
+    }
+
+    /** Tells whether it has got any further. Empty lines and empty arrays are passed over, as Redis does. */
+    private boolean readHead() throws Malformed {
+        if (position == end) {
+            return false;
+        }
+        if (bytes[position] == '\r' || bytes[position] == '\n') {
+            commandStart = ++position;
+            return true;
+        }
+        if (bytes[position] == PING_LINE[0]) {
+            return readPingLine();
+        }
+        int strings = readNumber('*', "a command must be an array of strings");
+        if (strings == INCOMPLETE) {
+            return false;
+        }
+        position = afterNumber;
+        requireRoom(strings);
+        if (strings == 0) {
+            commandStart = position;
+        } else {
+            wanted = strings;
+        }
+        return true;
+    }
+
+    private boolean readPingLine() throws Malformed {
+        int length = Math.min(end - position, PING_LINE.length);
+        if (!Arrays.equals(bytes, position, position + length, PING_LINE, 0, length)) {
+            throw new Malformed("a command must be an array of strings");
+        }
+        if (length < PING_LINE.length) {
+            return false;
+        }
+        wanted = 1;
+        addString(position, length - 2);
+        return true;
+    }
+
+    private boolean readString() throws Malformed {
+        int length = readNumber('$', "a command's parts must be strings");
+        if (length == INCOMPLETE) {
+            return false;
+        }
+        requireRoom(afterNumber - position + length + 2);
+        if (end - afterNumber < length + 2) {
+            return false;
+        }
+        if (bytes[afterNumber + length] != '\r' || bytes[afterNumber + length + 1] != '\n') {
+            throw new Malformed("a string is longer than it says");
+        }
+        addString(afterNumber, length);
+        return true;
+    }
+
+    private void addString(int offset, int length) {
+        if (count < MAX_STRINGS) {
+            if (2 * count == places.length) {
+                places = Arrays.copyOf(places, 2 * Math.min(2 * count, MAX_STRINGS));
+            }
+            places[2 * count] = offset - commandStart;
+            places[2 * count + 1] = length;
+        }
+        count++;
+        position = offset + length + 2;
+    }
+
+    /** Reads a line of a sign and digits without moving on, and notes where it ends. */
+    private int readNumber(char sign, String otherwise) throws Malformed {
+        if (position == end) {
+            return INCOMPLETE;
+        }
+        if (bytes[position] != sign) {
+            throw new Malformed(otherwise);
+        }
+        int number = 0;
+        int at = position + 1;
+        for (; at < end && bytes[at] >= '0' && bytes[at] <= '9'; at++) {
+            if (at - position > MAX_DIGITS) {
+                throw tooLarge();
+            }
+            number = 10 * number + (bytes[at] - '0');
+        }
+        if (at == end || (at + 1 == end && bytes[at] == '\r')) {
+            return INCOMPLETE;
+        }
+        if (at == position + 1 || bytes[at] != '\r' || bytes[at + 1] != '\n') {
+            throw new Malformed("a length must be a number");
+        }
+        afterNumber = at + 2;
+        return number;
+    }
+
+    private void requireRoom(int moreBytes) throws Malformed {
+        if (position - commandStart + moreBytes > MAX_COMMAND_BYTES) {
+            throw tooLarge();
+        }
+    }
+
+    private static Malformed tooLarge() {
+        return new Malformed("a command may have up to 1 MiB");
+    }
+
+    private void moveTo(byte[] target) {
+        System.arraycopy(bytes, commandStart, target, 0, end - commandStart);
+        bytes = target;
+        position -= commandStart;
+        end -= commandStart;
+        commandStart = 0;
+    }
+}

@@ -1,0 +1,155 @@
+package dev.windlass.server.resp;
+
+import dev.windlass.text.Excerpts;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** What each command means, and what one connection's commands have set. It is for the connection's thread. */
+final class Commands {
+    static final int MAX_KEYS = 1_000;
+
+    private static final byte[] NIL_2 = Replies.bytesOf("$-1\r\n");
+    private static final byte[] NIL_3 = Replies.bytesOf("_\r\n");
+    private static final int MAX_TOKEN_BYTES = 1_024;
+
+    /** What a command needs of its connection. */
+    interface Effects {
+        /** Returns the burst that takes the command's reply. */
+        Burst burst();
+
+        /** Tells whether the connection has a token that was valid when it was given, or needs none. */
+        boolean isSignedIn();
+
+        /** Takes no further command until a token has been checked. If it is valid, the connection keeps it, and gives that reply. */
+        void signIn(String token, Supplier<byte[]> onSuccess);
+
+        /** Sends a last reply. */
+        void end(byte[] reply);
+    }
+
+    private final CommandReader command;
+    private final Effects connection;
+    private int protocol = 2;
+
+    Commands(CommandReader command, Effects connection) {
+        this.command = command;
+        this.connection = connection;
+    }
+
+    /** Takes the command that the reader has just read. */
+    void take() {
+        boolean isMany = command.is(0, "MGET");
+        byte[] reply = isMany || command.is(0, "GET") ? lookUp(isMany) : answerOther();
+        if (reply != null) {
+            connection.burst().addReply(reply);
+        }
+    }
+
+    /** Like the others, this returns null if the reply comes later. The token is checked for the whole burst. */
+    private byte @Nullable [] lookUp(boolean isMany) {
+        int count = command.count() - 1;
+        if (count == 0 || (!isMany && count > 1)) {
+            return wrongCount();
+        }
+        if (count > MAX_KEYS) {
+            return Replies.error("ERR", "MGET takes at most " + MAX_KEYS + " ids, not " + count);
+        }
+        Burst burst = connection.burst();
+        int from = burst.keys.size();
+        try {
+            for (int key = 1; key <= count; key++) {
+                burst.keys.add(command.bytes(), command.offset(key), command.length(key));
+            }
+        } catch (IllegalArgumentException e) {
+            burst.keys.truncate(from);
+            return Replies.error("ERR", String.valueOf(e.getMessage()));
+        }
+        burst.addLookup(from, isMany, protocol == 3 ? NIL_3 : NIL_2);
+        return null;
+    }
+
+    private byte @Nullable [] answerOther() {
+        int count = command.count();
+        if (command.is(0, "QUIT")) {
+            connection.end(Replies.OK);
+            return null;
+        }
+        if (command.is(0, "AUTH")) {
+            return count == 2 || count == 3 ? signIn(count - 1, () -> Replies.OK) : wrongCount();
+        }
+        if (command.is(0, "HELLO")) {
+            return hello();
+        }
+        if (!connection.isSignedIn()) {
+            return Replies.NEEDS_TOKEN;
+        }
+        if (command.is(0, "PING")) {
+            return count == 1 ? Replies.PONG : echo();
+        }
+        if (command.is(0, "ECHO")) {
+            return echo();
+        }
+        if (command.is(0, "SELECT")) {
+            return count != 2
+                    ? wrongCount()
+                    : command.text(1).equals("0") ? Replies.OK : Replies.error("ERR", "DB index is out of range");
+        }
+        if (command.is(0, "CLIENT") && (command.is(1, "SETINFO") || command.is(1, "SETNAME"))) {
+            return Replies.OK;
+        }
+        if (command.is(0, "COMMAND")) {
+            return command.is(1, "COUNT") ? Replies.ZERO : Replies.NO_ITEMS;
+        }
+        return Replies.error(
+                "ERR",
+                "unknown command " + Excerpts.quote(command.text(0)) + ". Only GET and MGET read, and nothing writes");
+    }
+
+    /** {@code HELLO [VERSION [AUTH NAME TOKEN] [SETNAME NAME]]}. */
+    private byte @Nullable [] hello() {
+        int count = command.count();
+        String version = count == 1 ? Integer.toString(protocol) : command.text(1);
+        if (!version.equals("2") && !version.equals("3")) {
+            return Replies.error("NOPROTO", "unsupported protocol version");
+        }
+        int token = 0;
+        int next = 2;
+        while (next < Math.min(count, CommandReader.MAX_STRINGS - 2)) {
+            if (command.is(next, "AUTH")) {
+                token = next + 2;
+                next += 3;
+            } else if (command.is(next, "SETNAME")) {
+                next += 2;
+            } else {
+                break;
+            }
+        }
+        if (count > 1 && next != count) {
+            return Replies.error("ERR", "HELLO takes a version, and then AUTH NAME TOKEN or SETNAME NAME");
+        }
+        Supplier<byte[]> greet = () -> {
+            protocol = Integer.parseInt(version);
+            return Replies.hello(protocol);
+        };
+        if (token > 0) {
+            return signIn(token, greet);
+        }
+        return connection.isSignedIn() ? greet.get() : Replies.NEEDS_TOKEN;
+    }
+
+    /** The name before a token is ignored, since the token has its own. */
+    private byte @Nullable [] signIn(int token, Supplier<byte[]> onSuccess) {
+        connection.signIn(command.length(token) > MAX_TOKEN_BYTES ? "" : command.text(token), onSuccess);
+        return null;
+    }
+
+    private byte[] echo() {
+        return command.count() == 2
+                ? Replies.string(command.bytes(), command.offset(1), command.length(1))
+                : wrongCount();
+    }
+
+    private byte[] wrongCount() {
+        return Replies.error("ERR", "wrong number of arguments for " + Excerpts.quote(command.text(0)));
+    }
+}

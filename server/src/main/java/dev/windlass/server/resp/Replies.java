@@ -1,0 +1,83 @@
+package dev.windlass.server.resp;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.windlass.engine.EngineException;
+import dev.windlass.server.http.Problem;
+import java.nio.ByteBuffer;
+import java.util.concurrent.CompletionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Spells the replies that hold no values. */
+final class Replies {
+    static final byte[] OK = bytesOf("+OK\r\n");
+    static final byte[] PONG = bytesOf("+PONG\r\n");
+    static final byte[] NO_ITEMS = bytesOf("*0\r\n");
+    static final byte[] ZERO = bytesOf(":0\r\n");
+    static final byte[] NEEDS_TOKEN =
+            error("NOAUTH", "This cluster needs a valid token with the role read: send AUTH TOKEN");
+
+    private static final Logger LOG = LoggerFactory.getLogger(Replies.class);
+
+    private Replies() {}
+
+    /** The text may quote a client's, whose line ends would otherwise begin a further reply. */
+    static byte[] error(String code, String text) {
+        return bytesOf("-" + code + " " + text.replace('\r', ' ').replace('\n', ' ') + "\r\n");
+    }
+
+    static byte[] string(byte[] bytes, int offset, int length) {
+        byte[] head = bytesOf("$" + length + "\r\n");
+        return ByteBuffer.allocate(head.length + length + 2)
+                .put(head)
+                .put(bytes, offset, length)
+                .put((byte) '\r')
+                .put((byte) '\n')
+                .array();
+    }
+
+    /** Clients choose what they send by the server's name and version, so those are of a Redis that has all our commands. */
+    static byte[] hello(int protocol) {
+        return bytesOf((protocol == 3 ? "%7\r\n" : "*14\r\n")
+                + strings("server", "redis", "version", "6.0.0", "proto") + ":" + protocol + "\r\n"
+                + strings("id") + ":0\r\n"
+                + strings("mode", "standalone", "role", "master", "modules") + "*0\r\n");
+    }
+
+    /** Says why a lookup has failed. A window that is not published yet, or has just expired, is a reason to try again too. */
+    static byte[] of(Problem problem) {
+        String detail = String.valueOf(problem.getMessage());
+        return switch (problem.status()) {
+            case 401 -> NEEDS_TOKEN;
+            case 403 -> error("NOPERM", detail);
+            case 404, 410, 429, 503 -> error("TRYAGAIN", detail);
+            default -> error("ERR", detail);
+        };
+    }
+
+    static Problem problemOf(Throwable failure) {
+        Throwable cause =
+                failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
+        return switch (cause) {
+            case Problem problem -> problem;
+            case EngineException refusal -> Problem.of(refusal);
+            default -> {
+                LOG.error("Could not answer a lookup", cause);
+                yield new Problem(500, "Internal error: " + cause);
+            }
+        };
+    }
+
+    static byte[] bytesOf(String text) {
+        return text.getBytes(UTF_8);
+    }
+
+    private static String strings(String... words) {
+        StringBuilder all = new StringBuilder();
+        for (String word : words) {
+            all.append('$').append(word.length()).append("\r\n").append(word).append("\r\n");
+        }
+        return all.toString();
+    }
+}

@@ -1,0 +1,369 @@
+package dev.windlass.server.resp;
+
+import dev.windlass.engine.memory.Reservation;
+import dev.windlass.engine.memory.Use;
+import dev.windlass.server.http.Guard;
+import dev.windlass.server.http.Problem;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.FastThreadLocal;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One client's commands, from their bytes to their replies, in order. All of it runs on the connection's thread.
+ *
+ * <p>Commands are gathered into a {@link Burst}, which waits for memory and for its token's check, is read beside the earlier ones, and is
+ * written once those have been. Each stage holds up the one before it, so a flood or a slow reader ends up waiting in its own socket.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // A write that fails closes the channel.
+final class RespConnection extends ChannelInboundHandlerAdapter implements Commands.Effects {
+    private static final Logger LOG = LoggerFactory.getLogger(RespConnection.class);
+
+    private static final int MOST_BURSTS = 64;
+    private static final int MOST_KEYS_UNDER_WAY = 4_096;
+
+    /** Many clients send a whole pipeline before they read any reply, and both sides would wait for ever if its rest were not taken. */
+    private static final int MOST_BACKLOG_BYTES = 16 << 20;
+
+    /** Closing with unread bytes resets the connection, and the client might then never see the last reply. */
+    private static final int LINGER_SECONDS = 2;
+
+    private static final FastThreadLocal<ReplyBuffer> BUFFERS = new FastThreadLocal<>() {
+        @Override
+        protected ReplyBuffer initialValue() {
+            return new ReplyBuffer();
+        }
+    };
+
+    private final RespServer.Shared server;
+    private final SocketChannel channel;
+    private final String address;
+    private final CommandReader reader = new CommandReader();
+    private final Commands commands = new Commands(reader, this);
+    private final Reservation backlog;
+
+    /** Those that have begun, in order. The one that is {@link #filling} comes after them. */
+    private final Queue<Burst> bursts = new ArrayDeque<>();
+
+    private @Nullable Burst filling;
+    private int keysUnderWay;
+    private @Nullable String authorization;
+    private long shownWindow = Long.MIN_VALUE;
+    private boolean isCheckingToken;
+    private boolean isShortOfMemory;
+    private boolean hasInputEnded;
+    private boolean isEnding;
+    private boolean hasEnded;
+    private boolean hasReplied;
+    private boolean wasStuck;
+    private boolean isAdvancing;
+
+    RespConnection(RespServer.Shared server, SocketChannel channel) {
+        this.server = server;
+        this.channel = channel;
+        this.address = channel.remoteAddress().getAddress().getHostAddress();
+        this.backlog = server.memory().openGauge(Use.READS);
+        long millis = server.patience().toMillis();
+        Future<?> checks =
+                channel.eventLoop().scheduleWithFixedDelay(this::endIfStuck, millis, millis, TimeUnit.MILLISECONDS);
+        channel.closeFuture().addListener(_ -> {
+            checks.cancel(false);
+            release();
+        });
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        ByteBuf bytes = (ByteBuf) message;
+        try {
+            if (!isEnding) {
+                reader.append(bytes);
+                countBacklog();
+                readOnIfThereIsRoom();
+            }
+        } finally {
+            bytes.release();
+        }
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        advance();
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        advance();
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof ChannelInputShutdownEvent) {
+            hasInputEnded = true;
+            advance();
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (!(cause instanceof IOException || cause instanceof DecoderException)) {
+            LOG.error("A connection of the Redis protocol has failed", cause);
+        }
+        channel.close();
+    }
+
+    @Override
+    public Burst burst() {
+        if (filling == null) {
+            filling = new Burst(server.keyspace().newKeys(), server.memory().openGauge(Use.READS), authorization);
+        }
+        return filling;
+    }
+
+    @Override
+    public boolean isSignedIn() {
+        return authorization != null || !server.reads().needsToken();
+    }
+
+    /** The commands before it keep the token that they came under, and the reply goes with them. */
+    @Override
+    public void signIn(String token, Supplier<byte[]> onSuccess) {
+        String offered = "Bearer " + token;
+        Burst burst = burst();
+        isCheckingToken = true;
+        server.reads()
+                .admit("AUTH", address, offered)
+                .whenCompleteAsync(
+                        (_, failure) -> {
+                            authorization = failure == null ? offered : authorization;
+                            burst.addReply(failure == null ? onSuccess.get() : refusalOfToken(failure));
+                            isCheckingToken = false;
+                            advance();
+                        },
+                        channel.eventLoop());
+    }
+
+    private static byte[] refusalOfToken(Throwable failure) {
+        Problem problem = Replies.problemOf(failure);
+        return problem.status() == 401
+                ? Replies.error("WRONGPASS", String.valueOf(problem.getMessage()))
+                : Replies.of(problem);
+    }
+
+    @Override
+    public void end(byte[] reply) {
+        burst().addReply(reply);
+        isEnding = true;
+    }
+
+    /** Takes every step that it can. A write may call this again, and so may a future that is done at once. */
+    private void advance() {
+        if (isAdvancing || !channel.isOpen()) {
+            return;
+        }
+        isAdvancing = true;
+        try {
+            boolean hasMoved = true;
+            while (hasMoved && channel.isOpen()) {
+                takeCommands();
+                hasMoved = beginBurst();
+                hasMoved |= writeReplies();
+            }
+            reader.trim();
+            countBacklog();
+            endIfDone();
+            readOnIfThereIsRoom();
+        } catch (RuntimeException e) {
+            // The buffer may hold half a value.
+            BUFFERS.remove();
+            channel.pipeline().fireExceptionCaught(e);
+        } finally {
+            isAdvancing = false;
+        }
+    }
+
+    private void takeCommands() {
+        try {
+            while (!isEnding && !isCheckingToken && !isFillingComplete() && reader.next()) {
+                commands.take();
+            }
+        } catch (CommandReader.Malformed e) {
+            end(Replies.error("ERR", "Protocol error: " + e.getMessage()));
+        }
+    }
+
+    @SuppressWarnings("ReferenceEquality") // A token that is given again begins a burst too.
+    private boolean isFillingComplete() {
+        return filling != null && (filling.isFull() || filling.authorization != authorization);
+    }
+
+    /** Tells whether it has begun the burst that was filling. Without memory that waits for the earlier ones, and is refused if there are none. */
+    private boolean beginBurst() {
+        Burst burst = filling;
+        if (burst == null || isCheckingToken || bursts.size() >= MOST_BURSTS || keysUnderWay >= MOST_KEYS_UNDER_WAY) {
+            return false;
+        }
+        boolean hasRoom = burst.room.tryResize(burst.bytes());
+        if (!hasRoom && !bursts.isEmpty()) {
+            return false;
+        }
+        filling = null;
+        bursts.add(burst);
+        keysUnderWay += burst.keys.size();
+        if (!hasRoom) {
+            burst.refuse(new Problem(429, "This node's memory for reads is in use for now"));
+            burst.room.resize(burst.bytes());
+        } else if (burst.lookups() > 0) {
+            admitAndRead(burst);
+        }
+        return true;
+    }
+
+    private void admitAndRead(Burst burst) {
+        CompletableFuture<Guard.Visit> admitted = server.reads().admit("MGET", address, burst.authorization);
+        if (!admitted.isDone()) {
+            isCheckingToken = true;
+            admitted.whenCompleteAsync(
+                    (_, _) -> {
+                        isCheckingToken = false;
+                        advance();
+                    },
+                    channel.eventLoop());
+        }
+        await(burst, admitted.thenCompose(visit -> server.reads().read(visit, burst.keys, burst.lookups())));
+    }
+
+    private void await(Burst burst, CompletableFuture<Keyspace.Values> values) {
+        values.whenCompleteAsync(
+                (found, failure) -> {
+                    if (failure == null) {
+                        burst.setValues(found);
+                    } else {
+                        burst.refuse(Replies.problemOf(failure));
+                    }
+                    if (channel.isOpen()) {
+                        burst.room.resize(burst.bytes());
+                        advance();
+                    } else {
+                        burst.room.close();
+                    }
+                },
+                channel.eventLoop());
+    }
+
+    /** Tells whether it has finished any burst. Each keeps its memory until its last reply has left. */
+    private boolean writeReplies() {
+        boolean hasFinished = false;
+        while (channel.isWritable() && isNextReady()) {
+            ReplyBuffer out = BUFFERS.get();
+            List<Reservation> finished = new ArrayList<>(2);
+            while (!out.isFull() && isNextReady() && bursts.element().writeTo(out, server.observer())) {
+                Burst burst = bursts.remove();
+                keysUnderWay -= burst.keys.size();
+                finished.add(burst.room);
+                hasFinished = true;
+            }
+            channel.writeAndFlush(out.take(channel.alloc())).addListener(_ -> {
+                hasReplied = true;
+                finished.forEach(Reservation::close);
+            });
+        }
+        return hasFinished;
+    }
+
+    /** Bursts that are read side by side need not have found their windows in order. One that is behind is read again. */
+    private boolean isNextReady() {
+        Burst next = bursts.peek();
+        if (next == null || !next.isReady()) {
+            return false;
+        }
+        if (next.window() < shownWindow) {
+            next.setValues(null);
+            await(next, server.reads().read(Guard.Visit.UNWATCHED, next.keys, next.lookups()));
+            return false;
+        }
+        shownWindow = next.window() == Long.MAX_VALUE ? shownWindow : next.window();
+        return true;
+    }
+
+    /** The bytes are here already, so they are counted in any case. */
+    private void countBacklog() {
+        long bytes = Math.max(0, reader.capacity() - CommandReader.KEPT_BYTES);
+        if (bytes != backlog.bytes()) {
+            isShortOfMemory = !backlog.tryResize(bytes);
+            backlog.resize(bytes);
+        }
+    }
+
+    private void readOnIfThereIsRoom() {
+        int mostBytes = channel.isWritable() || !isSignedIn() ? CommandReader.MAX_COMMAND_BYTES : MOST_BACKLOG_BYTES;
+        boolean reads = isEnding || (!isShortOfMemory && reader.unreadBytes() <= mostBytes);
+        if (reads != channel.config().isAutoRead()) {
+            channel.config().setAutoRead(reads);
+        }
+    }
+
+    private boolean isIdle() {
+        return filling == null && bursts.isEmpty() && !isCheckingToken;
+    }
+
+    private void endIfDone() {
+        if (!isIdle()) {
+            return;
+        }
+        if (isShortOfMemory && !isEnding) {
+            // What is left is a part of one large command, and no reply is to come that would free any memory.
+            channel.write(channel.alloc()
+                    .buffer()
+                    .writeBytes(Replies.error("TRYAGAIN", "This node's memory for reads is in use for now")));
+            isEnding = true;
+        }
+        if (hasInputEnded) {
+            channel.writeAndFlush(channel.alloc().buffer(0)).addListener(_ -> channel.close());
+        } else if (isEnding && !hasEnded) {
+            hasEnded = true;
+            channel.writeAndFlush(channel.alloc().buffer(0)).addListener(_ -> linger());
+        }
+    }
+
+    private void linger() {
+        SslHandler tls = channel.pipeline().get(SslHandler.class);
+        (tls == null ? channel.newSucceededFuture() : tls.closeOutbound()).addListener(_ -> channel.shutdownOutput());
+        channel.eventLoop().schedule(() -> channel.close(), LINGER_SECONDS, TimeUnit.SECONDS);
+    }
+
+    /** A connection may lie idle for ever, as in a pool, but not while it holds memory or lacks a token. */
+    private void endIfStuck() {
+        boolean isResting = isIdle() && reader.unreadBytes() == 0 && channel.isWritable() && isSignedIn();
+        if (!isResting && !hasReplied && wasStuck) {
+            channel.close();
+        }
+        wasStuck = !isResting;
+        hasReplied = false;
+    }
+
+    /** A burst that is still being read keeps its memory until that has ended. */
+    private void release() {
+        backlog.close();
+        bursts.stream().filter(Burst::isReady).forEach(burst -> burst.room.close());
+        if (filling != null) {
+            filling.room.close();
+        }
+    }
+}

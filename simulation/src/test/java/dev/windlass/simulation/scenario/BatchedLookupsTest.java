@@ -1,0 +1,194 @@
+package dev.windlass.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.windlass.api.PublishedWindow;
+import dev.windlass.components.ComponentsJob;
+import dev.windlass.components.link.AccountIds;
+import dev.windlass.components.read.LabelBatch;
+import dev.windlass.components.read.Labels;
+import dev.windlass.engine.Tuning;
+import dev.windlass.engine.calls.GatheredRead;
+import dev.windlass.simulation.platform.Operation;
+import dev.windlass.simulation.workload.Components;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Each node gets a batch of 20 lookups of four ids every few milliseconds. */
+class BatchedLookupsTest {
+    private static final int ACCOUNTS = 2_000;
+    private static final int LOOKUPS = 20;
+    private static final int IDS = 4;
+
+    private final Scenario s = new Scenario(Long.getLong("windlass.seed", 1));
+    private final List<Batch> batches = new ArrayList<>();
+    private long shown;
+
+    @Test
+    void aLookupTakesLessThanTwoMessages() {
+        run(() -> {
+            int[] frames = {0};
+            s.meter().set((operation, _) -> {
+                frames[0] += operation == Operation.CONTROL_FRAME ? 1 : 0;
+                return false;
+            });
+
+            lookUpFor(100, 1, -1);
+
+            assertThat((double) frames[0] / (batches.size() * LOOKUPS)).isLessThan(2);
+            assertThat(check()).isZero();
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, true", "0, false", "7, true", "7, false"})
+    void noneFailsOrWaitsLongWhileANodeFailsAndWindowsArePublished(int victim, boolean isKilled) {
+        run(() -> {
+            s.submit(1, ACCOUNTS / 2);
+            s.clients.leaveOut(Set.of(victim));
+            s.world.after(60_000, isKilled ? () -> s.cluster.crash(victim) : s.cluster.process(victim)::pause);
+            s.world.after(4_000_000, isKilled ? () -> s.cluster.start(victim) : s.cluster.process(victim)::resume);
+            s.world.after(20_000, () -> s.world.start(() -> s.close(1)));
+
+            lookUpFor(300, 8, victim);
+            lookUpFor(4_000, 100, victim);
+
+            assertThat(check()).isZero();
+            assertThat(batches).anyMatch(batch -> batch.window == 0).anyMatch(batch -> batch.window == 1);
+            assertThat(batches).allMatch(batch -> batch.millis < 50);
+        });
+    }
+
+    @Test
+    void aPartitionWithoutAnyCopyFailsOnlyTheLookupsThatNeedIt() {
+        s.tuning = s.tuning.withStandbys(Tuning.Standbys.NONE);
+        run(() -> {
+            s.cluster.process(7).pause();
+            s.world.after(4_000_000, s.cluster.process(7)::resume);
+
+            lookUpFor(100, 10, 7);
+
+            assertThat(check()).isBetween(1L, 9L * batches.size() * LOOKUPS / 10);
+            assertThat(batches).allMatch(batch -> batch.millis < 1_500);
+        });
+    }
+
+    @Test
+    void aNodeThatIsCutOffRefusesItsBatches() {
+        run(() -> {
+            List<Integer> others =
+                    s.cluster.nodes().stream().filter(node -> node != 7).toList();
+            s.cluster.site().topology().cut(List.of(7), others);
+            IntStream.range(0, 80).forEach(_ -> {
+                batches.add(new Batch(7));
+                s.world.sleep(10);
+            });
+
+            assertThat(batches.subList(1, 75)).allMatch(batch -> batch.outcome.isCompletedExceptionally());
+            s.cluster.site().topology().mend(List.of(7), others);
+        });
+    }
+
+    private void run(Runnable script) {
+        s.nodes = 12;
+        s.partitions = 2 * s.nodes;
+        s.workload = new Components(ComponentsJob.CONTRACTION, ACCOUNTS);
+        s.run(() -> {
+            s.submit(0, ACCOUNTS / 3);
+            s.clients.publish(0);
+            s.world.sleep(5_000);
+            script.run();
+        });
+    }
+
+    private void lookUpFor(int millis, int millisApart, int notAt) {
+        for (int turn = 0; turn < millis / millisApart; turn++) {
+            IntStream.range(0, s.nodes).filter(node -> node != notAt).forEach(node -> batches.add(new Batch(node)));
+            s.world.sleep(millisApart);
+        }
+    }
+
+    /** Compares all answers with those of one large lookup, and returns how many lookups have failed. */
+    private long check() {
+        s.await("end the lookups", () -> batches.stream().allMatch(batch -> batch.outcome.isDone()));
+        s.world.sleep(8_000);
+        Map<Long, Labels> all = new HashMap<>();
+        long failed = 0;
+        for (Batch batch : batches) {
+            LabelBatch answer = batch.outcome.join();
+            assertThat(batch.window).isGreaterThanOrEqualTo(batch.shownAtClose);
+            Labels right = all.computeIfAbsent(batch.window, this::lookUpAll);
+            Labels found = answer.found().labels();
+            for (int index = 0; index < LOOKUPS * IDS; index++) {
+                int account = (int) batch.ids.get(index).key();
+                if (answer.failureIn(index, index + 1) == null) {
+                    assertThat(found.sizes()[index]).isEqualTo(right.sizes()[account]);
+                    assertThat(found.labels().get(index))
+                            .isEqualTo(right.labels().get(account));
+                }
+                failed += index % IDS == 0 && answer.failureIn(index, index + IDS) != null ? 1 : 0;
+            }
+        }
+        return failed;
+    }
+
+    private Labels lookUpAll(long window) {
+        AccountIds ids = new AccountIds();
+        LongStream.range(0, ACCOUNTS).forEach(ids::add);
+        CompletableFuture<Labels> found = new CompletableFuture<>();
+        s.cluster
+                .process(1)
+                .start(() -> found.complete(ComponentsJob.CONTRACTION
+                        .reader(s.cluster.engine(1).open(window))
+                        .lookup(ids)));
+        s.await("look up all accounts", found::isDone);
+        return found.join();
+    }
+
+    /** Any lookup could have joined it until it was closed, so it must not be of an earlier window than had been shown by then. */
+    private final class Batch implements GatheredRead<Map.Entry<Long, LabelBatch>> {
+        final AccountIds ids = new AccountIds();
+        final CompletableFuture<LabelBatch> outcome;
+        long shownAtClose = -1;
+        long window;
+        long millis;
+
+        Batch(int node) {
+            IntStream.range(0, LOOKUPS * IDS)
+                    .forEach(_ -> ids.add(s.world.random().nextInt(ACCOUNTS)));
+            long start = s.world.millis();
+            CompletableFuture<Void> onNode = new CompletableFuture<>();
+            outcome = onNode.thenCompose(_ -> s.cluster.engine(node).readGathered(this))
+                    .thenApply(found -> {
+                        window = found.getKey();
+                        shown = Math.max(shown, window);
+                        millis = s.world.millis() - start;
+                        return found.getValue();
+                    });
+            s.cluster.process(node).start(() -> onNode.complete(null));
+        }
+
+        @Override
+        public int close() {
+            shownAtClose = shownAtClose < 0 ? shown : shownAtClose;
+            return LOOKUPS;
+        }
+
+        @Override
+        public CompletableFuture<Map.Entry<Long, LabelBatch>> read(PublishedWindow published) {
+            return ComponentsJob.CONTRACTION
+                    .reader(published)
+                    .lookupBatch(ids)
+                    .thenApply(found -> Map.entry(published.window(), found));
+        }
+    }
+}
