@@ -1,7 +1,5 @@
 package dev.windlass.checker.record;
 
-import tools.jackson.databind.node.ObjectNode;
-import dev.windlass.client.WindowReader;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.windlass.checker.history.Call;
@@ -13,6 +11,7 @@ import dev.windlass.checker.record.Nodes.Request;
 import dev.windlass.checker.traffic.Accounts;
 import dev.windlass.checker.traffic.Traffic;
 import dev.windlass.client.LatestAccounts;
+import dev.windlass.client.WindowReader;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.net.URLEncoder;
@@ -30,6 +29,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Makes each kind of read, about accounts of its own choice, and records the answer. One client uses one instance. */
 final class Reads {
@@ -104,7 +104,8 @@ final class Reads {
         }
         Call call = new Call(node, startUs, Clock.nowUs());
         try {
-            List<JsonNode> rows = found.accounts().stream().map(Reads::asInReply).toList();
+            List<JsonNode> rows =
+                    found.accounts().stream().map(Reads::asInReply).toList();
             history.accept(new Event.Read(ReadKind.LOOKUP, call, null, found.window(), Replies.labelled(asked, rows)));
         } catch (Reply.MalformedException | NumberFormatException e) {
             history.accept(new Event.Malformed(call, "MGET", String.valueOf(e.getMessage())));

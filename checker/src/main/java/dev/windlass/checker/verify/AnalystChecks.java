@@ -21,6 +21,9 @@ final class AnalystChecks {
     /** Something that a read says of the moment before a window. */
     private record Claim(Event.Read read, BooleanSupplier holds, String otherwise) {}
 
+    /** Parts keep their sizes unless they once had more accounts than this together. */
+    private static final int ALWAYS_COUNTED = 32_768;
+
     private final Traffic traffic;
     private final Components truth;
     private final Violations violations;
@@ -80,12 +83,12 @@ final class AnalystChecks {
         watchedSizes = Listed.WATCHED.stream().mapToInt(truth::size).toArray();
     }
 
-    /** Only a retraction can leave a figure unknown. */
-    void checkHistory(Event.Read read, long window, Result.RingHistory ring, boolean isBeforeAnyRetraction) {
+    /** A figure may be null only where docs/components.md allows it. */
+    void checkHistory(Event.Read read, long window, Result.RingHistory ring, BooleanSupplier mayHaveForgotten) {
         Long formed = ring.formedWindow();
         require(
                 read,
-                ring.size() == 1 ? formed == null : formed != null || !isBeforeAnyRetraction,
+                ring.size() == 1 ? formed == null : formed != null || mayHaveForgotten.getAsBoolean(),
                 "formed_window is " + formed + " for a size of " + ring.size());
         long newestMs = Long.MAX_VALUE;
         long joined = 0;
@@ -107,7 +110,13 @@ final class AnalystChecks {
                     truth.label(merge.label()) == ring.label() && truth.label(link.src()) == ring.label(),
                     merge + " is of another ring");
             newestMs = link.timeMs();
-            require(read, merge.size() != null || !ring.earliest(), merge + " has no size");
+            require(
+                    read,
+                    merge.size() != null
+                            || (!ring.earliest()
+                                    && truth.capacity() > ALWAYS_COUNTED
+                                    && mayHaveForgotten.getAsBoolean()),
+                    merge + " has no size");
             joined += Objects.requireNonNullElse(merge.size(), 1L);
         }
         require(

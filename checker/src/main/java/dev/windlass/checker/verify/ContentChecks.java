@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Replays the accepted links window by window, and compares every read that named a window with the right answer. */
 final class ContentChecks {
+    private static final int LARGEST_RING_FOLLOWED_AGAIN = 10_000;
+
     private static final int LONGEST_PATH = 10_000;
 
     private final History history;
@@ -112,6 +114,14 @@ final class ContentChecks {
         return retractions.countThrough(from - 1) == retractions.countThrough(through);
     }
 
+    /** A retraction leaves a ring's history whole, unless it touches the ring or a rebuild finds the ring too large to follow again. */
+    private boolean mayHaveForgotten(long window, Result.RingHistory ring) {
+        return !isUntouched(0, window)
+                && ((!ring.earliest() && ring.size() > LARGEST_RING_FOLLOWED_AGAIN)
+                        || bindings.isRestricted()
+                        || retractions.hasLostLinkOrLoop(window, account -> truth.label(account) == ring.label()));
+    }
+
     private void replay(Ledger ledger, long window) {
         analyst.beforeWindow(window);
         retractions.matchBefore(window);
@@ -183,7 +193,7 @@ final class ContentChecks {
                         window,
                         ring.merges().stream().map(Result.Joined::link).toList(),
                         ring.earliest());
-                analyst.checkHistory(read, window, ring, isUntouched(0, window));
+                analyst.checkHistory(read, window, ring, () -> mayHaveForgotten(window, ring));
             }
             case Result.Tagged tagged -> tags.check(read, window, tagged);
             case Result.Busiest busiest -> {

@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -158,6 +159,15 @@ final class Retractions {
                         .forEach(existing);
             }
         }
+    }
+
+    /** Tells whether one of some accounts has lost a link by a window, or has had one to itself, which lets it arrive alone. */
+    boolean hasLostLinkOrLoop(long window, IntPredicate isAmong) {
+        return IntStream.range(0, links.size()).anyMatch(i -> {
+            Result.Hop link = links.get(i);
+            return (goneIn.getLong(i) <= window || link.src() == link.dst())
+                    && (isAmong.test(link.src()) || isAmong.test(link.dst()));
+        });
     }
 
     private static Optional<List<Event.ListedRetraction>> listed(History history, boolean restored) {

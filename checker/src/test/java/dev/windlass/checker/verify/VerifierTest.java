@@ -41,6 +41,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class VerifierTest {
     private static final Limits LIMITS = new Limits(null, null, null, Duration.ofMillis(10), 0.01, 1000, 3, 0, 0);
@@ -315,6 +316,31 @@ class VerifierTest {
                         ReadKind.HISTORY,
                         withMerges.apply(List.of(new Result.Joined(BUGGY, merge.label(), 1L, invented)))))
                 .containsExactly(Promise.EXACT_LINKS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void catchesANullInTheHistoryOfARingThatNoRetractionHasTouched(boolean afterRetraction) {
+        var right = (Result.RingHistory) result(ReadKind.HISTORY);
+        Result.Joined merge = right.merges().getFirst();
+        var lacking = new Result.RingHistory(
+                right.account(),
+                right.label(),
+                right.size(),
+                /* formedWindow= */ null,
+                List.of(new Result.Joined(merge.window(), merge.label(), null, merge.link())),
+                /* more= */ false,
+                /* earliest= */ false);
+        Event read = new Event.Read(ReadKind.HISTORY, callAt(dueMs(LAST)), BUGGY, BUGGY, lacking);
+        Event ofNothing = new Event.Retracted("r", BUGGY * ModelCluster.WINDOW_MS, List.of(), List.of(), false, null);
+        Event applied = new Event.RetractionRead("r", callAt(dueMs(LAST)), BUGGY);
+        History history = afterRetraction ? with(read, ofNothing, applied) : with(read);
+
+        assertThat(Verifier.verify(
+                                without(history, event -> event instanceof Event.Read && !event.equals(read)), LIMITS)
+                        .violations()
+                        .toString())
+                .contains("formed_window is null", "has no size");
     }
 
     @Test
