@@ -34,6 +34,7 @@ and names classes as they were then. One that is superseded says so at its top. 
 | [Directives and reports](decisions/cluster/directives-and-reports.md) | Why does the coordinator never retry? |
 | [One model of health](decisions/cluster/one-model-of-health.md) | When is a node given up? |
 | [Reads without a leader](decisions/reads/reads-without-a-leader.md) | How does a read never go back, with no clock? |
+| [Lookups in batches](decisions/reads/lookups-in-batches.md) | What does a lookup cost once many share each message? |
 | [One home for progress](decisions/kafka/one-home-for-progress.md) | How does a Kafka record count once? |
 | [Fibers](decisions/project/fibers.md) | How can blocking code be replayed? |
 | [One benchmark for the target](decisions/testing/one-benchmark-for-the-target.md) | What limits 200 machines with 10 billion accounts? |

@@ -60,3 +60,10 @@ What failed on the way: an `ingest` with `--late restamp` that started during th
 
 `ReplayTest` in the simulation has each rule, and three senders that stand still while an admin keeps trying to close windows and nodes fail. `ReplayIT` has the commands and the Java client, `ReplayingSourceTest` the Kafka source, and the checker replays through two writers.
 They were seen to fail with five rules taken out: that no writer lapses, that no mark closes the future, that a writer's links are judged by the wall clock, that a source gives up no partition, and that only an admin moves the watermark.
+
+## A trial by somebody who did not write it
+
+One node took links from two topics of two partitions each, a plain sender whose links were kept in a file, and a named writer over HTTP. It was backed up, ran for 20 or 75 more rounds of links, and was killed. The backup was restored onto three nodes.
+In some runs the second Kafka group or the writer began only after the backup. The four senders started in a random order, and the operator gave `replay` or `go-live`. Sources, `ingest` and nodes were killed or paused for up to 25 s, before that word and after it.
+
+In all eight seeds, with 99,000 to 714,000 links each, every window's links and counts, and the last one's labels, equalled the first cluster's. Tags, retractions and the Java client were not part of it.

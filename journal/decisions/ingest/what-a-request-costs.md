@@ -61,3 +61,5 @@ The largest cut would be a client that sends each batch to its key's owner, with
 
 Sixteen nodes on 15 cores, with 64 partitions, windows of a second and 50,000 links a second, did not show their last window within 30 s after a run of a minute in which one was killed. That happened in six runs of six, with receipts and without,
 while they used only 4.0 to 4.6 cores. The cause was not found. At 20,000 links a second on eight cores, they finished. So did one run of 0.6.0 at 50,000 there, with 700 MB a node in place of 2 GB, so this may be new since that release.
+
+It did not show on a machine that ran nothing else. There, 0.6.0 and `bb63836b` [kept up equally](../storage/receipts-on-a-fourth-node.md#sixteen-nodes-on-a-quiet-machine), on 32 cores. The runs above had shared one disk among four clusters.

@@ -72,6 +72,21 @@ Further runs had eight cores of a machine whose other load changed from minute t
 The first pair looks bad. I take it for the other load, because the pair that shared its load showed no difference, and because a starved run of sixteen nodes without receipts, at 50,000 links a second, had 64 writes a second and a lag of 57 s.
 That is not proof. Two more runs of sixteen with receipts did not get ready within 30 s on starved cores. The comparison should be repeated on quiet machines.
 
+### Sixteen nodes on a quiet machine
+
+0.6.0 and `bb63836b` then ran in turn on a 32-core machine that ran nothing else. The second has all changes up to then, so this bounds what receipts cost, and does not measure them alone. Every answer was exact.
+
+    windlass bench whole --nodes 16 --cluster-option=--memory=2g --cluster-option=--partitions=64 --accounts 1000000 --links 50000 --hub 0 --removals 0 --lookups 200 --warm-up 25 --windows 25 --phases calm,kill
+
+| Three runs each | 0.6.0 | With receipts |
+|---|---|---|
+| Acknowledgement p99, ms | 22; 21; 22 | 27; 25; 24 |
+| The same around a kill | 23; 24; 24 | 27; 29; 30 |
+| From acknowledged to readable around a kill, p99, s | 1.07; 1.14; 1.09 | 1.08; 1.09; 1.09 |
+| Processor time of the whole run, s | 754; 716; 712 | 749; 758; 744 |
+
+So an acknowledgement takes 3 to 5 ms longer at the 99th percentile, and the bad pair above did not repeat.
+
 ## What is left
 
 **Three nodes have no fourth.** If two whole disks go back and the third stays away, the voters on those disks have gone back too, so noting entries with the voters would not have helped either. The earlier trial passed its test only because that test cuts
