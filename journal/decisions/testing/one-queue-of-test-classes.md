@@ -63,3 +63,7 @@ Two runs at loads of 50 to 190 showed two unsteady tests. Both were faults of th
 | `KafkaSourceTest.aBatchOfIdsThatAreAllQuotes…`, which hung | A source that waits over a second for a verdict reads ahead. It then saw links of the present time, far ahead of two empty partitions that the test never let go idle, and waited for those as designed. | Thirty plain repeats passed. Stopping the JVM now and then made it hang, and so did verdicts that take 1.5 s, every time. | The empty partitions may go idle. |
 
 For the second I first guessed that the producer had lost records, then that the links spanned too many windows, and then that a third batch was enough. Each had its own trial, and each trial passed.
+
+## On a quiet machine
+
+With nothing else on its 32 cores, a fresh clone of `d4d0d930` took 14 min 21 s, the build and the linters included. Of its 6,651 tests, 23 were skipped and none failed. Release 0.6.0 took 32.5 minutes for 6,211.
