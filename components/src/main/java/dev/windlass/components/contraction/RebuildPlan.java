@@ -5,6 +5,7 @@ import dev.windlass.api.LoopContext;
 import dev.windlass.api.LoopPhase;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
+import dev.windlass.components.contraction.heights.Heights;
 import dev.windlass.components.contraction.removal.Cut;
 import dev.windlass.components.contraction.removal.Retractions;
 import dev.windlass.components.contraction.split.Rebuild;
@@ -114,7 +115,13 @@ final class RebuildPlan implements Stages.Plan<RebuildPlan.Stage> {
             }
             case LIST_CHANGED -> new Stage(Task.COMPARE);
             case COMPARE -> afterComparing(step, signals);
-            case CLEAR, COMPARE_AGAIN -> endSlice(step, signals);
+            case CLEAR -> {
+                if ((signals & Rebuild.HAS_MORE) == 0) {
+                    Heights.dropAll(ForestPhase.building(step));
+                }
+                yield endSlice(step, signals);
+            }
+            case COMPARE_AGAIN -> endSlice(step, signals);
             case WEIGH -> {
                 rebuild.noteWeighed(step, signals);
                 yield null;

@@ -5,7 +5,6 @@ import dev.windlass.api.LoopContext;
 import dev.windlass.api.LoopPhase;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
-import dev.windlass.components.contraction.heights.HeightKeeper;
 import dev.windlass.components.contraction.heights.Proof;
 import dev.windlass.components.contraction.removal.Retractions;
 import dev.windlass.components.contraction.split.Instalments;
@@ -41,11 +40,12 @@ final class RepairPlan implements Stages.Plan<Repair.Stage> {
             LoopContext lasting,
             Strategy strategy,
             BooleanSupplier standsStill,
-            @Nullable HeightKeeper heights) {
+            @Nullable HeightKeepers heights) {
         this.pass = pass;
         this.strategy = strategy;
         this.standsStill = standsStill;
-        repair = new Repair(lasting, pass.window(), strategy.effort(), /* isLive= */ true, heights);
+        repair = new Repair(
+                lasting, pass.window(), strategy.effort(), /* isLive= */ true, heights == null ? null : heights::live);
         untidy = lasting.rows("untidy", 1);
     }
 

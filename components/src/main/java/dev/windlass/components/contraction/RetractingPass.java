@@ -9,7 +9,6 @@ import dev.windlass.api.LoopPhase;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
 import dev.windlass.components.contraction.heights.HeightKeeper;
-import dev.windlass.components.contraction.heights.Heights;
 import dev.windlass.components.contraction.removal.Cut;
 import dev.windlass.components.contraction.removal.Marking;
 import dev.windlass.components.contraction.removal.Retractions;
@@ -21,6 +20,7 @@ import dev.windlass.components.contraction.split.Repair;
 import dev.windlass.components.contraction.stages.Background;
 import dev.windlass.components.contraction.stages.Stages;
 import dev.windlass.components.contraction.stages.Variables;
+import dev.windlass.components.contraction.store.ForestPhase;
 import dev.windlass.components.contraction.store.Register;
 import java.util.Locale;
 import java.util.function.BiFunction;
@@ -96,7 +96,7 @@ final class RetractingPass implements Loop {
     private final Variables<Flag> flags;
     private final Removed removed;
     private final Marking marking;
-    private final @Nullable HeightKeeper heights;
+    private final @Nullable HeightKeepers heights;
     private final Background repair;
     private final RepairPlan repairPlan;
     private final Stages<Repair.Stage> repairStages;
@@ -114,7 +114,7 @@ final class RetractingPass implements Loop {
         removed = new Removed(context, strategy.effort());
         marking = new Marking(context, removed);
         heights = strategy.effort().byHeights()
-                ? new HeightKeeper(context, strategy.effort().forFlood())
+                ? new HeightKeepers(context, strategy.effort().forFlood())
                 : null;
         repair = new Background(RepairPlan.TRACK, context);
         repairPlan = new RepairPlan(context, repair.context(), strategy, () -> flags.is(Flag.HOLDS), heights);
@@ -279,7 +279,7 @@ final class RetractingPass implements Loop {
                 && window > Register.REPAIR_WINDOW.get(finish) + WINDOWS_OF_YOUNG_REPAIR;
         finish.publish(Finish.WORK_AT_STAKE, isAtStake ? 1 : 0);
         Rebuild.publish(finish, window);
-        if (heights != null && RepairPlan.isAllowed(finish) && HeightKeeper.hasWork(finish)) {
+        if (heights != null && RepairPlan.isAllowed(finish) && HeightKeeper.hasWork(ForestPhase.live(finish, window))) {
             finish.wakeAt(window);
         }
         if (!Retractions.marked(finish).equals(Retractions.applied(finish))) {
@@ -336,9 +336,7 @@ final class RetractingPass implements Loop {
         advanceAll(step);
         Rebuild.Phase now = Rebuild.phase(step);
         if (heights != null) {
-            if (now == Rebuild.Phase.IDLE && before != now) {
-                Heights.dropAll(step);
-            }
+
             advanceFlood(step, heights);
         }
         if (now != before && before != Rebuild.Phase.IDLE) {
@@ -352,7 +350,7 @@ final class RetractingPass implements Loop {
     }
 
     /** A flood uses spare time, and stops from a repair's last check until that takes effect. */
-    private void advanceFlood(Superstep step, HeightKeeper keeper) {
+    private void advanceFlood(Superstep step, HeightKeepers keepers) {
         Repair.Stage stage = repairStages.current();
         boolean isWanted = stage != null && repairPlan.repair().waitsForHeights();
         boolean mustStandStill = stage != null
@@ -360,7 +358,8 @@ final class RetractingPass implements Loop {
                 && stage.compareTo(Repair.Stage.REJOINING) <= 0;
         boolean mayFlood = RepairPlan.isAllowed(step)
                 && (isWanted || (!mustStandStill && !flags.is(Flag.IS_BUSY) && Background.hasTime(step)));
-        if (keeper.send(step, mayFlood, isWanted) && Background.hasTime(step)) {
+        var live = new HeightKeeper.Allowance(mayFlood, isWanted, context.window() * context.windowMillis());
+        if (keepers.send(live, HeightKeeper.Allowance.NONE) && Background.hasTime(step)) {
             step.voteToContinue();
         }
     }

@@ -1,7 +1,6 @@
 package dev.windlass.components.contraction.heights;
 
 import dev.windlass.api.Archive;
-import dev.windlass.api.ArchiveSpec;
 import dev.windlass.api.Channel;
 import dev.windlass.api.Dataflow;
 import dev.windlass.api.KeyedRows;
@@ -9,13 +8,16 @@ import dev.windlass.api.Keys;
 import dev.windlass.api.LoopContext;
 import dev.windlass.api.LoopPhase;
 import dev.windlass.api.Rows;
-import dev.windlass.api.Superstep;
 import dev.windlass.api.Table;
-import dev.windlass.api.TableSpec;
 import dev.windlass.api.TableView;
 import dev.windlass.components.contraction.removal.Retractions;
 import dev.windlass.components.contraction.store.Binding;
+import dev.windlass.components.contraction.store.ForestPhase;
+import dev.windlass.components.contraction.store.Generation;
+import dev.windlass.components.contraction.store.HeightParts;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 
 /**
@@ -42,16 +44,11 @@ final class Flood {
     /** Only links from before this time are followed. */
     private static final int BEFORE = 7;
 
+    private static final int WIDTH = 8;
+
     /** A turn that goes to the partition which reads it, or back to the account's owner. */
-    static final Channel TURNS = Channel.byAddress("flood-turns", BEFORE + 1).asTrailing();
-
-    /** A small ring does not wait behind a giant. */
-    private static final List<ArchiveSpec> QUEUES = List.of(
-            new ArchiveSpec("flood-of-small-rings", TURNS.width()),
-            new ArchiveSpec("flood-of-large-rings", TURNS.width()));
-
-    /** By the number of a queue, how many of its turns have been taken. */
-    private static final TableSpec TAKEN = new TableSpec("flood-taken", 2).startingEmpty();
+    private static final Map<Generation, Channel> TURNS = Generation.forEach(
+            "flood-turns", name -> Channel.byAddress(name, WIDTH).asTrailing());
 
     private static final int LEAST_LARGE_CLASS = 17;
     private static final int FIRST_LIMIT = 9;
@@ -62,40 +59,44 @@ final class Flood {
     /** A flood ends after about a thousand links. In a ring that is longer, the rest stays without heights. */
     private static final long LAST_LEVEL = 1_024 * Heights.GAP;
 
-    private final LoopPhase phase;
+    private final ForestPhase phase;
+    private final Channel channel;
     private final LoopContext context;
     private final Heights heights;
     private final Offers offers;
-    private final List<Rows> added = List.of(new Rows(TURNS.width()), new Rows(TURNS.width()));
+    private final List<Rows> added = List.of(new Rows(WIDTH), new Rows(WIDTH));
 
     interface Offers {
         /** Offers an account a level above its neighbour {@code down}, by a link whose first sighting has this time. */
         void offer(long account, long tree, long level, long down, long time);
     }
 
-    Flood(LoopPhase phase, LoopContext context, Heights heights, Offers offers) {
+    Flood(ForestPhase phase, LoopContext context, Heights heights, Offers offers) {
         this.phase = phase;
+        channel = Objects.requireNonNull(TURNS.get(phase.generation()));
         this.context = context;
         this.heights = heights;
         this.offers = offers;
     }
 
     static void declareIn(Dataflow flow) {
-        QUEUES.forEach(flow::declare);
-        flow.declare(TURNS, TAKEN);
+        TURNS.values().forEach(flow::declare);
     }
 
     /** Returns the {@link #bitOf} each of this partition's queues that has turns. */
     static long waiting(LoopPhase phase) {
-        return IntStream.range(0, QUEUES.size())
-                .mapToLong(queue -> phase.archive(QUEUES.get(queue)).size() > 0 ? 1L << queue : 0)
+        return IntStream.range(0, HeightParts.FLOOD_QUEUES.size())
+                .mapToLong(queue ->
+                        phase.archive(HeightParts.FLOOD_QUEUES.get(queue)).size() > 0 ? 1L << queue : 0)
                 .sum();
     }
 
     static void dropAll(LoopPhase phase) {
-        IntStream.range(0, QUEUES.size())
-                .forEach(queue ->
-                        noteTaken(phase, queue, phase.archive(QUEUES.get(queue)).size()));
+        IntStream.range(0, HeightParts.FLOOD_QUEUES.size())
+                .forEach(queue -> noteTaken(
+                        phase,
+                        queue,
+                        phase.archive(HeightParts.FLOOD_QUEUES.get(queue)).size()));
     }
 
     /** Returns 1 or 2, which stands for the queue of a tree's turns. */
@@ -111,8 +112,8 @@ final class Flood {
 
     /** A hub's share in another partition links it to that one's accounts, so the offers from it need no message. */
     void receive() {
-        Rows shares = new Rows(TURNS.width());
-        for (Rows turns : phase.inbox(TURNS)) {
+        Rows shares = new Rows(WIDTH);
+        for (Rows turns : phase.inbox(channel)) {
             for (int row = 0; row < turns.size(); row++) {
                 (isOwn(turns, row) ? added.get(queueOf(turns.get(row, TREE))) : shares).addCopy(turns, row);
             }
@@ -120,20 +121,20 @@ final class Flood {
         read(shares);
     }
 
-    /** Takes turns for up to about so many entries of the store, and returns how many that were. */
-    int advance(Superstep step, int entries) {
+    /** Takes turns for up to about so many entries of the store, and returns how many that were. It follows only links from before a time. */
+    int advance(int entries, long joinedBefore) {
         store();
-        Rows own = new Rows(TURNS.width());
+        Rows own = new Rows(WIDTH);
         int left = entries;
         int count = 0;
-        for (int queue = 0; queue < QUEUES.size() && left > 0; queue++) {
-            Archive archive = phase.archive(QUEUES.get(queue));
+        for (int queue = 0; queue < HeightParts.FLOOD_QUEUES.size() && left > 0; queue++) {
+            Archive archive = phase.archive(HeightParts.FLOOD_QUEUES.get(queue));
             int from = takenOf(phase, queue);
             Rows turns = archive.read(from, Math.min(archive.size(), from + Math.ceilDiv(left, FIRST_LIMIT)));
             int row = 0;
             for (; row < turns.size() && left > 0; row++) {
                 left -= (int) turns.get(row, LIMIT);
-                take(step, turns, row, own);
+                take(turns, row, joinedBefore, own);
             }
             noteTaken(phase, queue, from + row);
             count += row;
@@ -144,35 +145,30 @@ final class Flood {
 
     /** Comes last. */
     void store() {
-        for (int queue = 0; queue < QUEUES.size(); queue++) {
+        for (int queue = 0; queue < HeightParts.FLOOD_QUEUES.size(); queue++) {
             if (!added.get(queue).isEmpty()) {
-                phase.archive(QUEUES.get(queue)).append(added.get(queue));
+                phase.archive(HeightParts.FLOOD_QUEUES.get(queue)).append(added.get(queue));
                 added.get(queue).clear();
             }
         }
     }
 
     /** Only the owner knows whether the account is still in the tree, so each turn passes through it. */
-    private void take(Superstep step, Rows turns, int row, Rows own) {
+    private void take(Rows turns, int row, long joinedBefore, Rows own) {
         long account = turns.get(row, ACCOUNT);
         int slot = Keys.addressIndex(account);
         if (!isOwn(turns, row)) {
             turns.set(row, 0, account);
-            step.outbox(TURNS).sendCopy(turns, row);
+            phase.outbox(channel).sendCopy(turns, row);
         } else if (heights.treeOf(slot) == turns.get(row, TREE) && heights.levelOf(slot) < LAST_LEVEL) {
             long next = (heights.levelOf(slot) / Heights.GAP + 1) * Heights.GAP;
             turns.set(row, LEVEL, Math.max(turns.get(row, LEVEL), Math.max(FIRST_LEVEL, next)));
-            turns.set(
-                    row,
-                    BEFORE,
-                    Math.min(
-                            context.window() * context.windowMillis(),
-                            Binding.of(phase).fullSince(slot)));
+            turns.set(row, BEFORE, Math.min(joinedBefore, Binding.of(phase).fullSince(slot)));
             turns.set(row, 0, Keys.address((int) turns.get(row, PART), 0));
             if (turns.get(row, PART) == context.partition()) {
                 own.addCopy(turns, row);
             } else {
-                step.outbox(TURNS).sendCopy(turns, row);
+                phase.outbox(channel).sendCopy(turns, row);
             }
         }
     }
@@ -216,13 +212,13 @@ final class Flood {
     }
 
     private static void noteTaken(LoopPhase phase, int queue, int count) {
-        Archive archive = phase.archive(QUEUES.get(queue));
+        Archive archive = phase.archive(HeightParts.FLOOD_QUEUES.get(queue));
         boolean isDrained = count == archive.size();
         if (isDrained && count > 0) {
             archive.clear();
         }
         if (takenOf(phase, queue) != (isDrained ? 0 : count)) {
-            Table taken = phase.table(TAKEN);
+            Table taken = phase.table(HeightParts.FLOOD_TAKEN);
             taken.set(taken.insert(queue), 1, isDrained ? 0 : count);
         }
     }
@@ -232,7 +228,7 @@ final class Flood {
     }
 
     private static int takenOf(LoopPhase phase, int queue) {
-        TableView taken = phase.table(TAKEN);
+        TableView taken = phase.table(HeightParts.FLOOD_TAKEN);
         int row = taken.find(queue);
         return row == KeyedRows.ABSENT ? 0 : (int) taken.get(row, 1);
     }

@@ -1,10 +1,8 @@
 package dev.windlass.components.contraction.heights;
 
 import dev.windlass.api.Aggregate;
-import dev.windlass.api.ArchiveSpec;
 import dev.windlass.api.Channel;
 import dev.windlass.api.Dataflow;
-import dev.windlass.api.Finish;
 import dev.windlass.api.Headroom;
 import dev.windlass.api.Keys;
 import dev.windlass.api.LoopContext;
@@ -17,14 +15,18 @@ import dev.windlass.components.contraction.stages.Variables;
 import dev.windlass.components.contraction.store.Binding;
 import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.ForestPhase;
+import dev.windlass.components.contraction.store.Generation;
+import dev.windlass.components.contraction.store.HeightParts;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /**
- * The part of a pass that writes {@link Heights} and {@link Plantings}, and runs the {@link Flood}. In each superstep it {@linkplain #receive
+ * The part of a pass that writes one forest's {@link Heights} and {@link Plantings}, and runs the {@link Flood}. In each superstep it {@linkplain #receive
  * receives} before any {@link Proof} runs, and {@linkplain #send sends} after.
  *
  * <p>Its messages never outlive their pass. So all offers of one path are stored together or not at all, even if the search that
@@ -41,17 +43,22 @@ public final class HeightKeeper {
 
     private static final long CHECKED = -1;
 
-    private static final Channel OFFERS =
-            Channel.byAddress("height-offers", TIME + 1).asTrailing();
+    private static final int NEWS_WIDTH = HeightParts.UNSENT_NEWS.width();
 
-    /** A root, a kind of {@link News}, and that kind's fields. */
-    private static final Channel NEWS = Channel.byAddress("tree-news", 5).asTrailing();
+    /**
+     * What the keepers of one forest tell each other.
+     *
+     * @param news has a root, a kind of {@link News}, and that kind's fields
+     * @param state has the bits below from any partition
+     */
+    private record Wires(Channel offers, Channel news, Aggregate state) {}
 
-    /** The news that the finish of a pass could not send or act on. The next pass sends it. */
-    private static final ArchiveSpec UNSENT = new ArchiveSpec("unsent-tree-news", NEWS.width());
-
-    /** Has the bits below from any partition. */
-    private static final Aggregate STATE = new Aggregate("height-state", 0, (left, right) -> left | right);
+    private static final Map<Generation, Wires> WIRES = Generation.forEach(
+            "heights",
+            name -> new Wires(
+                    Channel.byAddress(name + "/offers", TIME + 1).asTrailing(),
+                    Channel.byAddress(name + "/news", NEWS_WIDTH).asTrailing(),
+                    new Aggregate(name + "/state", 0, (left, right) -> left | right)));
 
     /** One for each queue of the flood. */
     private static final long IS_FLOODING = 3;
@@ -75,6 +82,17 @@ public final class HeightKeeper {
     private static final int DISK_BYTES_PER_WRITE = 64;
     private static final int MEMORY_BYTES_PER_ROW = 8;
 
+    /**
+     * What a superstep allows a flood.
+     *
+     * @param mayFlood false while a {@link Proof} needs the heights to stand still, or there is no time
+     * @param isWanted whether a proof waits for heights
+     * @param joinedBefore the time before which the forest has all stored links
+     */
+    public record Allowance(boolean mayFlood, boolean isWanted, long joinedBefore) {
+        public static final Allowance NONE = new Allowance(false, false, 0);
+    }
+
     private enum Count {
         /** In this pass. */
         WRITES
@@ -96,44 +114,47 @@ public final class HeightKeeper {
     }
 
     private final LoopContext context;
+    private final Wires wires;
     private final int sliceEntries;
     private final Variables<Count> counts;
 
     // These are empty between two supersteps.
-    private final Rows offers = new Rows(OFFERS.width());
-    private final Rows news = new Rows(NEWS.width());
+    private final Rows offers = new Rows(TIME + 1);
+    private final Rows news = new Rows(NEWS_WIDTH);
     private final Rows lowered = new Rows(1);
     private final Set<Integer> changedRoots = new TreeSet<>();
     private final Set<List<Long>> overruns = new HashSet<>();
     private long stateOfAll;
 
     /** A flood reads about {@code sliceEntries} entries of the link store in each partition and superstep. */
-    public HeightKeeper(LoopContext context, int sliceEntries) {
+    public HeightKeeper(LoopContext context, Generation forest, int sliceEntries) {
         this.context = context;
+        wires = Objects.requireNonNull(WIRES.get(forest));
         this.sliceEntries = sliceEntries;
-        counts = new Variables<>(context, "height-counts");
+        counts = new Variables<>(context, "height-counts " + forest);
     }
 
     public static void declareIn(Dataflow flow) {
-        flow.declare(Heights.ROWS, Heights.CODES, Plantings.TABLE, OFFERS, NEWS, UNSENT, STATE);
+        WIRES.values().forEach(wires -> flow.declare(wires.offers, wires.news, wires.state));
         Flood.declareIn(flow);
     }
 
     static void dropUnsent(LoopPhase phase) {
-        if (phase.archive(UNSENT).size() > 0) {
-            phase.archive(UNSENT).clear();
+        if (phase.archive(HeightParts.UNSENT_NEWS).size() > 0) {
+            phase.archive(HeightParts.UNSENT_NEWS).clear();
         }
     }
 
-    public void receive(Superstep step) {
+    public void receive(ForestPhase step) {
         // Nothing is known at the entry, so it assumes that there is work.
-        stateOfAll = step.number() == 0 ? IS_SENDING | IS_FLOODING : step.aggregated(STATE);
-        if (step.number() == 0 && step.archive(UNSENT).size() > 0) {
-            Rows unsent = step.archive(UNSENT).read(0, step.archive(UNSENT).size());
+        stateOfAll = step.number() == 0 ? IS_SENDING | IS_FLOODING : step.aggregated(wires.state);
+        if (step.number() == 0 && step.archive(HeightParts.UNSENT_NEWS).size() > 0) {
+            Rows unsent = step.archive(HeightParts.UNSENT_NEWS)
+                    .read(0, step.archive(HeightParts.UNSENT_NEWS).size());
             news.addRange(unsent, 0, unsent.size());
             dropUnsent(step);
         }
-        for (Rows batch : step.inbox(NEWS)) {
+        for (Rows batch : step.inbox(wires.news)) {
             for (int row = 0; row < batch.size(); row++) {
                 actOn(step, batch, row);
             }
@@ -141,26 +162,21 @@ public final class HeightKeeper {
         takeOffers(step);
     }
 
-    /**
-     * Returns whether this partition has a flood to go on with.
-     *
-     * @param mayFlood false while a {@link Proof} needs the heights to stand still
-     * @param isWanted whether a proof waits for heights
-     */
-    public boolean send(Superstep step, boolean mayFlood, boolean isWanted) {
+    /** Returns whether this partition has a flood to go on with. */
+    public boolean send(ForestPhase step, Allowance allowance) {
         Heights heights = new Heights(step, context.partition());
         int missing = step.table(Forest.ACCOUNTS).size() - heights.size();
         boolean lacksRows = missing > ROWS_PER_ENTRY * sliceEntries;
         counts.add(Count.WRITES, lowered.size());
         Headroom room = step.headroom();
-        boolean floods = mayFlood
+        boolean floods = allowance.mayFlood
                 && counts.get(Count.WRITES)
                         <= Math.min(room.heapBytes() / HEAP_BYTES_PER_WRITE, room.diskBytes() / DISK_BYTES_PER_WRITE);
         int entries = room.spareSupersteps() > 0 ? sliceEntries : Math.ceilDiv(sliceEntries, SMALLER_IF_LATE);
         // A write adds all rows up to its own, which must not be millions at once.
         boolean grows = floods
                 && lacksRows
-                && (isWanted || heights.size() > 0)
+                && (allowance.isWanted || heights.size() > 0)
                 && (long) missing * MEMORY_BYTES_PER_ROW <= room.memoryBytes();
         if (grows) {
             heights.growTo(heights.size() + ROWS_PER_ENTRY * entries);
@@ -170,35 +186,36 @@ public final class HeightKeeper {
         long queues = Flood.waiting(step) | (grows ? IS_FLOODING : 0);
         if (floods && Flood.waiting(step) != 0) {
             Flood flood = new Flood(step, context, heights, offers::add);
-            turns = flood.advance(step, entries);
+            turns = flood.advance(entries, allowance.joinedBefore);
             flood.store();
         }
         boolean isSending = turns > 0 || !offers.isEmpty() || !news.isEmpty();
         step.contribute(
-                STATE,
+                wires.state,
                 (isSending ? IS_SENDING : 0)
                         | queues
                         | (lacksRows ? LACKS_ROWS : 0)
                         | (grows || turns >= MANY_TURNS || (queues != 0 && !floods) ? IS_WORKING_HARD : 0));
-        flush(offers, step.outbox(OFFERS));
-        flush(news, step.outbox(NEWS));
+        flush(offers, step.outbox(wires.offers));
+        flush(news, step.outbox(wires.news));
         lowered.clear();
         overruns.clear();
         changedRoots.clear();
         return floods && queues != 0;
     }
 
-    public void finish(Finish finish) {
+    public void finish(ForestPhase finish) {
         takeOffers(finish);
-        finish.inbox(NEWS).forEach(batch -> news.addRange(batch, 0, batch.size()));
+        finish.inbox(wires.news).forEach(batch -> news.addRange(batch, 0, batch.size()));
         if (!news.isEmpty()) {
-            finish.archive(UNSENT).append(news);
+            finish.archive(HeightParts.UNSENT_NEWS).append(news);
         }
     }
 
     /** Tells whether this partition wants further passes for a flood. */
     public static boolean hasWork(LoopPhase phase) {
-        return Flood.waiting(phase) != 0 || phase.archive(UNSENT).size() > 0;
+        return Flood.waiting(phase) != 0
+                || phase.archive(HeightParts.UNSENT_NEWS).size() > 0;
     }
 
     /** Offers one step of a path, whose link is known to bind. */
@@ -248,7 +265,7 @@ public final class HeightKeeper {
         long tree = batch.get(row, 2);
         switch (News.ALL.get((int) batch.get(row, 1))) {
             case PLANT -> {
-                TableView nodes = ForestPhase.nodes(ForestPhase.live(step, context.window()));
+                TableView nodes = ForestPhase.nodes(step);
                 int root = Keys.addressIndex(batch.get(row, 0));
                 long anchor = batch.get(row, 3);
                 if ((stateOfAll & LACKS_ROWS) == 0
@@ -269,10 +286,10 @@ public final class HeightKeeper {
         }
     }
 
-    private void takeOffers(LoopPhase phase) {
+    private void takeOffers(ForestPhase phase) {
         Heights heights = new Heights(phase, context.partition());
         Binding binding = Binding.of(phase);
-        Rows local = new Rows(OFFERS.width());
+        Rows local = new Rows(TIME + 1);
         Flood flood = new Flood(phase, context, heights, local::add);
         flood.receive();
         Consumer<Rows> take = batch -> {
@@ -283,7 +300,7 @@ public final class HeightKeeper {
             }
         };
         take.accept(local);
-        phase.inbox(OFFERS).forEach(take);
+        phase.inbox(wires.offers).forEach(take);
         flood.store();
     }
 

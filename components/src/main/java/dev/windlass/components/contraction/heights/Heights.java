@@ -3,7 +3,7 @@ package dev.windlass.components.contraction.heights;
 import dev.windlass.api.Keys;
 import dev.windlass.api.LoopPhase;
 import dev.windlass.api.Table;
-import dev.windlass.api.TableSpec;
+import dev.windlass.components.contraction.store.HeightParts;
 
 /**
  * One partition's table of heights. It is valid for one call of a loop. An account's row has a {@link Tree}, a level in that tree, and the
@@ -18,21 +18,9 @@ import dev.windlass.api.TableSpec;
 public final class Heights {
     static final int LEVEL_BITS = 20;
     static final long LEVELS = 1L << LEVEL_BITS;
-    static final int CODE_BITS = 10;
-    static final int SLOT_BITS = 28;
-    static final int ADDRESS_BITS = Short.SIZE + SLOT_BITS;
 
     /** A flood leaves this much room between a level and the next, for the paths that are stored later. */
     static final long GAP = 64;
-
-    /** By slot: a tree, its code or 0, and then the level above the {@linkplain #shorten short address} of the down. */
-    static final TableSpec ROWS = new TableSpec("heights", 3)
-            .startingEmpty()
-            .packedBy(HeightPacking::new)
-            .numbered();
-
-    /** By code: its tree, and how many rows have it. A code is free again once none has. Code 0 is not used. */
-    static final TableSpec CODES = new TableSpec("tree-codes", 3).startingEmpty();
 
     private static final int TREE = 1;
     private static final int PLACE = 2;
@@ -52,28 +40,19 @@ public final class Heights {
 
     Heights(LoopPhase phase, int partition) {
         this.partition = partition;
-        rows = phase.table(ROWS);
-        codes = phase.table(CODES);
+        rows = phase.table(HeightParts.ROWS);
+        codes = phase.table(HeightParts.CODES);
     }
 
-    /** Forgets all trees. That is needed once links have been removed without a {@link Proof}, or the rings have got other roots. */
+    /** Forgets all trees of a forest that is built anew. */
     public static void dropAll(LoopPhase phase) {
-        Table codes = phase.table(CODES);
+        Table codes = phase.table(HeightParts.CODES);
         for (int code = 0; code < codes.size(); code++) {
             codes.set(code, TREE, Tree.NONE);
         }
         new Plantings(phase).dropAll();
         Flood.dropAll(phase);
         HeightKeeper.dropUnsent(phase);
-    }
-
-    /** Returns an account's address in {@link #ADDRESS_BITS}. */
-    static long shorten(long account) {
-        return (long) Keys.addressPartition(account) << SLOT_BITS | Keys.addressIndex(account);
-    }
-
-    static long lengthen(long packed) {
-        return Keys.address(Short.toUnsignedInt((short) (packed >>> SLOT_BITS)), (int) packed & ((1 << SLOT_BITS) - 1));
     }
 
     long treeOf(int slot) {
@@ -83,11 +62,11 @@ public final class Heights {
 
     /** Like {@link #downOf}, it means nothing for an account without a tree. */
     long levelOf(int slot) {
-        return slot < rows.size() ? rows.get(slot, PLACE) >>> ADDRESS_BITS : 0;
+        return slot < rows.size() ? rows.get(slot, PLACE) >>> HeightParts.ADDRESS_BITS : 0;
     }
 
     long downOf(int slot) {
-        return lengthen(rows.get(slot, PLACE));
+        return HeightParts.lengthen(rows.get(slot, PLACE));
     }
 
     long heightIn(Trees trees, int slot) {
@@ -114,7 +93,7 @@ public final class Heights {
             stored = codeOf(tree);
             count(stored, 1);
         }
-        rows.setPair(slot, TREE, stored, level << ADDRESS_BITS | shorten(down));
+        rows.setPair(slot, TREE, stored, level << HeightParts.ADDRESS_BITS | HeightParts.shorten(down));
         return true;
     }
 
@@ -136,7 +115,7 @@ public final class Heights {
     }
 
     private static boolean isCode(long stored) {
-        return stored != Tree.NONE && stored < 1 << CODE_BITS;
+        return stored != Tree.NONE && stored < 1 << HeightParts.CODE_BITS;
     }
 
     private void count(long stored, long change) {

@@ -4,7 +4,7 @@ import dev.windlass.api.KeyedRows;
 import dev.windlass.api.Keys;
 import dev.windlass.api.LoopPhase;
 import dev.windlass.api.Table;
-import dev.windlass.api.TableSpec;
+import dev.windlass.components.contraction.store.HeightParts;
 
 /**
  * Says which {@link Trees} count in the ring of each of one partition's roots. It is valid for one call of a loop.
@@ -24,16 +24,13 @@ final class Plantings {
     /** How many ends of removed links the current tree has had. */
     private static final int WEAR = 6;
 
-    /** A root's node, and the fields above. */
-    static final TableSpec TABLE = new TableSpec("plantings", WEAR + 1).startingEmpty();
-
     /** With three links to two accounts, that is when a sixth of the links have gone. */
     private static final int ACCOUNTS_PER_WORN_END = 2;
 
     private final Table rows;
 
     Plantings(LoopPhase phase) {
-        rows = phase.table(TABLE);
+        rows = phase.table(HeightParts.PLANTINGS);
     }
 
     Trees treesOf(int root) {

@@ -4,6 +4,7 @@ import dev.windlass.api.KeyedRows;
 import dev.windlass.api.Keys;
 import dev.windlass.api.LoopContext;
 import dev.windlass.api.Rows;
+import dev.windlass.components.contraction.store.HeightParts;
 import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -13,7 +14,7 @@ final class Visits {
     static final int NONE = -1;
 
     /** A search's number shares a long with an address. */
-    static final int MOST_SEARCHES = 1 << (Long.SIZE - 1 - Heights.ADDRESS_BITS);
+    static final int MOST_SEARCHES = 1 << (Long.SIZE - 1 - HeightParts.ADDRESS_BITS);
 
     // The fields of a visit, after its search and account.
     private static final int FROM = 1;
@@ -135,7 +136,7 @@ final class Visits {
                 visit != NONE;
                 visit = (int) visits.get(visit, EARLIER_VISIT)) {
             if (visits.get(visit, REACHED) != 0) {
-                action.accept(Heights.lengthen(visits.get(visit, 0)));
+                action.accept(HeightParts.lengthen(visits.get(visit, 0)));
             }
         }
     }
@@ -151,7 +152,7 @@ final class Visits {
     }
 
     private static long keyOf(int search, long account) {
-        return (long) search << Heights.ADDRESS_BITS | Heights.shorten(account);
+        return (long) search << HeightParts.ADDRESS_BITS | HeightParts.shorten(account);
     }
 
     private int visit(int search, long account) {

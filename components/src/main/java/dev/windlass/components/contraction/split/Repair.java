@@ -203,7 +203,7 @@ public final class Repair {
     private final RepairLog log;
     private final Rows links;
     private final Variables<Term> terms;
-    private final @Nullable HeightKeeper heights;
+    private final @Nullable Supplier<HeightKeeper> heights;
 
     /** {@code context} is of the window in which the repair began, and {@code window} is the running one. */
     public Repair(LoopContext context, long window, Effort effort, boolean isLive) {
@@ -211,7 +211,8 @@ public final class Repair {
     }
 
     /** With the pass's keeper of {@code heights}, a {@link HeightSurvey} takes the place of the referees. */
-    public Repair(LoopContext context, long window, Effort effort, boolean isLive, @Nullable HeightKeeper heights) {
+    public Repair(
+            LoopContext context, long window, Effort effort, boolean isLive, @Nullable Supplier<HeightKeeper> heights) {
         this.heights = heights;
         this.context = context;
         this.window = window;
@@ -315,7 +316,7 @@ public final class Repair {
     /** {@code rejoining} makes the loop that joins the {@link #links}. */
     public Loop loopOf(Stage stage, LoopContext own, Supplier<Loop> rejoining) {
         if (heights != null && stage.compareTo(Stage.RECHECK) <= 0) {
-            return log.counting(stage, new HeightSurvey(context, this, heights).loopOf(stage));
+            return log.counting(stage, new HeightSurvey(context, this, heights.get()).loopOf(stage));
         }
         Loop loop = switch (stage) {
             case SURVEY -> new Survey(context, this).firstHeat();
@@ -335,7 +336,7 @@ public final class Repair {
 
     /** Tells whether a search waits for a flood of heights. It is the same in all partitions. */
     public boolean waitsForHeights() {
-        return heights != null && new HeightSurvey(context, this, heights).isWaiting();
+        return heights != null && new HeightSurvey(context, this, heights.get()).isWaiting();
     }
 
     public long signals() {
@@ -543,7 +544,7 @@ public final class Repair {
     private void takeEffect(ForestPhase forest) {
         int[] bypassed = bypasses.store(forest);
         if (heights != null) {
-            new HeightSurvey(context, this, heights).takeEffect(forest);
+            new HeightSurvey(context, this, heights.get()).takeEffect(forest);
         }
         if (isLive) {
             Retractions.apply(forest, to());

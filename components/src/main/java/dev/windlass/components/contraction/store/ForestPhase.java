@@ -154,6 +154,10 @@ public final class ForestPhase extends ForwardingPhase {
         return type.cast(memos.kept.computeIfAbsent(Map.entry(generation, type), _ -> create.get()));
     }
 
+    public Generation generation() {
+        return generation;
+    }
+
     Era era() {
         return era;
     }

@@ -5,8 +5,10 @@ import dev.windlass.api.Dataflow;
 import dev.windlass.api.RowLimit;
 import dev.windlass.api.TableSpec;
 import dev.windlass.api.TableView;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -19,26 +21,35 @@ public enum Generation {
     SECOND(Register.EXTRA_1, Register.LISTED_1, Register.GONE_1);
 
     /** What each has of its own. The second's accounts are keyed by their slots in the first's, which has the ids. */
-    public static final List<TableSpec> TABLES =
-            List.of(Forest.ACCOUNTS, Nodes.EXTRA, SizeIndex.SIZES, MainParts.TAKEOVERS, Forest.TAG_COUNTS);
+    public static final List<TableSpec> TABLES = Stream.concat(
+                    Stream.of(Forest.ACCOUNTS, Nodes.EXTRA, SizeIndex.SIZES, MainParts.TAKEOVERS, Forest.TAG_COUNTS),
+                    HeightParts.TABLES.stream())
+            .toList();
 
-    public static final List<ArchiveSpec> ARCHIVES = List.of(
-            Joins.ARCHIVE,
-            OldHooks.ARCHIVE,
-            MergeLog.GROUPS,
-            MergeLog.FORMER_RINGS,
-            SizeIndex.ENTRIES,
-            SizeList.GAPS,
-            Bypasses.ARCHIVE,
-            Pieces.EARLY_PIECES,
-            Pieces.EARLY_HEIRS);
+    public static final List<ArchiveSpec> ARCHIVES = Stream.concat(
+                    Stream.of(
+                            Joins.ARCHIVE,
+                            OldHooks.ARCHIVE,
+                            MergeLog.GROUPS,
+                            MergeLog.FORMER_RINGS,
+                            SizeIndex.ENTRIES,
+                            SizeList.GAPS,
+                            Bypasses.ARCHIVE,
+                            Pieces.EARLY_PIECES,
+                            Pieces.EARLY_HEIRS),
+                    HeightParts.ARCHIVES.stream())
+            .toList();
 
     private static final String SUFFIX = "-second";
     private static final Map<String, TableSpec> SECOND_TABLES = TABLES.stream()
             .collect(Collectors.toMap(
                     TableSpec::name,
                     spec -> new TableSpec(
-                            spec.name() + SUFFIX, spec.width(), true, spec.packing(), spec.equals(Forest.ACCOUNTS))));
+                            spec.name() + SUFFIX,
+                            spec.width(),
+                            true,
+                            spec.packing(),
+                            spec.isNumbered() || spec.equals(Forest.ACCOUNTS))));
     private static final Map<String, ArchiveSpec> SECOND_ARCHIVES = ARCHIVES.stream()
             .collect(Collectors.toMap(ArchiveSpec::name, spec -> new ArchiveSpec(spec.name() + SUFFIX, spec.width())));
 
@@ -56,10 +67,17 @@ public enum Generation {
     public static void declareIn(Dataflow flow) {
         flow.declare(Register.TABLE, Nodes.EXTRA, Pieces.PIECES, Pieces.HEIRS, Bypasses.ARCHIVE);
         flow.declare(SizeList.GAPS, Pieces.EARLY_PIECES, Pieces.EARLY_HEIRS);
+        HeightParts.TABLES.forEach(flow::declare);
+        HeightParts.ARCHIVES.forEach(flow::declare);
         TABLES.forEach(spec -> flow.declare(SECOND.own(spec)));
         ARCHIVES.forEach(spec -> flow.declare(SECOND.own(spec)));
         Stream.of(MergeLog.GROUPS, SizeIndex.ENTRIES)
                 .forEach(spec -> flow.declare(new RowLimit(SECOND.own(spec).name(), Forest.MAX_REFERENCE)));
+    }
+
+    /** Returns something for each, which is made from a name that differs between them. */
+    public static <T> Map<Generation, T> forEach(String name, Function<String, T> create) {
+        return new EnumMap<>(Map.of(FIRST, create.apply(name), SECOND, create.apply(name + SUFFIX)));
     }
 
     static Generation live(TableView registers) {

@@ -12,6 +12,8 @@ import dev.windlass.api.Rows;
 import dev.windlass.api.TableView;
 import dev.windlass.components.common.AccountLayout;
 import dev.windlass.components.contraction.store.Forest;
+import dev.windlass.components.contraction.store.ForestView;
+import dev.windlass.components.contraction.store.HeightParts;
 import dev.windlass.components.link.AccountId;
 import dev.windlass.components.link.Link;
 import java.util.HashMap;
@@ -34,7 +36,7 @@ public final class StoredHeights {
     /** Returns a job that can also answer these questions. */
     public static Job around(Job job) {
         return flow -> {
-            flow.declare(ROWS, COUNTING);
+            ForestView.declare(flow, ROWS, COUNTING);
             job.define(flow);
         };
     }
@@ -81,22 +83,22 @@ public final class StoredHeights {
     }
 
     private static Rows rows(Rows request, PartitionView state) {
-        TableView stored = state.table(Heights.ROWS);
-        TableView codes = state.table(Heights.CODES);
+        TableView stored = state.table(HeightParts.ROWS);
+        TableView codes = state.table(HeightParts.CODES);
         Rows answer = new Rows(5);
         for (int slot = 0; slot < stored.size(); slot++) {
             int row = AccountLayout.addKey(state.table(Forest.ACCOUNTS), slot, answer);
             long tree = stored.get(slot, 1);
             answer.set(row, 1, Keys.address(state.partition(), slot));
             answer.set(row, 2, tree != Tree.NONE && tree < codes.size() ? codes.get((int) tree, 1) : tree);
-            answer.set(row, 3, stored.get(slot, 2) >>> Heights.ADDRESS_BITS);
-            answer.set(row, 4, Heights.lengthen(stored.get(slot, 2)));
+            answer.set(row, 3, stored.get(slot, 2) >>> HeightParts.ADDRESS_BITS);
+            answer.set(row, 4, HeightParts.lengthen(stored.get(slot, 2)));
         }
         return answer;
     }
 
     private static Rows counting(Rows request, PartitionView state) {
-        TableView plantings = state.table(Plantings.TABLE);
+        TableView plantings = state.table(HeightParts.PLANTINGS);
         Rows answer = new Rows(1);
         for (int row = 0; row < plantings.size(); row++) {
             answer.add(plantings.get(row, 1));

@@ -1,9 +1,9 @@
-package dev.windlass.components.contraction.heights;
+package dev.windlass.components.contraction.store;
 
 import dev.windlass.api.Keys;
 import dev.windlass.api.RowPacking;
 
-/** Keeps a row of {@link Heights} that has a code in one long: the level, the down's partition and slot, and the code. */
+/** Keeps a row of heights that has a code in one long: the level, the down's partition and slot, and the code. */
 final class HeightPacking implements RowPacking {
     /** A flood stays within these, and the slot gets the bits that are left. */
     private static final int LEVEL_BITS = 17;
@@ -13,28 +13,28 @@ final class HeightPacking implements RowPacking {
 
     HeightPacking(int partitions) {
         partitionBits = Integer.SIZE - Integer.numberOfLeadingZeros(partitions - 1);
-        slotBits = Math.min(Heights.SLOT_BITS, Long.SIZE - 1 - Heights.CODE_BITS - LEVEL_BITS - partitionBits);
+        slotBits = Math.min(HeightParts.SLOT_BITS, Long.SIZE - 1 - HeightParts.CODE_BITS - LEVEL_BITS - partitionBits);
     }
 
     @Override
     public long pack(long code, long place) {
-        long down = Heights.lengthen(place);
-        long level = place >>> Heights.ADDRESS_BITS;
+        long down = HeightParts.lengthen(place);
+        long level = place >>> HeightParts.ADDRESS_BITS;
         long address = (long) Keys.addressPartition(down) << slotBits | Keys.addressIndex(down);
-        long packed = (level << (partitionBits + slotBits) | address) << Heights.CODE_BITS | code;
+        long packed = (level << (partitionBits + slotBits) | address) << HeightParts.CODE_BITS | code;
         return packed >= 0 && first(packed) == code && second(packed) == place ? packed : NO_FIT;
     }
 
     @Override
     public long first(long packed) {
-        return lowBits(packed, Heights.CODE_BITS);
+        return lowBits(packed, HeightParts.CODE_BITS);
     }
 
     @Override
     public long second(long packed) {
-        long place = packed >>> Heights.CODE_BITS;
+        long place = packed >>> HeightParts.CODE_BITS;
         long down = Keys.address((int) lowBits(place >>> slotBits, partitionBits), (int) lowBits(place, slotBits));
-        return (place >>> (partitionBits + slotBits)) << Heights.ADDRESS_BITS | Heights.shorten(down);
+        return (place >>> (partitionBits + slotBits)) << HeightParts.ADDRESS_BITS | HeightParts.shorten(down);
     }
 
     private static long lowBits(long value, int count) {

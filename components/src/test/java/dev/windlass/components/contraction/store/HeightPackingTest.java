@@ -1,4 +1,4 @@
-package dev.windlass.components.contraction.heights;
+package dev.windlass.components.contraction.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,7 +15,8 @@ class HeightPackingTest {
     @ValueSource(ints = {1, 24, 400, 1_024})
     void aFloodedRowOfALargeTreeFitsAtTheLargestSize(int partitions) {
         HeightPacking packing = new HeightPacking(partitions);
-        long place = 65_600L << Heights.ADDRESS_BITS | Heights.shorten(Keys.address(partitions - 1, 50_000_000));
+        long place =
+                65_600L << HeightParts.ADDRESS_BITS | HeightParts.shorten(Keys.address(partitions - 1, 50_000_000));
 
         long packed = packing.pack(1_023, place);
 

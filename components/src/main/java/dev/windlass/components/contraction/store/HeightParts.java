@@ -1,0 +1,49 @@
+package dev.windlass.components.contraction.store;
+
+import dev.windlass.api.ArchiveSpec;
+import dev.windlass.api.Keys;
+import dev.windlass.api.TableSpec;
+import java.util.List;
+
+/** Where each {@link Generation} keeps its heights. The package {@code heights} says what they mean. All start empty. */
+public final class HeightParts {
+    public static final int CODE_BITS = 10;
+    public static final int SLOT_BITS = 28;
+    public static final int ADDRESS_BITS = Short.SIZE + SLOT_BITS;
+
+    /** By slot: a tree, its code or 0, and then the level above the {@linkplain #shorten short address} of the down. */
+    public static final TableSpec ROWS = new TableSpec("heights", 3)
+            .startingEmpty()
+            .packedBy(HeightPacking::new)
+            .numbered();
+
+    /** By code: its tree, and how many rows have it. A code is free again once none has. Code 0 is not used. */
+    public static final TableSpec CODES = new TableSpec("tree-codes", 3).startingEmpty();
+
+    /** By a root's node: the trees that count in its ring. */
+    public static final TableSpec PLANTINGS = new TableSpec("plantings", 7).startingEmpty();
+
+    /** The turns that floods have left. A small ring does not wait behind a giant. */
+    public static final List<ArchiveSpec> FLOOD_QUEUES =
+            List.of(new ArchiveSpec("flood-of-small-rings", 8), new ArchiveSpec("flood-of-large-rings", 8));
+
+    /** By the number of such a queue, how many of its turns have been taken. */
+    public static final TableSpec FLOOD_TAKEN = new TableSpec("flood-taken", 2).startingEmpty();
+
+    /** The news for roots that the finish of a pass could not send or act on. The next pass sends it. */
+    public static final ArchiveSpec UNSENT_NEWS = new ArchiveSpec("unsent-tree-news", 5);
+
+    static final List<TableSpec> TABLES = List.of(ROWS, CODES, PLANTINGS, FLOOD_TAKEN);
+    static final List<ArchiveSpec> ARCHIVES = List.of(FLOOD_QUEUES.getFirst(), FLOOD_QUEUES.getLast(), UNSENT_NEWS);
+
+    private HeightParts() {}
+
+    /** Returns an account's address in {@link #ADDRESS_BITS}. */
+    public static long shorten(long account) {
+        return (long) Keys.addressPartition(account) << SLOT_BITS | Keys.addressIndex(account);
+    }
+
+    public static long lengthen(long packed) {
+        return Keys.address(Short.toUnsignedInt((short) (packed >>> SLOT_BITS)), (int) packed & ((1 << SLOT_BITS) - 1));
+    }
+}
