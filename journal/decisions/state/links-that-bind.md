@@ -58,7 +58,7 @@ Three oracles share no code with the job: `BindingOracle` for `MixedRunTest` and
 | Run | Outcome |
 |---|---|
 | `MixedRunTest`, 500 seeds with caps, retractions, shared passes and lost heaps | Two found [a fault in comparing forests](../../bugs/state/a-search-climbed-into-an-ended-ring.md). |
-| The same, 92 seeds, once histories were checked for their `formed_window` | Seed 58 fails that check, and is open. An account lost its only link and got another in one window, and counts as new there. The check allows that only if the account itself was retracted. |
+| The same, 92 seeds, once histories were checked for their `formed_window` | Seed 58 failed that check, for [a reason that has nothing to do with caps](../../bugs/reads/formed-window-of-a-returning-account.md). |
 | `scripts/simulate --caps 1 500` | No wrong answer. Seeds 16 and 163 miss `MAKES_PROGRESS`. |
 | `check local mixed --retract --bind-kinds ,card,device --cap card:=4 --cap '*=12' --restore-onto 3` | Passed: 13 faults, 6 million links, 22 retractions, about 70,000 full ids and 10,636 reads. |
 | The same with `--cap '*=3'` alone, expiry and no restore | Passed: 5 faults, 1.6 million links and 7,419 reads. The machine was overloaded, and the median lag was a minute. |

@@ -8,6 +8,8 @@ import dev.windlass.components.read.RingReader.Merge;
 import dev.windlass.engine.local.LocalRunner;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** After a retraction, each figure of a history is right or null. */
 class HistoryFiguresTest {
@@ -61,6 +63,29 @@ class HistoryFiguresTest {
             run.close(1);
 
             assertThat(historyOf(run, 1).formedWindow()).isEqualTo(back);
+        }
+    }
+
+    /** The ids decide which of the two accounts becomes the root. */
+    @ParameterizedTest
+    @ValueSource(longs = {10, 11, 12, 13, 14, 15})
+    void anAccountThatLosesItsOnlyLinkAndGetsAnotherInOneWindowIsNotNewThere(long account) {
+        try (RetractingRun run = start()) {
+            run.link(account, 1);
+            run.close(1);
+            // Once it has been retracted, it exists only as long as it has a link.
+            retract(run, account);
+            run.link(account, 2);
+            run.retractPair(AccountId.of(account), AccountId.of(2), null);
+            run.close(1);
+            assertThat(run.hasPending()).isTrue();
+            run.link(account + 100, account);
+            run.close(1);
+            assertThat(run.hasPending()).isFalse();
+
+            History history = historyOf(run, account);
+            assertThat(history.formedWindow()).isNull();
+            assertThat(history.merges()).extracting(Merge::label).containsExactly(AccountId.of(account + 100));
         }
     }
 

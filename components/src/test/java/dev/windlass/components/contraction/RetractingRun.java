@@ -219,15 +219,6 @@ final class RetractingRun implements AutoCloseable {
                 .clear();
     }
 
-    /** Tells whether a retraction of an account took effect in a window. */
-    boolean isRetractedIn(int window, AccountId account) {
-        return sent.stream()
-                .anyMatch(each -> each.accounts.contains(account)
-                        && each.id.window() <= window
-                        && isApplied(each, window)
-                        && (each.id.window() == window || !isApplied(each, window - 1)));
-    }
-
     boolean hasPending() {
         return !sent.stream().allMatch(each -> isApplied(each, window() - 1));
     }

@@ -188,23 +188,28 @@ record SplitChecks(RingReader reader, RetractingRun.Truth before, RetractingRun.
                 .isLessThan(members.size());
     }
 
-    /** A ring can only have formed in a window in which one of its members was new, and that member has been there ever since. */
+    /** A ring can only have formed in a window in which one of its members was new, and met only others that were. */
     private void assertFormedWindow(List<AccountId> members, RetractingRun run, int window) {
         Long formed = reader.history(members.getFirst(), 1).orElseThrow().formedWindow();
-        if (formed != null) {
-            assertThat(members.stream().map(member -> firstWindowOfStay(member, run, window, formed)))
-                    .as("the windows in which the members of %s were new", members)
-                    .contains(formed);
+        if (formed == null) {
+            return;
         }
+        Set<AccountId> older = run.truth(formed.intValue() - 1).rings().keySet();
+        Set<AccountId> metOlder = now.links().stream()
+                .filter(link -> link.time() / RetractingRun.WINDOW_MILLIS == formed)
+                .filter(link -> older.contains(link.src()) || older.contains(link.dst()))
+                .flatMap(link -> Stream.of(link.src(), link.dst()))
+                .collect(Collectors.toSet());
+        assertThat(members.stream()
+                        .filter(member -> !metOlder.contains(member))
+                        .map(member -> firstWindowOfStay(member, run, window)))
+                .as("the windows in which the members of %s were new", members)
+                .contains(formed);
     }
 
-    /** An account that is retracted and named again in one window may count as new there. */
-    private static long firstWindowOfStay(AccountId account, RetractingRun run, int window, long formed) {
+    private static long firstWindowOfStay(AccountId account, RetractingRun run, int window) {
         int first = window;
         while (run.truth(first - 1).rings().containsKey(account)) {
-            if (formed == first && run.isRetractedIn(first, account)) {
-                break;
-            }
             first--;
         }
         return first;

@@ -15,6 +15,16 @@ public record Era(long window, int round) {
         return 2 * window + 1;
     }
 
+    /** Returns the number of the era in which a window's repair joins links anew. */
+    static long ofRepair(long window) {
+        return of(window) - 1;
+    }
+
+    /** Tells whether a {@link #moment} is that of a window's own links. */
+    static boolean isOfOwnLinks(long moment) {
+        return moment > REBUILT && !isAnew(moment);
+    }
+
     public static long windowOf(long number) {
         return number / 2;
     }
@@ -29,7 +39,7 @@ public record Era(long window, int round) {
 
     /** Orders eras. All rounds of a rebuild have the same. */
     public long number() {
-        return of(window) - (isAnew() ? 1 : 0);
+        return isAnew() ? ofRepair(window) : of(window);
     }
 
     /** Like {@link #number}, but it orders the rounds of a rebuild too, and is negative for those. */

@@ -7,6 +7,7 @@ import dev.windlass.api.Table;
 
 /** {@link Nodes} for writing. It is valid for one call of a loop. */
 public final class NodeTable extends Nodes implements Table {
+    private final LoopPhase stored;
     private final Table ids;
     private final Table values;
     private final Table extra;
@@ -16,6 +17,7 @@ public final class NodeTable extends Nodes implements Table {
 
     NodeTable(LoopPhase stored, Generation generation, long moment) {
         super(stored::table, generation);
+        this.stored = stored;
         this.generation = generation;
         this.moment = moment;
         ids = stored.table(Forest.ACCOUNTS);
@@ -29,17 +31,23 @@ public final class NodeTable extends Nodes implements Table {
         addRowsUpTo(slot + 1);
         long state = values.get(slot, Forest.STATE);
         if (!isForwarding(state)) {
-            state = forwardingTo(needed ? addExtra(values.get(slot, Forest.VALUE), state, slot, Forest.NONE) : NO_ROW);
+            state = forwardingTo(
+                    needed ? addExtra(values.get(slot, Forest.VALUE), state, slot, Forest.NONE, moment) : NO_ROW);
         }
         values.setPair(slot, Forest.VALUE, ~lastOf(slot), state);
         generation.gone.set(registers, generation.gone.get(registers) + 1);
     }
 
-    /** Returns an account's node. One that is gone gets a new one, alone. */
+    /**
+     * Returns an account's node. One that is gone gets a new one, alone. If it went only in this window, no reader has missed it. It then
+     * counts as moved by that window's removals, and not as new.
+     */
     public int enter(int slot) {
         int node = of(this, slot);
         if (node == KeyedRows.ABSENT) {
-            node = FIRST_EXTRA + addExtra(0, Forest.ALONE, slot, lastOf(slot));
+            long born =
+                    Era.isOfOwnLinks(moment) && wasInWindowBefore(slot) ? Era.ofRepair(Era.windowOf(moment)) : moment;
+            node = FIRST_EXTRA + addExtra(0, Forest.ALONE, slot, lastOf(slot), born);
             values.set(slot, Forest.VALUE, node);
             generation.gone.set(registers, generation.gone.get(registers) - 1);
         }
@@ -106,11 +114,11 @@ public final class NodeTable extends Nodes implements Table {
             return;
         }
         addRowsUpTo(node + 1);
-        long stored = values.get(node, Forest.STATE);
-        if (!isForwarding(stored)) {
+        long ofSlot = values.get(node, Forest.STATE);
+        if (!isForwarding(ofSlot)) {
             values.setPair(node, field, value, state);
-        } else if (stored != DEAD) {
-            extra.setPair(Forest.hookIn(stored), field, value, state);
+        } else if (ofSlot != DEAD) {
+            extra.setPair(Forest.hookIn(ofSlot), field, value, state);
         }
     }
 
@@ -150,7 +158,13 @@ public final class NodeTable extends Nodes implements Table {
         return slots;
     }
 
-    private int addExtra(long value, long state, int slot, int previous) {
+    /** The other forest was the live one then, if a rebuild has ended in this window. */
+    private boolean wasInWindowBefore(int slot) {
+        Nodes before = new Nodes(stored::tableBefore, Generation.live(stored.tableBefore(Register.TABLE)));
+        return of(before, slot) != KeyedRows.ABSENT;
+    }
+
+    private int addExtra(long value, long state, int slot, int previous, long born) {
         int row = extraRows();
         generation.extra.set(registers, row + 1L);
         if (row == extra.size()) {
@@ -158,7 +172,7 @@ public final class NodeTable extends Nodes implements Table {
         }
         extra.setPair(row, Forest.VALUE, value, state);
         extra.setPair(row, ACCOUNT, slot, previous);
-        extra.set(row, BORN, moment);
+        extra.set(row, BORN, born);
         return row;
     }
 }

@@ -14,6 +14,7 @@ final class RootRow {
     long valueBefore;
     long stateBefore;
 
+    private final Era era;
     private final TableView accounts;
     private final TableView before;
     private final TableView labelTexts;
@@ -21,6 +22,7 @@ final class RootRow {
     private final int firstNewNode;
 
     RootRow(LoopPhase phase, Era era) {
+        this.era = era;
         accounts = phase.table(Forest.ACCOUNTS);
         before = phase.tableBefore(Forest.ACCOUNTS);
         labelTexts = phase.table(AccountLayout.LABEL_TEXTS);
@@ -33,12 +35,17 @@ final class RootRow {
         value = accounts.get(root, Forest.VALUE);
         state = accounts.get(root, Forest.STATE);
         // A root changes only by growing.
-        stateBefore = isNew() || size() == 1 ? 0 : before.get(root, Forest.STATE);
+        stateBefore = hasNewNode() || size() == 1 ? 0 : before.get(root, Forest.STATE);
         valueBefore = stateBefore == state ? value : stateBefore == 0 ? 0 : before.get(root, Forest.VALUE);
     }
 
     /** Tells whether the account is new in this window. Where links are joined anew, all count as new. */
     boolean isNew() {
+        return hasNewNode() && (era.isAnew() || Nodes.born(accounts, slot) != Era.ofRepair(era.window()));
+    }
+
+    /** An account that {@linkplain NodeTable#enter went and came back} in this window has a new node too. */
+    private boolean hasNewNode() {
         return slot >= (Nodes.isExtra(slot) ? firstNewNode : firstNewSlot);
     }
 
