@@ -12,6 +12,12 @@ public interface PartitionView {
 
     SetsView sets(SetsSpec spec);
 
+    /**
+     * Returns the state as an earlier window left it, or this one, so that one query can answer for many windows. The query fails if that window is no
+     * longer kept.
+     */
+    PartitionView asOf(long window);
+
     /** Returns a table as this window found it. Slots from its size on are new in this window. */
     TableView tableBefore(TableSpec spec);
 

@@ -10,6 +10,7 @@ import dev.windlass.api.RowLimit;
 import dev.windlass.api.Rows;
 import dev.windlass.components.contraction.caps.BindingRules;
 import dev.windlass.components.contraction.heights.HeightKeeper;
+import dev.windlass.components.contraction.near.NeighbourQuery;
 import dev.windlass.components.contraction.query.ForestReader;
 import dev.windlass.components.contraction.query.LinkPages;
 import dev.windlass.components.contraction.removal.Expiry;
@@ -117,6 +118,7 @@ public final class Contraction implements Job {
             flow.declare(Rejoining.LINKS, Finish.WAKE);
             Retractions.declareIn(flow);
             LinkPages.declareQueries(flow);
+            NeighbourQuery.declareIn(flow);
             if (strategy.effort().byHeights()) {
                 HeightKeeper.declareIn(flow);
             }

@@ -449,9 +449,17 @@ public final class CarriedState implements AutoCloseable {
     }
 
     private Rows run(Query query, Rows request, PartitionView view) {
-        return JobCode.call(
-                () -> "Query '" + query.name() + "' failed in partition " + partition,
-                () -> query.handler().answer(request, view));
+        try {
+            return JobCode.call(
+                    () -> "Query '" + query.name() + "' failed in partition " + partition,
+                    () -> query.handler().answer(request, view));
+        } catch (EngineException e) {
+            // The job is not to blame if a window that it reads has expired.
+            throw e.getCause() instanceof EngineException cause
+                            && cause.reason() == EngineException.Reason.NO_LONGER_KEPT
+                    ? cause
+                    : e;
+        }
     }
 
     /** Like {@link #answer}, but gives up if that would mean waiting for a lock or for the disk. The query must read only tables. */
@@ -687,6 +695,24 @@ public final class CarriedState implements AutoCloseable {
         @Override
         public SetsView sets(SetsSpec spec) {
             return declared(sets, spec.name()).asOf(window);
+        }
+
+        @Override
+        public PartitionView asOf(long earlier) {
+            if (earlier > window) {
+                throw new IllegalArgumentException("A query of window " + window + " cannot read window " + earlier);
+            }
+            Runnable requireKept = () -> {
+                if (earlier <= floor) {
+                    throw EngineException.noLongerKept(earlier);
+                }
+            };
+            requireKept.run();
+            // The window may expire while a long read pauses.
+            return new View(earlier, () -> {
+                onLongRead.run();
+                requireKept.run();
+            });
         }
 
         @Override

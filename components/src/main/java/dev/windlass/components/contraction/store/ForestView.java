@@ -66,6 +66,11 @@ public final class ForestView implements PartitionView {
     }
 
     @Override
+    public PartitionView asOf(long window) {
+        return of(stored.asOf(window));
+    }
+
+    @Override
     public TableView tableBefore(TableSpec spec) {
         return spec.equals(Forest.ACCOUNTS)
                 ? new Nodes(stored::tableBefore, generation)

@@ -1,0 +1,261 @@
+package dev.windlass.components.contraction.near;
+
+import static dev.windlass.components.contraction.near.NeighbourQuery.FIRST;
+import static dev.windlass.components.contraction.near.NeighbourQuery.NUMBER;
+import static dev.windlass.components.contraction.near.NeighbourQuery.SECOND;
+import static dev.windlass.components.contraction.near.NeighbourQuery.TYPE;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.windlass.api.Keys;
+import dev.windlass.api.PublishedWindow;
+import dev.windlass.api.Rows;
+import dev.windlass.components.link.AccountId;
+import dev.windlass.components.link.AccountIds;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * Completes {@link Visit}s in rounds, each of which puts one {@link NeighbourQuery} to the partitions. Most take one round. A hub's links
+ * are spread over the partitions that its owner has marked, which the next round asks. No new visit begins until those have ended, so that
+ * the links under way fit in memory.
+ */
+final class NeighbourReads {
+    /** What an entry takes as an answer's row, in a frame, and as a neighbour. */
+    private static final int BYTES_PER_ENTRY = 256;
+
+    private static final int LEAST_ALLOWANCE = 128;
+
+    /** A question, with its row in the request, in its partition's share, and in a frame. */
+    private static final int BYTES_PER_QUESTION = 64 + 3 * NeighbourQuery.REQUEST_WIDTH * Long.BYTES;
+
+    private static final int BYTES_PER_KIND = 250;
+    private static final byte[] NO_BYTES = {};
+
+    private final PublishedWindow window;
+    private final HeldHeap heap;
+    private final List<byte[]> kinds;
+    private final int wants;
+    private final SortedMap<String, Integer> tagNumbers = new TreeMap<>();
+    private final Map<String, String> knownKinds = new HashMap<>();
+
+    /** One partition's part of a visit. Unless it is the first, it goes on from a value and some bytes. */
+    private static final class Question {
+        final Visit visit;
+        final int partition;
+        boolean isFirst;
+        long fromValue = Long.MIN_VALUE;
+        byte[] fromBytes = NO_BYTES;
+        boolean isAnswered;
+
+        Question(Visit visit, int partition) {
+            this.visit = visit;
+            this.partition = partition;
+        }
+    }
+
+    /** {@code wants} has bits of {@link NeighbourQuery#WANTS}. No visit may be of a later window than this one. */
+    NeighbourReads(PublishedWindow window, HeldHeap heap, Follow follow, int wants) {
+        this.window = window;
+        this.heap = heap;
+        this.kinds = follow.kinds().stream().map(kind -> kind.getBytes(UTF_8)).toList();
+        this.wants = wants | (follow.onlyBinding() ? NeighbourQuery.ONLY_BINDING : 0);
+    }
+
+    /** Returns the cluster's tags and their bits, which are known once a visit by id has asked for tags. */
+    SortedMap<String, Integer> tagNumbers() {
+        return tagNumbers;
+    }
+
+    void read(List<Visit> visits) {
+        read(visits, _ -> true, _ -> {});
+    }
+
+    /**
+     * Hands over each visit once it is complete, in any order, and then drops its neighbours. One that is no longer wanted may be left out.
+     *
+     * @throws MissingLinksException if a visit by id finds that the cluster lacks links
+     */
+    void read(List<Visit> visits, Predicate<Visit> isWanted, Consumer<Visit> onComplete) {
+        heap.add((long) Visit.HEAP_BYTES * visits.size());
+        List<Question> fresh = new ArrayList<>(visits.size());
+        for (Visit visit : visits) {
+            Question question = new Question(visit, visit.owner(window.partitions()));
+            question.isFirst = true;
+            fresh.add(question);
+        }
+        while (dropNeedless(fresh, isWanted)) {
+            List<Question> further = new ArrayList<>();
+            round(fresh, further, onComplete);
+            while (dropNeedless(further, isWanted)) {
+                round(List.copyOf(further), further, onComplete);
+            }
+        }
+        heap.add((long) -Visit.HEAP_BYTES * visits.size());
+    }
+
+    /** Tells whether any questions are left. */
+    private boolean dropNeedless(List<Question> questions, Predicate<Visit> isWanted) {
+        questions.removeIf(question -> {
+            if (!question.isAnswered && !question.visit.isBusy && !isWanted.test(question.visit)) {
+                forgetNeighbours(question.visit);
+                return true;
+            }
+            return question.isAnswered || question.visit.isBusy;
+        });
+        return !questions.isEmpty();
+    }
+
+    private void round(List<Question> open, List<Question> further, Consumer<Visit> onComplete) {
+        List<Question> asked = new ArrayList<>();
+        Rows request = requestFor(open, asked);
+        long requestBytes = (long) BYTES_PER_QUESTION * asked.size();
+        heap.add(requestBytes);
+        Set<Visit> unfinished = new LinkedHashSet<>();
+        for (Rows answer : window.ask(NeighbourQuery.QUERY, request)) {
+            for (int row = 0; row < answer.size(); row++) {
+                Question question = asked.get((int) answer.get(row, NUMBER));
+                Visit visit = question.visit;
+                // Another partition may have shown it to be busy, and it has then been handed over.
+                if (!visit.isBusy && take(answer, row, visit, question.partition, further)) {
+                    question.isAnswered = true;
+                    if (--visit.openQuestions == 0 || visit.isBusy) {
+                        unfinished.remove(visit);
+                        settle(visit, onComplete);
+                    } else {
+                        unfinished.add(visit);
+                    }
+                }
+            }
+        }
+        unfinished.forEach(visit -> settle(visit, onComplete));
+        heap.add(-requestBytes);
+    }
+
+    /** Asks each partition for about as much as it can answer, and lists those questions. */
+    private Rows requestFor(List<Question> open, List<Question> asked) {
+        int[] counts = new int[window.partitions()];
+        int partitions = 0;
+        for (Question question : open) {
+            partitions += counts[question.partition]++ == 0 ? 1 : 0;
+        }
+        int allowance = Math.clamp(
+                window.spareBytes() / BYTES_PER_ENTRY / partitions, LEAST_ALLOWANCE, NeighbourScan.MAX_ALLOWANCE);
+        Rows request = new Rows(NeighbourQuery.REQUEST_WIDTH);
+        counts = new int[window.partitions()];
+        for (Question question : open) {
+            if (counts[question.partition] == 0) {
+                addRule(question.partition, allowance, request);
+            }
+            if (counts[question.partition]++ < allowance / NeighbourScan.ENTRIES_PER_QUESTION) {
+                addQuestion(question, asked.size(), request);
+                asked.add(question);
+            }
+        }
+        return request;
+    }
+
+    private void addRule(int partition, int allowance, Rows request) {
+        request.add(Keys.address(partition, 0), 0, NeighbourQuery.RULE, allowance, wants);
+        for (byte[] kind : kinds) {
+            request.appendBytes(new byte[] {(byte) kind.length}, 0, 1);
+            request.appendBytes(kind, 0, kind.length);
+        }
+    }
+
+    private static void addQuestion(Question question, int number, Rows request) {
+        Visit visit = question.visit;
+        int row = request.add(
+                Keys.address(question.partition, 0),
+                number,
+                NeighbourQuery.BY_ADDRESS,
+                visit.window,
+                visit.address,
+                visit.maxDegree);
+        if (!question.isFirst) {
+            request.set(row, TYPE, NeighbourQuery.FURTHER);
+            request.set(row, NeighbourQuery.FROM_VALUE, question.fromValue);
+            request.set(row, NeighbourQuery.BINDS_BEFORE, visit.fullSince);
+            request.appendBytes(question.fromBytes, 0, question.fromBytes.length);
+        } else if (visit.id != null) {
+            request.set(row, TYPE, NeighbourQuery.BY_ID);
+            request.set(row, NeighbourQuery.ACCOUNT, visit.id.key());
+            request.appendBytesOf(AccountIds.of(visit.id).rows(), 0);
+        }
+    }
+
+    /** Tells whether the row ends the answer to its question. */
+    private boolean take(Rows answer, int row, Visit visit, int partition, List<Question> further) {
+        long first = answer.get(row, FIRST);
+        int type = (int) answer.get(row, TYPE);
+        switch (type) {
+            case NeighbourQuery.FOUND -> {
+                visit.address = first;
+                visit.tags = answer.get(row, SECOND);
+            }
+            case NeighbourQuery.ID -> visit.id = AccountId.read(answer, row, FIRST);
+            case NeighbourQuery.FULL_SINCE -> visit.fullSince = first;
+            case NeighbourQuery.LINK -> {
+                heap.add(Visit.BYTES_PER_LINK);
+                visit.add(new Visit.Neighbour(first, answer.get(row, SECOND), kindIn(answer, row)));
+            }
+            case NeighbourQuery.MARK -> askFurther(visit, (int) first, further);
+            case NeighbourQuery.TAG_NAME -> tagNumbers.put(new String(answer.copyBytes(row), US_ASCII), (int) first);
+            case NeighbourQuery.LACKS_LINKS -> throw new MissingLinksException();
+            case NeighbourQuery.END -> {}
+            case NeighbourQuery.BUSY -> {
+                forgetNeighbours(visit);
+                visit.isBusy = true;
+            }
+            case NeighbourQuery.CUT -> {
+                Question rest = askFurther(visit, partition, further);
+                rest.fromValue = first;
+                rest.fromBytes = answer.copyBytes(row);
+            }
+            default -> throw new IllegalStateException("An answer has a row of type " + type);
+        }
+        return type >= NeighbourQuery.END;
+    }
+
+    private static Question askFurther(Visit visit, int partition, List<Question> further) {
+        visit.openQuestions++;
+        further.add(new Question(visit, partition));
+        return further.getLast();
+    }
+
+    /** Hands a visit over if it is complete, which it also is once its parts together show it to be busy. */
+    private void settle(Visit visit, Consumer<Visit> onComplete) {
+        int before = visit.neighbours.size();
+        visit.dropRepeats();
+        heap.add((long) Visit.BYTES_PER_LINK * (visit.neighbours.size() - before));
+        if (visit.openQuestions == 0 || visit.isBusy) {
+            onComplete.accept(visit);
+            forgetNeighbours(visit);
+        }
+    }
+
+    private void forgetNeighbours(Visit visit) {
+        heap.add((long) -Visit.BYTES_PER_LINK * visit.neighbours.size());
+        visit.neighbours = List.of();
+    }
+
+    /** Links of one kind share one string. */
+    private String kindIn(Rows answer, int row) {
+        if (answer.bytesLength(row) == 0) {
+            return "";
+        }
+        String kind = new String(answer.bytes(), answer.bytesOffset(row), answer.bytesLength(row), UTF_8);
+        return knownKinds.computeIfAbsent(kind, _ -> {
+            heap.add(BYTES_PER_KIND);
+            return kind;
+        });
+    }
+}

@@ -1,0 +1,363 @@
+package dev.windlass.components.contraction.near;
+
+import static dev.windlass.api.SetsView.FIRST_TIME;
+import static dev.windlass.api.SetsView.KEY;
+import static dev.windlass.api.SetsView.VALUE;
+import static dev.windlass.components.contraction.near.NeighbourQuery.NUMBER;
+import static dev.windlass.components.contraction.near.NeighbourQuery.TYPE;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import dev.windlass.api.KeyedRows;
+import dev.windlass.api.Keys;
+import dev.windlass.api.PartitionView;
+import dev.windlass.api.Rows;
+import dev.windlass.api.SetsView;
+import dev.windlass.api.TableView;
+import dev.windlass.components.contraction.store.Binding;
+import dev.windlass.components.contraction.store.Forest;
+import dev.windlass.components.contraction.store.LinkStore;
+import dev.windlass.components.contraction.store.Nodes;
+import dev.windlass.components.contraction.tags.TagBook;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One partition's answer to a {@link NeighbourQuery}. It takes the questions of each window in the order of the link store, and reads
+ * many accounts' first few entries at once, so that no block is read twice. Only an account that has more is read again.
+ */
+final class NeighbourScan {
+    /** The work of one call, in entries. It takes a few milliseconds, for which the partition's next pass may have to wait. */
+    static final int MAX_ALLOWANCE = 32_768;
+
+    /** Finding an account's entries in all runs costs at least as much as reading so many. */
+    static final int ENTRIES_PER_QUESTION = 16;
+
+    private static final int ENTRIES_PER_WINDOW = 64;
+
+    /** Most accounts have fewer entries, and these are enough to tell that a hub is busy if the degree is low. */
+    private static final int FIRST_LIMIT = 48;
+
+    private static final int LIMIT_GROWTH = 8;
+
+    private final Rows request;
+    private final PartitionView newest;
+    private final int partition;
+    private final Rows answer = new Rows(NeighbourQuery.ANSWER_WIDTH);
+    private long allowance;
+
+    NeighbourScan(Rows request, PartitionView state) {
+        this.request = request;
+        this.newest = state;
+        this.partition = state.partition();
+    }
+
+    Rows run() {
+        List<Question> questions = readQuestions();
+        questions.sort(Comparator.comparingLong(question -> question.window));
+        for (int from = 0, to = 0; from < questions.size() && allowance > 0; from = to) {
+            long window = questions.get(from).window;
+            while (to < questions.size() && questions.get(to).window == window) {
+                to++;
+            }
+            new InWindow(newest.asOf(window)).answer(questions.subList(from, to));
+            allowance -= ENTRIES_PER_WINDOW;
+        }
+        return answer;
+    }
+
+    private List<Question> readQuestions() {
+        List<Question> questions = new ArrayList<>(request.size());
+        for (int row = 0; row < request.size(); ) {
+            Rule rule = new Rule(request, row);
+            allowance = Math.min(MAX_ALLOWANCE, allowance + request.get(row, NeighbourQuery.ALLOWANCE));
+            for (row++; row < request.size() && request.get(row, TYPE) != NeighbourQuery.RULE; row++) {
+                questions.add(new Question(rule, row));
+            }
+        }
+        return questions;
+    }
+
+    private static final class Rule {
+        final byte[] kinds;
+        final long wants;
+        boolean hasNamedTags;
+
+        Rule(Rows request, int row) {
+            kinds = request.copyBytes(row);
+            wants = request.get(row, NeighbourQuery.WANTS);
+        }
+
+        boolean wants(int bit) {
+            return (wants & bit) != 0;
+        }
+
+        boolean followsKindOf(Rows entries, int row) {
+            int start = entries.bytesOffset(row);
+            int length = entries.bytesLength(row);
+            for (int at = 0; at < kinds.length; at += 1 + kinds[at]) {
+                if (kinds[at] == length
+                        && Arrays.equals(kinds, at + 1, at + 1 + length, entries.bytes(), start, start + length)) {
+                    return true;
+                }
+            }
+            return kinds.length == 0;
+        }
+    }
+
+    private final class Question {
+        private static final long UNSEEN = -1;
+        private static final byte[] NO_BYTES = {};
+
+        final Rule rule;
+        final int row;
+        final long type;
+        final long window;
+        final long maxDegree;
+        long account;
+        long key;
+        long bindsBefore = Binding.NEVER;
+
+        // Where its next read starts, and how many entries that takes.
+        long fromValue = Long.MIN_VALUE;
+        byte[] fromBytes = NO_BYTES;
+        int limit = FIRST_LIMIT;
+
+        int neighbours;
+        long lastValue = Long.MIN_VALUE;
+        boolean hasMarks;
+        boolean isBegun;
+
+        Question(Rule rule, int row) {
+            this.rule = rule;
+            this.row = row;
+            type = request.get(row, TYPE);
+            window = request.get(row, NeighbourQuery.WINDOW);
+            account = request.get(row, NeighbourQuery.ACCOUNT);
+            maxDegree = request.get(row, NeighbourQuery.MAX_DEGREE);
+            if (type == NeighbourQuery.FURTHER) {
+                fromValue = request.get(row, NeighbourQuery.FROM_VALUE);
+                fromBytes = request.copyBytes(row);
+                bindsBefore = request.get(row, NeighbourQuery.BINDS_BEFORE);
+            }
+        }
+
+        boolean needsLinks() {
+            return account != UNSEEN && maxDegree != Visit.NO_LINKS;
+        }
+
+        void say(int what, long first, long second) {
+            answer.add(first, request.get(row, NUMBER), what, second);
+        }
+    }
+
+    private final class InWindow {
+        private final PartitionView state;
+        private final TableView accounts;
+        private @Nullable SetsView links;
+        private @Nullable TagBook tags;
+        private @Nullable Binding binding;
+        private boolean hasCheckedStore;
+
+        InWindow(PartitionView state) {
+            this.state = state;
+            this.accounts = state.table(Forest.ACCOUNTS);
+        }
+
+        void answer(List<Question> questions) {
+            questions.forEach(this::locate);
+            questions.sort(Comparator.comparingLong(question -> question.key));
+            List<Question> open = questions;
+            while (!open.isEmpty() && allowance > 0) {
+                open = sweep(open);
+            }
+            for (Question question : open) {
+                if (question.isBegun) {
+                    question.say(NeighbourQuery.CUT, question.fromValue, 0);
+                    answer.appendBytes(question.fromBytes, 0, question.fromBytes.length);
+                }
+            }
+        }
+
+        private void locate(Question question) {
+            if (question.type == NeighbourQuery.BY_ID) {
+                int slot = accounts.find(
+                        question.account,
+                        request.bytes(),
+                        request.bytesOffset(question.row),
+                        request.bytesLength(question.row));
+                question.account =
+                        Nodes.of(accounts, slot) == KeyedRows.ABSENT ? Question.UNSEEN : Keys.address(partition, slot);
+            }
+            question.key = question.account == Question.UNSEEN
+                    ? Question.UNSEEN
+                    : LinkStore.keyOf(question.account, partition);
+        }
+
+        /** Reads each question's next entries, as far as the allowance goes. Returns those that are still open, in order. */
+        private List<Question> sweep(List<Question> questions) {
+            List<Question> open = new ArrayList<>();
+            int next = 0;
+            while (next < questions.size() && allowance > 0) {
+                List<Question> slice = new ArrayList<>();
+                for (long planned = 0; next < questions.size() && planned < allowance; next++) {
+                    Question question = questions.get(next);
+                    if (!question.needsLinks()) {
+                        begin(question);
+                        question.say(NeighbourQuery.END, 0, 0);
+                        allowance -= 2;
+                    } else if (!slice.isEmpty() && slice.getLast().key == question.key) {
+                        // The ranges of one read must be apart.
+                        open.add(question);
+                    } else {
+                        question.limit = Math.clamp(allowance - planned, FIRST_LIMIT, question.limit);
+                        planned += question.limit;
+                        slice.add(question);
+                    }
+                }
+                read(slice, open);
+            }
+            open.addAll(questions.subList(next, questions.size()));
+            open.sort(Comparator.comparingLong(question -> question.key));
+            return open;
+        }
+
+        private void read(List<Question> slice, List<Question> open) {
+            if (slice.isEmpty()) {
+                return;
+            }
+            Rows ranges = new Rows(SetsView.WIDTH, slice.size());
+            for (Question question : slice) {
+                ranges.add(question.key, question.fromValue, Long.MAX_VALUE, question.limit);
+                ranges.appendBytes(question.fromBytes, 0, question.fromBytes.length);
+            }
+            Rows entries = links().readEach(ranges);
+            allowance -= entries.size() + (long) ENTRIES_PER_QUESTION * slice.size();
+            int end = 0;
+            for (Question question : slice) {
+                int start = end;
+                while (end < entries.size() && entries.get(end, KEY) == question.key) {
+                    end++;
+                }
+                begin(question);
+                if (!take(question, entries, start, end)) {
+                    question.say(NeighbourQuery.BUSY, 0, 0);
+                } else if (end - start < question.limit) {
+                    question.say(NeighbourQuery.END, 0, 0);
+                } else {
+                    SetsView.Position after = SetsView.Position.after(entries, end - 1);
+                    question.fromValue = after.value();
+                    question.fromBytes = after.bytes();
+                    question.limit *= LIMIT_GROWTH;
+                    open.add(question);
+                }
+            }
+        }
+
+        /** Adds the links and marks among some entries to the answer, unless they show that the account is busy. */
+        private boolean take(Question question, Rows entries, int start, int end) {
+            int answered = answer.size();
+            boolean hadMarks = question.hasMarks;
+            for (int row = start; row < end; row++) {
+                long value = entries.get(row, VALUE);
+                if (entries.get(row, FIRST_TIME) == SetsView.REMOVED) {
+                    continue;
+                }
+                if (LinkStore.isMark(value)) {
+                    question.hasMarks = true;
+                    question.say(NeighbourQuery.MARK, LinkStore.partitionIn(value), 0);
+                } else if (isFollowed(question, entries, row)) {
+                    if (value != question.lastValue && ++question.neighbours > question.maxDegree) {
+                        answer.truncate(answered);
+                        return false;
+                    }
+                    question.lastValue = value;
+                    question.say(NeighbourQuery.LINK, LinkStore.neighbourIn(value), entries.get(row, FIRST_TIME));
+                    if (question.rule.wants(NeighbourQuery.IDS_AND_KINDS)) {
+                        answer.appendBytesOf(entries, row);
+                    }
+                }
+            }
+            if (question.hasMarks && !hadMarks) {
+                // The search is about to fetch up to so many from the marked partitions, and must have room for them.
+                allowance -= question.maxDegree;
+            }
+            return true;
+        }
+
+        private boolean isFollowed(Question question, Rows entries, int row) {
+            return LinkStore.neighbourIn(entries.get(row, VALUE)) != question.account
+                    && question.rule.followsKindOf(entries, row)
+                    && (!question.rule.wants(NeighbourQuery.ONLY_BINDING)
+                            || (binding().mayBind(entries, row)
+                                    && Binding.admitsBy(question.bindsBefore, entries.get(row, FIRST_TIME))));
+        }
+
+        /** Says what only the owner knows of an account. */
+        private void begin(Question question) {
+            if (question.isBegun) {
+                return;
+            }
+            question.isBegun = true;
+            if (question.type == NeighbourQuery.BY_ID) {
+                describeCluster(question);
+            }
+            if (question.type == NeighbourQuery.FURTHER || question.account == Question.UNSEEN) {
+                return;
+            }
+            int slot = Keys.addressIndex(question.account);
+            question.say(
+                    NeighbourQuery.FOUND,
+                    question.account,
+                    question.rule.wants(NeighbourQuery.TAGS) ? tagsOf(slot) : 0);
+            if (question.rule.wants(NeighbourQuery.IDS_AND_KINDS)) {
+                question.say(NeighbourQuery.ID, accounts.get(slot, 0), 0);
+                answer.appendBytesOf(accounts, slot);
+            }
+            if (question.rule.wants(NeighbourQuery.ONLY_BINDING) && binding().isFull(slot)) {
+                question.bindsBefore = binding().fullSince(slot);
+                question.say(NeighbourQuery.FULL_SINCE, question.bindsBefore, 0);
+            }
+        }
+
+        private void describeCluster(Question question) {
+            if (!hasCheckedStore && accounts.size() > 0 && !LinkStore.isComplete(links())) {
+                question.say(NeighbourQuery.LACKS_LINKS, 0, 0);
+            }
+            hasCheckedStore = true;
+            if (question.rule.wants(NeighbourQuery.TAGS) && !question.rule.hasNamedTags) {
+                question.rule.hasNamedTags = true;
+                // A tag keeps its number, so the newest window has the names for all.
+                TagBook book = new TagBook(newest);
+                for (int row = 0; row < book.tags(); row++) {
+                    byte[] name = book.nameInRow(row).getBytes(US_ASCII);
+                    question.say(NeighbourQuery.TAG_NAME, book.numberOf(name), 0);
+                    answer.appendBytes(name, 0, name.length);
+                }
+            }
+        }
+
+        private long tagsOf(int slot) {
+            if (tags == null) {
+                tags = new TagBook(state);
+            }
+            return tags.tags() == 0 ? 0 : tags.own(accounts.get(slot, 0), accounts.copyBytes(slot));
+        }
+
+        private SetsView links() {
+            if (links == null) {
+                links = state.sets(LinkStore.LINKS);
+            }
+            return links;
+        }
+
+        private Binding binding() {
+            if (binding == null) {
+                binding = Binding.of(state);
+            }
+            return binding;
+        }
+    }
+}

@@ -1,0 +1,211 @@
+package dev.windlass.components.contraction.near;
+
+import dev.windlass.components.contraction.tags.TagBook;
+import dev.windlass.components.link.AccountId;
+import dev.windlass.components.link.Link;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The search outwards from one account. In each step it is given a {@link Visit} of every account on its frontier. The last frontier's visits
+ * only bring ids and tags.
+ */
+final class Outward {
+    /** A link is read at both of its ends, so a search that stops here has read a million. */
+    private static final long MAX_LINKS_READ = 2_000_000;
+
+    private static final int EMPTY_BYTES = 200;
+    private static final int BYTES_PER_ID = 60 + AccountId.MAX_BYTES;
+    private static final int BYTES_PER_LISTED = 120;
+    private static final int BYTES_PER_TAG = 80;
+
+    final NearSearch.Start start;
+    private final NearSearch.Bounds bounds;
+    private final boolean listsAccounts;
+
+    /** Null until the start has been found, and for good if it is unseen. */
+    private @Nullable Reached reached;
+
+    // What the visits have told of each account.
+    private long[] tags = new long[1];
+    private @Nullable AccountId[] ids = new AccountId[1];
+    private final BitSet busy = new BitSet(0);
+
+    private long linksRead;
+    private boolean isComplete = true;
+    private boolean hasEnded;
+
+    Outward(NearSearch.Start start, NearSearch.Bounds bounds, boolean listsAccounts) {
+        this.start = start;
+        this.bounds = bounds;
+        this.listsAccounts = listsAccounts;
+    }
+
+    boolean hasBegun() {
+        return reached != null || hasEnded;
+    }
+
+    boolean hasEnded() {
+        return hasEnded;
+    }
+
+    /** Tells whether it needs its frontier's neighbours. */
+    boolean goesOn() {
+        return isComplete && (reached == null ? 0 : reached.distance()) < bounds.hops();
+    }
+
+    /** Tells whether the rest of this step's visits are of no use to it. */
+    boolean hasReadTooMuch() {
+        return isComplete && linksRead > MAX_LINKS_READ;
+    }
+
+    /** Returns the first account that it has to visit. */
+    int frontier() {
+        return hasEnded ? 0 : reached().frontier();
+    }
+
+    int frontierEnd() {
+        return hasEnded ? 0 : reached().size();
+    }
+
+    long address(int account) {
+        return reached().address(account);
+    }
+
+    long heapBytes() {
+        return EMPTY_BYTES
+                + (reached == null ? 0 : reached.heapBytes())
+                + (long) tags.length * (Long.BYTES + (listsAccounts ? BYTES_PER_ID : 0));
+    }
+
+    void take(int account, Visit visit) {
+        if (visit.address == Visit.UNSEEN) {
+            return;
+        }
+        if (reached == null) {
+            reached = new Reached(visit.address);
+        }
+        tags[account] = visit.tags;
+        if (listsAccounts) {
+            ids[account] = visit.id;
+        }
+        if (goesOn()) {
+            busy.set(account, visit.isBusy);
+            linksRead += visit.linksRead();
+            for (Visit.Neighbour neighbour : visit.neighbours) {
+                reached.offer(account, neighbour);
+            }
+            // One more than there is room for shows that the search is not complete.
+            if (reached.candidates() > 2 * bounds.limit()) {
+                reached.keepLeastCandidates(room() + 1);
+            }
+        }
+    }
+
+    /** {@code needsLastVisit} is false if neither ids nor tags are to be had from it. */
+    void endStep(boolean needsLastVisit) {
+        if (hasEnded || reached == null || !goesOn()) {
+            hasEnded = true;
+            return;
+        }
+        if (hasReadTooMuch()) {
+            // Which of this step's visits have come is a matter of chance, so none of them counts.
+            isComplete = false;
+            reached.keepLeastCandidates(0);
+            busy.clear(reached.frontier(), reached.size());
+        } else {
+            isComplete = reached.candidates() <= room();
+            reached.advance(room());
+            tags = Arrays.copyOf(tags, reached.size());
+            ids = listsAccounts ? Arrays.copyOf(ids, reached.size()) : ids;
+        }
+        hasEnded = reached.frontier() == reached.size() || !(goesOn() || needsLastVisit);
+    }
+
+    /** Returns about how much heap its result takes. */
+    long resultBytes() {
+        if (reached == null) {
+            return 0;
+        }
+        long used = 0;
+        long carried = 0;
+        for (long own : tags) {
+            used |= own;
+            carried += Long.bitCount(own);
+        }
+        return EMPTY_BYTES
+                + Long.bitCount(used) * (BYTES_PER_TAG + Integer.BYTES * (reached.distance() + 1L))
+                + (listsAccounts
+                        ? (long) reached.size() * (BYTES_PER_ID + BYTES_PER_LISTED) + Long.BYTES * carried
+                        : 0);
+    }
+
+    Surroundings result(SortedMap<String, Integer> tagNumbers) {
+        if (reached == null) {
+            return Surroundings.UNSEEN;
+        }
+        int[] hops = new int[reached.size()];
+        long used = tags[0];
+        for (int account = 1; account < hops.length; account++) {
+            hops[account] = hops[reached.parent(account)] + 1;
+            used |= tags[account];
+        }
+        Map<String, int[]> counts = used == 0 ? Map.of() : new LinkedHashMap<>();
+        for (Map.Entry<String, Integer> tag : tagNumbers.entrySet()) {
+            if (TagBook.has(used, tag.getValue())) {
+                counts.put(tag.getKey(), countByDistance(tag.getValue(), hops));
+            }
+        }
+        return new Surroundings(reached.size(), isComplete, counts, listsAccounts ? list(hops, tagNumbers) : List.of());
+    }
+
+    private int[] countByDistance(int tag, int[] hops) {
+        int[] counts = new int[hops[hops.length - 1] + 1];
+        for (int account = 0; account < hops.length; account++) {
+            counts[hops[account]] += TagBook.has(tags[account], tag) ? 1 : 0;
+        }
+        return counts;
+    }
+
+    private List<Surroundings.Account> list(int[] hops, SortedMap<String, Integer> tagNumbers) {
+        List<Surroundings.Account> accounts = new ArrayList<>(hops.length);
+        for (int account = 0; account < hops.length; account++) {
+            long own = tags[account];
+            List<String> names = own == 0
+                    ? List.of()
+                    : tagNumbers.entrySet().stream()
+                            .filter(tag -> TagBook.has(own, tag.getValue()))
+                            .map(Map.Entry::getKey)
+                            .toList();
+            accounts.add(new Surroundings.Account(
+                    id(account), hops[account], busy.get(account), names, account == 0 ? null : via(account)));
+        }
+        accounts.sort(Comparator.comparingInt(Surroundings.Account::hops).thenComparing(Surroundings.Account::id));
+        return accounts;
+    }
+
+    private Link via(int account) {
+        Step step = reached().stepTo(account);
+        return new Link(id(reached().parent(account)), id(account), step.time(), step.kind());
+    }
+
+    private AccountId id(int account) {
+        return Objects.requireNonNull(ids[account]);
+    }
+
+    private int room() {
+        return bounds.limit() - reached().size();
+    }
+
+    private Reached reached() {
+        return Objects.requireNonNull(reached);
+    }
+}

@@ -1,0 +1,154 @@
+package dev.windlass.components.contraction.near;
+
+import dev.windlass.api.KeyedRows;
+import dev.windlass.components.contraction.near.Visit.Neighbour;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/**
+ * The accounts that one breadth-first search has reached, numbered from its start, the nearest first. Those at the greatest distance are its
+ * <em>frontier</em>. Their neighbours are offered as <em>candidates</em>, which {@link #advance} makes the next frontier.
+ *
+ * <p>Nothing depends on the order of the offers: candidates are taken in the order of their addresses, each with its earliest link.
+ */
+final class Reached {
+    /** A row with its spare room, its bucket and its kind. */
+    private static final int BYTES_PER_ACCOUNT = 72;
+
+    private static final int EMPTY_BYTES = 800;
+
+    /** The fields of an account after its address: the one that it was reached from, and the time of that link. */
+    private static final int PARENT = 1;
+
+    private static final int TIME = 2;
+
+    private final Table accounts = new Table();
+    private Table candidates = new Table();
+    private int frontier;
+    private int distance;
+
+    private static final class Table {
+        final KeyedRows rows = new KeyedRows(TIME + 1);
+        final List<String> kinds = new ArrayList<>();
+
+        void add(long address, long parent, long time, String kind) {
+            int row = rows.insert(address);
+            rows.set(row, PARENT, parent);
+            rows.set(row, TIME, time);
+            kinds.add(kind);
+        }
+
+        void addFrom(Table other, int row) {
+            add(other.rows.get(row, 0), other.rows.get(row, PARENT), other.rows.get(row, TIME), other.kinds.get(row));
+        }
+
+        /** Adds those of another's rows that have the least addresses, in order. */
+        void addLeast(Table other, int count) {
+            long[] addresses = new long[other.rows.size()];
+            Arrays.setAll(addresses, row -> other.rows.get(row, 0));
+            Arrays.sort(addresses);
+            for (int i = 0; i < Math.min(count, addresses.length); i++) {
+                addFrom(other, other.rows.find(addresses[i]));
+            }
+        }
+    }
+
+    Reached(long start) {
+        accounts.add(start, 0, 0, "");
+    }
+
+    int size() {
+        return accounts.rows.size();
+    }
+
+    /** Returns the number of the frontier's first account. */
+    int frontier() {
+        return frontier;
+    }
+
+    /** Returns the frontier's distance. */
+    int distance() {
+        return distance;
+    }
+
+    long address(int account) {
+        return accounts.rows.get(account, 0);
+    }
+
+    /** Returns an account's number, or {@link KeyedRows#ABSENT}. */
+    int find(long address) {
+        return accounts.rows.find(address);
+    }
+
+    /** Returns the account that another was reached from, which must not be the start. */
+    int parent(int account) {
+        return (int) accounts.rows.get(account, PARENT);
+    }
+
+    /** Returns the link from that one. */
+    Step stepTo(int account) {
+        return new Step(
+                address(parent(account)),
+                address(account),
+                accounts.rows.get(account, TIME),
+                accounts.kinds.get(account));
+    }
+
+    long heapBytes() {
+        return EMPTY_BYTES + (long) BYTES_PER_ACCOUNT * (size() + candidates());
+    }
+
+    int candidates() {
+        return candidates.rows.size();
+    }
+
+    long candidateAddress(int candidate) {
+        return candidates.rows.get(candidate, 0);
+    }
+
+    long candidateTime(int candidate) {
+        return candidates.rows.get(candidate, TIME);
+    }
+
+    /** Takes a link of one of the frontier's accounts. */
+    void offer(int parent, Neighbour link) {
+        if (find(link.address()) != KeyedRows.ABSENT) {
+            return;
+        }
+        KeyedRows rows = candidates.rows;
+        int known = rows.find(link.address());
+        if (known == KeyedRows.ABSENT) {
+            candidates.add(link.address(), parent, link.time(), link.kind());
+        } else if (link.time() == rows.get(known, TIME)
+                ? parent < rows.get(known, PARENT)
+                : link.time() < rows.get(known, TIME)) {
+            rows.set(known, PARENT, parent);
+            rows.set(known, TIME, link.time());
+            candidates.kinds.set(known, link.kind());
+        }
+    }
+
+    /** Drops all candidates but those with the least addresses. One that was dropped could never be among them again. */
+    void keepLeastCandidates(int count) {
+        Table kept = new Table();
+        kept.addLeast(candidates, count);
+        candidates = kept;
+    }
+
+    void keepCandidates(IntPredicate isKept) {
+        Table kept = new Table();
+        IntStream.range(0, candidates()).filter(isKept).forEach(row -> kept.addFrom(candidates, row));
+        candidates = kept;
+    }
+
+    /** Makes up to so many candidates the frontier. */
+    void advance(int most) {
+        frontier = size();
+        distance++;
+        accounts.addLeast(candidates, most);
+        candidates = new Table();
+    }
+}

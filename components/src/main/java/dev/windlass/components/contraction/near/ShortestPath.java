@@ -1,0 +1,258 @@
+package dev.windlass.components.contraction.near;
+
+import dev.windlass.api.KeyedRows;
+import dev.windlass.api.PublishedWindow;
+import dev.windlass.components.contraction.store.Binding;
+import dev.windlass.components.link.AccountId;
+import dev.windlass.components.link.Link;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds a path with the fewest links. It searches from both ends, and always takes the side with the smaller frontier one hop further. The first
+ * account that both sides reach, and that is an end or not busy, lies on a shortest path. A side that has too many accounts in reach is
+ * <em>stuck</em>, and the other goes on alone, so a hub can be an end.
+ */
+public final class ShortestPath {
+    /** An end's neighbours are first read up to this many. If it has more, the other side may find it more cheaply. */
+    private static final int CHEAP_END_DEGREE = 1_000;
+
+    /** So many accounts that both sides have reached are tried at once. Mostly the first will do. */
+    private static final int MEETINGS_AT_ONCE = 256;
+
+    private final PublishedWindow window;
+    private final HeldHeap heap;
+    private final Follow follow;
+    private final Reach reach;
+    private final NeighbourReads reads;
+    private long linksRead;
+
+    /** The search gives up once each side has more than so many accounts in reach, or it has read so many links or gone so many hops. */
+    public record Reach(int accounts, long links, int hops) {
+        /** Both sides may read a link at both of its ends, so at least a million are in reach before this gives up. */
+        public static final Reach DEFAULT = new Reach(100_000, 4_000_000, 1_000);
+    }
+
+    /** Both are null if the search gave up. The steps are in order, and empty if the two are not connected. */
+    public record Result(
+            @Nullable Boolean connected, @Nullable List<Step> steps) {
+        private static final Result UNKNOWN = new Result(null, null);
+        private static final Result APART = new Result(false, List.of());
+    }
+
+    /** Like a {@link Result}, with ids, and with the ends that do not exist in the window. */
+    public record Path(
+            @Nullable Boolean connected, @Nullable List<Link> links, List<AccountId> unseen) {}
+
+    private static final class Side {
+        final Reached reached;
+        boolean startsAtHub;
+        boolean isStuck;
+        long heldBytes;
+
+        Side(long start) {
+            reached = new Reached(start);
+        }
+
+        /** Guesses at the work of its next hop. */
+        long cost() {
+            if (isStuck) {
+                return Long.MAX_VALUE;
+            }
+            return startsAtHub && reached.distance() == 0 ? CHEAP_END_DEGREE : reached.size() - reached.frontier();
+        }
+
+        /** Returns the steps from its start to an account. */
+        List<Step> stepsTo(long address) {
+            List<Step> steps = new ArrayList<>();
+            for (int account = reached.find(address); account != 0; account = reached.parent(account)) {
+                steps.add(reached.stepTo(account));
+            }
+            return steps.reversed();
+        }
+    }
+
+    private ShortestPath(PublishedWindow window, HeldHeap heap, Follow follow, Reach reach) {
+        this.window = window;
+        this.heap = heap;
+        this.follow = follow;
+        this.reach = reach;
+        this.reads = new NeighbourReads(window, heap, follow, NeighbourQuery.IDS_AND_KINDS);
+    }
+
+    public static Result between(PublishedWindow window, long from, long to, Follow follow) {
+        return between(window, from, to, follow, Reach.DEFAULT);
+    }
+
+    /** Takes the addresses of two accounts that exist. */
+    public static Result between(PublishedWindow window, long from, long to, Follow follow, Reach reach) {
+        try (HeldHeap heap = new HeldHeap(window)) {
+            return new ShortestPath(window, heap, follow, reach).search(from, to);
+        }
+    }
+
+    /** Takes any two ids, and throws {@link MissingLinksException} if the cluster lacks old links. */
+    public static Path between(PublishedWindow window, AccountId from, AccountId to, Follow follow, Reach reach) {
+        try (HeldHeap heap = new HeldHeap(window)) {
+            return new ShortestPath(window, heap, follow, reach).search(from, to);
+        }
+    }
+
+    private Path search(AccountId from, AccountId to) {
+        Visit start = Visit.of(0, window.window(), from, Visit.NO_LINKS);
+        Visit end = Visit.of(1, window.window(), to, Visit.NO_LINKS);
+        reads.read(List.of(start, end));
+        if (start.address == Visit.UNSEEN || end.address == Visit.UNSEEN) {
+            List<AccountId> unseen = Stream.of(start, end)
+                    .filter(visit -> visit.address == Visit.UNSEEN)
+                    .map(ShortestPath::idOf)
+                    .distinct()
+                    .toList();
+            return new Path(false, List.of(), unseen);
+        }
+        Result found = search(start.address, end.address);
+        return new Path(found.connected, found.steps == null ? null : spellOut(from, found.steps), List.of());
+    }
+
+    private List<Link> spellOut(AccountId from, List<Step> steps) {
+        List<Visit> visits = visit(steps.stream().mapToLong(Step::to).toArray(), Visit.NO_LINKS);
+        return IntStream.range(0, steps.size())
+                .mapToObj(i -> new Link(
+                        i == 0 ? from : idOf(visits.get(i - 1)),
+                        idOf(visits.get(i)),
+                        steps.get(i).time(),
+                        steps.get(i).kind()))
+                .toList();
+    }
+
+    private Result search(long from, long to) {
+        if (from == to) {
+            return new Result(true, List.of());
+        }
+        Side first = new Side(from);
+        Side second = new Side(to);
+        while (first.reached.distance() + second.reached.distance() < reach.hops) {
+            Side side = first.cost() <= second.cost() ? first : second;
+            Side other = side.equals(first) ? second : first;
+            if (side.isStuck || linksRead > reach.links) {
+                break;
+            }
+            OptionalLong meeting = hop(side, other);
+            if (meeting.isPresent()) {
+                List<Step> steps = new ArrayList<>(first.stepsTo(meeting.getAsLong()));
+                second.stepsTo(meeting.getAsLong()).reversed().forEach(step -> steps.add(step.reversed()));
+                return new Result(true, steps);
+            }
+            if (side.cost() == 0) {
+                return Result.APART;
+            }
+        }
+        return Result.UNKNOWN;
+    }
+
+    /** Takes a side one hop further if it can, and returns an account at which the two sides meet. */
+    private OptionalLong hop(Side side, Side other) {
+        Reached reached = side.reached;
+        boolean isFirstTry = reached.distance() == 0 && !side.startsAtHub && CHEAP_END_DEGREE < reach.accounts;
+        boolean isWhole = offerNeighbours(side, other, isFirstTry);
+        if (linksRead > reach.links) {
+            return OptionalLong.empty();
+        }
+        if (!isWhole) {
+            reached.keepCandidates(candidate -> other.reached.find(reached.candidateAddress(candidate)) >= 0);
+        }
+        if (follow.onlyBinding()) {
+            keepAdmitted(reached);
+        }
+        OptionalLong meeting = meetingAmongCandidates(reached, other.reached);
+        if (isWhole || meeting.isPresent()) {
+            reached.advance(Integer.MAX_VALUE);
+        } else {
+            reached.keepLeastCandidates(0);
+            side.startsAtHub |= isFirstTry;
+            side.isStuck = !isFirstTry;
+        }
+        account(side);
+        return meeting;
+    }
+
+    /** Tells whether all were offered. Those that the other side has reached are, unless they are a hub's. */
+    private boolean offerNeighbours(Side side, Side other, boolean isFirstTry) {
+        Reached reached = side.reached;
+        int busyPast = reached.distance() == 0 ? Follow.ANY_DEGREE : follow.maxDegree();
+        int readUpTo = Math.min(busyPast, isFirstTry ? CHEAP_END_DEGREE : reach.accounts);
+        List<Visit> visits = IntStream.range(reached.frontier(), reached.size())
+                .mapToObj(account -> Visit.of(account, window.window(), reached.address(account), readUpTo))
+                .toList();
+        reads.read(visits, _ -> linksRead <= reach.links, visit -> {
+            linksRead += visit.linksRead();
+            for (Visit.Neighbour neighbour : visit.neighbours) {
+                if (!isCrowded(reached) || other.reached.find(neighbour.address()) != KeyedRows.ABSENT) {
+                    reached.offer(visit.number, neighbour);
+                }
+            }
+            account(side);
+        });
+        return !isCrowded(reached) && (readUpTo == busyPast || visits.stream().noneMatch(visit -> visit.isBusy));
+    }
+
+    private boolean isCrowded(Reached reached) {
+        return reached.size() + reached.candidates() > reach.accounts;
+    }
+
+    /** A visit only knows whether its own account lets a link bind. If a candidate refuses its earliest link, it refuses all. */
+    private void keepAdmitted(Reached reached) {
+        List<Visit> visits = visit(
+                IntStream.range(0, reached.candidates())
+                        .mapToLong(reached::candidateAddress)
+                        .toArray(),
+                Visit.NO_LINKS);
+        reached.keepCandidates(
+                candidate -> Binding.admitsBy(visits.get(candidate).fullSince, reached.candidateTime(candidate)));
+    }
+
+    /** An account behind the other side's frontier is busy, or else the two sides would have met already. */
+    private OptionalLong meetingAmongCandidates(Reached reached, Reached other) {
+        long[] shared = IntStream.range(0, reached.candidates())
+                .map(candidate -> other.find(reached.candidateAddress(candidate)))
+                .filter(account -> account >= other.frontier())
+                .sorted()
+                .mapToLong(other::address)
+                .toArray();
+        if (shared.length > 0 && (other.distance() == 0 || follow.maxDegree() == Follow.ANY_DEGREE)) {
+            return OptionalLong.of(shared[0]);
+        }
+        for (int from = 0; from < shared.length; from += MEETINGS_AT_ONCE) {
+            long[] tried = Arrays.copyOfRange(shared, from, Math.min(shared.length, from + MEETINGS_AT_ONCE));
+            for (Visit visit : visit(tried, follow.maxDegree())) {
+                if (!visit.isBusy) {
+                    return OptionalLong.of(visit.address);
+                }
+            }
+        }
+        return OptionalLong.empty();
+    }
+
+    private List<Visit> visit(long[] addresses, int maxDegree) {
+        List<Visit> visits = IntStream.range(0, addresses.length)
+                .mapToObj(i -> Visit.of(i, window.window(), addresses[i], maxDegree))
+                .toList();
+        reads.read(visits);
+        return visits;
+    }
+
+    private void account(Side side) {
+        heap.add(side.reached.heapBytes() - side.heldBytes);
+        side.heldBytes = side.reached.heapBytes();
+    }
+
+    private static AccountId idOf(Visit visit) {
+        return Objects.requireNonNull(visit.id);
+    }
+}
