@@ -95,17 +95,23 @@ public final class Voter implements AutoCloseable {
     @Override
     public void close() {
         closed = true;
-        supervisor.interrupt();
         fileCheck.interrupt();
         try (gateServer) {
-            if (supervisor.isAlive()) {
-                supervisor.join(STOP_TIMEOUT);
-            }
+            stopSupervisor();
             stopServer();
         } catch (IOException e) {
             LOG.warn("Could not close the boot gate's port", e);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
+        }
+    }
+
+    /** ZooKeeper ignores an interrupt that comes while it closes a server or a client, so one interrupt may not be enough. */
+    private void stopSupervisor() throws InterruptedException {
+        long startNanos = System.nanoTime();
+        while (supervisor.isAlive() && System.nanoTime() - startNanos < STOP_TIMEOUT.toNanos()) {
+            supervisor.interrupt();
+            supervisor.join(CHECK_INTERVAL);
         }
     }
 
@@ -127,7 +133,7 @@ public final class Voter implements AutoCloseable {
 
     private void supervise() {
         try {
-            while (true) {
+            while (!closed) {
                 Optional<String> failure = awaitFailureOrChange();
                 failure.ifPresent(cause -> LOG.error(
                         "Node {} stops voting until it has checked its metadata against the others: {}",
@@ -249,10 +255,10 @@ public final class Voter implements AutoCloseable {
         }
     }
 
-    /** Starts no server if this process is not among the voters. */
+    /** Starts no server if this process is not among the voters, or if this voter has been closed. */
     private void startServer() throws IOException, InterruptedException {
         RareLog failedWrites = new RareLog(LOG);
-        for (int failures = 0; ; ) {
+        for (int failures = 0; !closed; ) {
             Electorate wanted = config.ownElectorate().orElse(null);
             if (wanted == null) {
                 electorate = null;

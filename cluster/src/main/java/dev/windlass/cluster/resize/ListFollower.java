@@ -42,6 +42,7 @@ public final class ListFollower implements AutoCloseable {
     private final NodeRegister register;
 
     private int savedVersion;
+    private boolean closed;
 
     private ListFollower(NodeConfig config, DataDirectory directory, NodeRegister register) {
         this.config = config;
@@ -77,8 +78,10 @@ public final class ListFollower implements AutoCloseable {
         }
     }
 
+    /** No list is saved once this returns, since the directory may then have another owner. */
     @Override
-    public void close() {
+    public synchronized void close() {
+        closed = true;
         thread.interrupt();
     }
 
@@ -178,7 +181,7 @@ public final class ListFollower implements AutoCloseable {
 
     /** A process that has yet to join keeps no list, so that it can be started again under another id. */
     private synchronized void save(NodeList list) {
-        if (list.version() > savedVersion && (known.hasServed() || known.isListed(list))) {
+        if (!closed && list.version() > savedVersion && (known.hasServed() || known.isListed(list))) {
             try {
                 directory.saveNodeList(list);
                 savedVersion = list.version();

@@ -68,6 +68,30 @@ class ElectorateTest {
         }
     }
 
+    /** ZooKeeper ignores an interrupt while its server shuts down. A voter that went on would vote beside the next one on its disk. */
+    @Test
+    void aVoterThatIsClosedWhileItStopsItsServerForAChangeStaysStopped() throws Exception {
+        List<NodeConfig> old = IntStream.range(0, 3)
+                .mapToObj(id -> start(id, addresses(0, 1, 2)))
+                .toList();
+        write(old.getFirst());
+
+        NodeList next = after(old.getFirst(), addresses(0, 1, 2, 3, 4));
+        for (NodeConfig config : old) {
+            Voter voter = voters.get(config.id()).get();
+            EmbeddedServer server = voter.server();
+            config.known().adopt(next);
+            while (server.isRunning()) {
+                Thread.onSpinWait();
+            }
+            voter.close();
+        }
+
+        assertThat(Thread.getAllStackTraces().keySet())
+                .extracting(Thread::getName)
+                .doesNotContain("voter");
+    }
+
     /** A write may be on only two of the three, and one of those may have come back with an old disk. */
     @ParameterizedTest
     @ValueSource(ints = {4, 5})
