@@ -41,7 +41,11 @@ public interface RingReader extends ComponentsReader {
     /** Returns, in order, the names of the tags that any id has had up to this window. */
     List<String> tagNames();
 
-    /** Returns why two accounts are linked. An unseen account is connected to nothing. */
+    /**
+     * Returns why two accounts are linked. An unseen account is connected to nothing.
+     *
+     * @throws PathOutOfReachException rarely, and only after a retraction
+     */
     Path path(AccountId from, AccountId to);
 
     /**
@@ -58,6 +62,15 @@ public interface RingReader extends ComponentsReader {
 
     /** Returns the newest {@code limit} merges of an account's ring, or nothing if the account is unseen. */
     Optional<History> history(AccountId account, int limit);
+
+    /** Two accounts are connected, but the way round a removed link is not stored yet, and is too far to search for. */
+    final class PathOutOfReachException extends RuntimeException {
+        public PathOutOfReachException(long window) {
+            super("The two accounts are connected, but in window " + window
+                    + " the way round a retracted link is too far"
+                    + " to search for. Ask again in a later window, which will have it stored");
+        }
+    }
 
     enum Order {
         SIZE,

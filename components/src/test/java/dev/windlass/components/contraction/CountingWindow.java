@@ -4,18 +4,34 @@ import dev.windlass.api.Aggregate;
 import dev.windlass.api.PublishedWindow;
 import dev.windlass.api.Query;
 import dev.windlass.api.Rows;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 
-/** A window on a node with so much heap to spare for a reader. It notes the most that readers hold, with the answers that they are reading. */
+/** A window on a node with so much heap to spare for a reader. It notes the most that readers hold, with the answers that they are reading, and how often they ask each query. */
 final class CountingWindow implements PublishedWindow {
     private final PublishedWindow real;
     private final long spareBytes;
+    private final Map<String, Integer> timesAsked = new HashMap<>();
+    private final Set<String> unanswered = new HashSet<>();
     private long heldBytes;
     private long mostBytes;
 
     CountingWindow(PublishedWindow real, long spareBytes) {
         this.real = real;
         this.spareBytes = spareBytes;
+    }
+
+    /** Has a query answer with no rows from now on. */
+    CountingWindow without(String query) {
+        unanswered.add(query);
+        return this;
+    }
+
+    int timesAsked(String query) {
+        return timesAsked.getOrDefault(query, 0);
     }
 
     long mostBytes() {
@@ -55,7 +71,8 @@ final class CountingWindow implements PublishedWindow {
 
     @Override
     public List<Rows> ask(Query query, Rows request) {
-        return counted(real.ask(query, request));
+        timesAsked.merge(query.name(), 1, Integer::sum);
+        return unanswered.contains(query.name()) ? List.of() : counted(real.ask(query, request));
     }
 
     @Override

@@ -13,6 +13,7 @@ import dev.windlass.components.testing.Oracle.Component;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -174,7 +175,7 @@ record SplitChecks(RingReader reader, RetractingRun.Truth before, RetractingRun.
 
     private void assertPathsAndHistory(AccountId any, List<AccountId> members, Random random) {
         for (int path = 0; path < Math.min(4, members.size() - 1); path++) {
-            assertPath(any, members.get(random.nextInt(members.size())));
+            var _ = assertPath(any, members.get(random.nextInt(members.size())));
         }
         RingReader.History history = reader.history(any, random.nextBoolean() ? 3 : RingReader.MAX_MERGES)
                 .orElseThrow();
@@ -215,15 +216,19 @@ record SplitChecks(RingReader reader, RetractingRun.Truth before, RetractingRun.
         return first;
     }
 
-    private void assertPath(AccountId from, AccountId to) {
+    /** Returns the path, which is a chain of links that are left and passes no account twice. */
+    RingReader.Path assertPath(AccountId from, AccountId to) {
         RingReader.Path path = reader.path(from, to);
         AccountId at = from;
+        Set<AccountId> passed = new HashSet<>(Set.of(from));
         for (Link link : Objects.requireNonNull(path.links())) {
             assertLeft(link, path.earliest());
             assertThat(at).isIn(link.src(), link.dst());
             at = at.equals(link.src()) ? link.dst() : link.src();
+            assertThat(passed.add(at)).as("%s is passed once", at).isTrue();
         }
         assertThat(at).isEqualTo(to);
+        return path;
     }
 
     private void assertLeft(Link link, boolean asSent) {

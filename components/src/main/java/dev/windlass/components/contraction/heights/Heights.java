@@ -22,8 +22,8 @@ public final class Heights {
     /** A flood leaves this much room between a level and the next, for the paths that are stored later. */
     static final long GAP = 64;
 
-    private static final int TREE = 1;
-    private static final int PLACE = 2;
+    private static final int TREE = HeightParts.TREE;
+    private static final int PLACE = HeightParts.PLACE;
     private static final int USERS = 2;
 
     /** Smaller trees get no code. Each smaller class starts further up the codes, so that a giant always finds one. */

@@ -8,7 +8,6 @@ import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.ForestView;
 import dev.windlass.components.contraction.tags.TagBook;
 import dev.windlass.components.link.AccountId;
-import dev.windlass.components.link.Link;
 import dev.windlass.components.read.Labels;
 import dev.windlass.components.read.RingReader;
 import java.util.Iterator;
@@ -57,7 +56,8 @@ public final class ForestReader extends LabelReader implements RingReader {
                 EarliestLinks.CORRECTIONS,
                 Parts.PARTS,
                 RingHistory.ORIGIN);
-        ForestView.declare(flow, JoiningLinks.MEMBERS, JoiningLinks.JOINTS, JoiningLinks.KINDS);
+        ForestView.declare(flow, JoiningLinks.MEMBERS, JoiningLinks.JOINTS, PairLinks.KINDS);
+        ForestView.declare(flow, HookReads.ACCOUNTS, PairLinks.VERDICTS, PathMender.DOWNS);
         ForestView.declare(flow, HookScan.ROWS, HookScan.OFFERS, HookScan.PARENTS);
         ForestView.declare(flow, TopRings.BY_SIZE, TopRings.BY_GROWTH, Growth.GROWN, WindowMerges.CHANGED_ROOTS);
         ForestView.declare(flow, TopRings.OF_ROOTS, TagRanking.COUNTED, TagRanking.SINGLE);
@@ -107,28 +107,7 @@ public final class ForestReader extends LabelReader implements RingReader {
                     .toList();
             return new Path(false, List.of(), true, unseen);
         }
-        try (PathSearch search = new PathSearch(window, start.root().address())) {
-            List<Hook> hooks = hooksBetween(search, start, end);
-            if (hooks == null) {
-                return new Path(true, null, true);
-            }
-            List<Link> links = HookReads.links(window, hooks);
-            Path byHooks = new Path(true, links, Hook.areAllCurrent(hooks));
-            return hooks.stream().anyMatch(Hook::isRebuilt)
-                    ? JoiningLinks.path(window, start.root(), from, to, links).orElse(byHooks)
-                    : byHooks;
-        }
-    }
-
-    private @Nullable List<Hook> hooksBetween(PathSearch search, Located start, Located end) {
-        List<Hook> hooks = search.between(start.address(), end.address());
-        // A bypass may also shorten a path that was too long.
-        boolean mayBeBypassed = hooks == null
-                ? search.mayHaveMetBypassed()
-                : !Detours.bypassedAmong(window, hooks).isEmpty();
-        return mayBeBypassed
-                ? Detours.between(window, search, start.root().address(), start.address(), end.address())
-                : hooks;
+        return new RingPath(window, start, end).read(from, to);
     }
 
     @Override

@@ -51,14 +51,18 @@ record Hook(
     enum Standing {
         /** The cluster has had no retraction. */
         AS_JOINED,
-        /** Both still have their nodes, but the link may have been {@linkplain Detours bypassed}. */
+        /** Both still have their nodes, but the link may have been removed. */
         STAYED,
-        /** The link may have been retracted. */
+        /** One of them has left the ring, and may have come back with another node. */
         MOVED
     }
 
     /** A link between two addresses. */
-    record StoredLink(long src, long dst, long time, String kind) {}
+    record StoredLink(long src, long dst, long time, String kind) {
+        long otherThan(long end) {
+            return end == src ? dst : src;
+        }
+    }
 
     /** Stands for a link between two nodes that is no hook. */
     static Hook ofBypass(StoredLink link) {

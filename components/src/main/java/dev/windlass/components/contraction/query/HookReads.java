@@ -38,6 +38,9 @@ final class HookReads {
     /** From (an account's address, a moment, number) to (its node then, whether it still has that, number). */
     static final Query NODES = new Query("nodes-at-moment", Routing.BY_ADDRESS, HookReads::nodes);
 
+    /** From a node to (its account, the node). */
+    static final Query ACCOUNTS = new Query("accounts-of-nodes", Routing.BY_ADDRESS, HookReads::accounts);
+
     private static final int ERA = Edge.WIDTH;
     private static final int AGE = Edge.WIDTH + 1;
     private static final int ORDER = Edge.WIDTH + 2;
@@ -102,12 +105,16 @@ final class HookReads {
 
     /** Returns each hook's link, {@linkplain EarliestLinks corrected} if its window needs that. */
     static List<Link> links(PublishedWindow window, List<Hook> hooks) {
-        List<Long> addresses = hooks.stream()
-                .flatMap(hook -> Stream.of(hook.link().src(), hook.link().dst()))
+        return spellOut(window, EarliestLinks.of(window, hooks));
+    }
+
+    static List<Link> spellOut(PublishedWindow window, List<Hook.StoredLink> links) {
+        List<Long> addresses = links.stream()
+                .flatMap(link -> Stream.of(link.src(), link.dst()))
                 .distinct()
                 .toList();
         Map<Long, AccountId> ids = idsAt(window, addresses);
-        return EarliestLinks.of(window, hooks).stream()
+        return links.stream()
                 .map(link -> new Link(
                         Objects.requireNonNull(ids.get(link.src())),
                         Objects.requireNonNull(ids.get(link.dst())),
@@ -118,6 +125,20 @@ final class HookReads {
 
     static Map<Long, AccountId> idsAt(PublishedWindow window, Collection<Long> addresses) {
         return askByAddress(window, IDS, addresses, (rows, row) -> AccountId.read(rows, row, 0));
+    }
+
+    /** Returns the address of each node's account. Only extra nodes have to be asked for that. */
+    static Map<Long, Long> accountsOf(PublishedWindow window, List<Long> nodes) {
+        List<Long> extra = nodes.stream()
+                .filter(node -> Nodes.isExtra(Keys.addressIndex(node)))
+                .distinct()
+                .toList();
+        Map<Long, Long> accounts = new HashMap<>();
+        nodes.forEach(node -> accounts.put(node, node));
+        if (!extra.isEmpty()) {
+            accounts.putAll(askByAddress(window, ACCOUNTS, extra, (rows, row) -> rows.get(row, 0)));
+        }
+        return accounts;
     }
 
     /** Asks a query whose answers end with the address that they are about. */
@@ -178,6 +199,16 @@ final class HookReads {
         out.set(row, ERA, era.number());
         out.set(row, AGE, AGES.indexOf(age));
         return row;
+    }
+
+    private static Rows accounts(Rows request, PartitionView state) {
+        TableView accounts = state.table(Forest.ACCOUNTS);
+        Rows answer = new Rows(2, request.size());
+        for (int row = 0; row < request.size(); row++) {
+            long node = request.get(row, 0);
+            answer.add(Keys.address(state.partition(), Nodes.slotOf(accounts, Keys.addressIndex(node))), node);
+        }
+        return answer;
     }
 
     private static Rows ids(Rows request, PartitionView state) {

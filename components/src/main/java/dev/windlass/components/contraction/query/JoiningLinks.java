@@ -8,16 +8,12 @@ import dev.windlass.api.PublishedWindow;
 import dev.windlass.api.Query;
 import dev.windlass.api.Routing;
 import dev.windlass.api.Rows;
-import dev.windlass.api.SetsView;
 import dev.windlass.api.TableView;
 import dev.windlass.components.common.Root;
-import dev.windlass.components.common.RowOrder;
 import dev.windlass.components.contraction.removal.FiledHooks;
 import dev.windlass.components.contraction.removal.FiledHooks.Joint;
-import dev.windlass.components.contraction.removal.RetractionReader;
 import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.Joins;
-import dev.windlass.components.contraction.store.LinkStore;
 import dev.windlass.components.contraction.store.Nodes;
 import dev.windlass.components.link.AccountId;
 import dev.windlass.components.link.AccountIds;
@@ -34,9 +30,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -51,12 +47,7 @@ final class JoiningLinks {
     /** From addresses to the fields of their {@link Joint}s. */
     static final Query JOINTS = new Query("joints-of-members", Routing.BY_ADDRESS, JoiningLinks::joints);
 
-    /** From (account, neighbour, time, number) to the number, with each kind of that pair that was first seen then. */
-    static final Query KINDS = new Query("kinds-first-seen", Routing.BY_ADDRESS, JoiningLinks::kinds);
-
-    private static final int ASKED_AT_ONCE = 512;
-    private static final int KINDS_AT_FIRST = 32;
-    private static final int FURTHER_KINDS_AT_ONCE = 4_096;
+    private static final int ASKED_AT_ONCE = PairLinks.ASKED_AT_ONCE;
     private static final int BYTES_PER_ACCOUNT = 800;
 
     private static final Comparator<Joint> OLDEST_FIRST = Comparator.comparingLong(Joint::window)
@@ -93,29 +84,27 @@ final class JoiningLinks {
     }
 
     private static <T> Optional<T> readAmong(
-            PublishedWindow window, long accounts, Predicate<JoiningLinks> gather, Function<RingTree, T> reader) {
+            PublishedWindow window, long accounts, Consumer<JoiningLinks> gather, Function<RingTree, T> reader) {
         if (accounts > FiledHooks.LARGEST_RING) {
             return Optional.empty();
         }
         window.hold(BYTES_PER_ACCOUNT * accounts);
         try {
             JoiningLinks links = new JoiningLinks(window);
-            return gather.test(links) ? links.tree().map(reader) : Optional.empty();
+            gather.accept(links);
+            return links.tree().map(reader);
         } finally {
             window.release(BYTES_PER_ACCOUNT * accounts);
         }
     }
 
-    private boolean addMembers(Root root) {
+    private void addMembers(Root root) {
         String cursor = null;
         do {
             Members page = new MemberPages(window, root).page(ASKED_AT_ONCE, cursor);
-            if (!add(page.members())) {
-                return false;
-            }
+            add(page.members());
             cursor = page.next();
         } while (cursor != null);
-        return true;
     }
 
     private Optional<RingTree> tree() {
@@ -129,11 +118,7 @@ final class JoiningLinks {
         return left.size() == ids.size() - 1 ? Optional.of(new RingTree(arrivals, left)) : Optional.empty();
     }
 
-    /** Tells whether their nodes can answer. */
-    private boolean add(AccountIds members) {
-        if (!new RetractionReader(window).areOwnersUpgraded(members)) {
-            return false;
-        }
+    private void add(AccountIds members) {
         Rows request = new Rows(2, members.size());
         IntStream.range(0, members.size()).forEach(row -> request.set(request.addCopy(members.rows(), row), 1, row));
         Rows addresses = new Rows(1, members.size());
@@ -152,19 +137,17 @@ final class JoiningLinks {
                         answer.get(row, 2),
                         answer.get(row, 3),
                         answer.get(row, 4))));
-        return true;
     }
 
-    /** A sighting is in the own entry of at least one of its accounts. The tie-breaker tells which kind it had. */
+    /** The tie-breaker tells which kind a sighting had. */
     private void addThoseLeft(List<Joint> some, List<RingTree.Join> out) {
-        Rows request = new Rows(4, 2 * some.size());
+        Rows request = PairLinks.newRequest();
         for (int number = 0; number < some.size(); number++) {
             Joint joint = some.get(number);
-            request.add(joint.src(), joint.dst(), joint.time(), number);
-            request.add(joint.dst(), joint.src(), joint.time(), number);
+            PairLinks.addBothEnds(request, new Hook.StoredLink(joint.src(), joint.dst(), joint.time(), ""), number);
         }
         Link[] links = new Link[some.size()];
-        ask(KINDS, request, (answer, row) -> {
+        ask(PairLinks.KINDS, request, (answer, row) -> {
             int number = (int) answer.get(row, 0);
             Joint joint = some.get(number);
             Link link = new Link(
@@ -214,54 +197,5 @@ final class JoiningLinks {
         found.forEach(joint ->
                 answer.set(answer.add(joint.window(), joint.time(), joint.tieBreaker(), joint.src()), 4, joint.dst()));
         return answer;
-    }
-
-    private static Rows kinds(Rows request, PartitionView state) {
-        Rows ranges = new Rows(SetsView.LIMIT + 1);
-        Map<List<Long>, List<Long>> numbers = new HashMap<>();
-        for (int row : RowOrder.by(request, 0, 1)) {
-            long key = LinkStore.keyOf(request.get(row, 0), state.partition());
-            long value = LinkStore.valueOf(request.get(row, 1));
-            int last = ranges.size() - 1;
-            if (last < 0 || ranges.get(last, SetsView.KEY) != key || ranges.get(last, SetsView.VALUE) != value) {
-                ranges.add(key, value, value, KINDS_AT_FIRST);
-            }
-            numbers.computeIfAbsent(List.of(key, value, request.get(row, 2)), _ -> new ArrayList<>())
-                    .add(request.get(row, 3));
-        }
-        SetsView store = state.sets(LinkStore.LINKS);
-        Rows entries = store.readEach(ranges);
-        Rows answer = new Rows(1);
-        addKinds(entries, numbers, answer);
-        for (int last = KINDS_AT_FIRST - 1; last < entries.size(); last++) {
-            Rows page = entries;
-            int end = last;
-            for (boolean goesOn = isSamePair(entries, last, entries, last - KINDS_AT_FIRST + 1); goesOn; ) {
-                page = store.read(
-                        SetsView.Position.after(page, end), entries.get(last, SetsView.KEY), FURTHER_KINDS_AT_ONCE);
-                addKinds(page, numbers, answer);
-                end = page.size() - 1;
-                goesOn = page.size() == FURTHER_KINDS_AT_ONCE && isSamePair(entries, last, page, end);
-            }
-        }
-        return answer;
-    }
-
-    private static boolean isSamePair(Rows entries, int row, Rows others, int other) {
-        return entries.get(row, SetsView.KEY) == others.get(other, SetsView.KEY)
-                && entries.get(row, SetsView.VALUE) == others.get(other, SetsView.VALUE);
-    }
-
-    private static void addKinds(Rows entries, Map<List<Long>, List<Long>> numbers, Rows answer) {
-        for (int row = 0; row < entries.size(); row++) {
-            List<Long> sighting = List.of(
-                    entries.get(row, SetsView.KEY),
-                    entries.get(row, SetsView.VALUE),
-                    entries.get(row, SetsView.FIRST_TIME));
-            for (long number : numbers.getOrDefault(sighting, List.of())) {
-                answer.add(number);
-                answer.appendBytesOf(entries, row);
-            }
-        }
     }
 }

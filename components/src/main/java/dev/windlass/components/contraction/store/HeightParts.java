@@ -3,13 +3,19 @@ package dev.windlass.components.contraction.store;
 import dev.windlass.api.ArchiveSpec;
 import dev.windlass.api.Keys;
 import dev.windlass.api.TableSpec;
+import dev.windlass.api.TableView;
 import java.util.List;
+import java.util.OptionalLong;
 
 /** Where each {@link Generation} keeps its heights. The package {@code heights} says what they mean. All start empty. */
 public final class HeightParts {
     public static final int CODE_BITS = 10;
     public static final int SLOT_BITS = 28;
     public static final int ADDRESS_BITS = Short.SIZE + SLOT_BITS;
+
+    // The fields of the rows.
+    public static final int TREE = 1;
+    public static final int PLACE = 2;
 
     /** By slot: a tree, its code or 0, and then the level above the {@linkplain #shorten short address} of the down. */
     public static final TableSpec ROWS = new TableSpec("heights", 3)
@@ -37,6 +43,13 @@ public final class HeightParts {
     static final List<ArchiveSpec> ARCHIVES = List.of(FLOOD_QUEUES.getFirst(), FLOOD_QUEUES.getLast(), UNSENT_NEWS);
 
     private HeightParts() {}
+
+    /** Returns the account that is down from one, if it has a row. That row's tree may count no more. */
+    public static OptionalLong downOf(TableView rows, int slot) {
+        return slot < rows.size() && rows.get(slot, TREE) != 0
+                ? OptionalLong.of(lengthen(rows.get(slot, PLACE)))
+                : OptionalLong.empty();
+    }
 
     /** Returns an account's address in {@link #ADDRESS_BITS}. */
     public static long shorten(long account) {

@@ -1,0 +1,231 @@
+package dev.windlass.components.contraction.query;
+
+import dev.windlass.api.Keys;
+import dev.windlass.api.PartitionView;
+import dev.windlass.api.PublishedWindow;
+import dev.windlass.api.Query;
+import dev.windlass.api.Routing;
+import dev.windlass.api.Rows;
+import dev.windlass.api.TableView;
+import dev.windlass.components.contraction.near.Follow;
+import dev.windlass.components.contraction.near.ShortestPath;
+import dev.windlass.components.contraction.query.Hook.StoredLink;
+import dev.windlass.components.contraction.store.HeightParts;
+import dev.windlass.components.read.RingReader;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds a path where the one along the hooks has lost links. It gathers links into a small graph until that joins the path's two ends:
+ *
+ * <ol>
+ *   <li>It keeps the hooks' links that are left.
+ *   <li>From both accounts of each lost link it follows the {@linkplain dev.windlass.components.contraction.heights heights} down. The removal
+ *       proved that those which stayed lead down to one account, so they meet there at the latest.
+ *   <li>They may not meet if their ring has since been absorbed, and another tree is still taking it over. It then searches the link store.
+ * </ol>
+ *
+ * <p>A link down is only a hint, since rows of old trees stay in the table. The store is asked for those that the path takes. So it does not
+ * matter here which trees count. All addresses are those of accounts, and not of nodes.
+ */
+final class PathMender implements AutoCloseable {
+    /** From an account to (the account that is down from it, the account), unless it has none. */
+    static final Query DOWNS = new Query("downs", Routing.BY_ADDRESS, PathMender::downs);
+
+    /** The time of a link down until the store has told it. No sighting is so early. */
+    private static final long UNCHECKED = Long.MIN_VALUE;
+
+    /** With its entries at both ends, and those of a search through the graph. */
+    private static final int BYTES_PER_LINK = 700;
+
+    private static final ShortestPath.Reach REACH = new ShortestPath.Reach(
+            ShortestPath.Reach.DEFAULT.accounts(), ShortestPath.Reach.DEFAULT.links(), RingReader.MAX_PATH_LINKS);
+
+    private final PublishedWindow window;
+    private final long from;
+    private final long to;
+
+    /** By an account and its neighbour, one link between them. */
+    private final Map<Long, Map<Long, StoredLink>> graph = new HashMap<>();
+
+    /** The path's ends and the accounts of its lost links, in its order. */
+    private final List<Long> looseEnds = new ArrayList<>();
+
+    private final Set<Long> descended = new HashSet<>();
+    private long heldBytes;
+
+    PathMender(PublishedWindow window, long from, long to) {
+        this.window = window;
+        this.from = from;
+        this.to = to;
+    }
+
+    /**
+     * Returns links that bind and lead from one end to the other, or null if the search has passed its limits.
+     *
+     * @param chain the links of the path along the hooks, or none if that was too long
+     * @param left what is {@linkplain PairLinks#leftOf left} of each
+     */
+    @Nullable
+    List<StoredLink> mend(List<StoredLink> chain, List<Optional<StoredLink>> left) {
+        looseEnds.add(from);
+        long at = from;
+        for (int index = 0; index < chain.size(); index++) {
+            long next = chain.get(index).otherThan(at);
+            left.get(index).ifPresent(this::put);
+            if (left.get(index).isEmpty()) {
+                looseEnds.addAll(List.of(at, next));
+            }
+            at = next;
+        }
+        looseEnds.add(to);
+        looseEnds.forEach(this::neighboursOf);
+        account();
+
+        List<StoredLink> path = checkedPath();
+        Collection<Long> lowest = new LinkedHashSet<>(looseEnds);
+        for (int round = 0; path == null && !lowest.isEmpty() && round < RingReader.MAX_PATH_LINKS; round++) {
+            int accounts = graph.size();
+            int links = descend(lowest);
+            // A link that only leads to a further account cannot have joined the ends.
+            path = links > graph.size() - accounts ? checkedPath() : null;
+        }
+        return path == null ? search() : path;
+    }
+
+    @Override
+    public void close() {
+        window.release(heldBytes);
+    }
+
+    /** Replaces some accounts by those below them that it has not gone down from yet. Returns how many links that adds. */
+    private int descend(Collection<Long> lowest) {
+        descended.addAll(lowest);
+        Map<Long, Long> downs = HookReads.askByAddress(window, DOWNS, lowest, (rows, row) -> rows.get(row, 0));
+        List<Long> accounts = List.copyOf(lowest);
+        lowest.clear();
+        int added = 0;
+        for (long account : accounts) {
+            Long down = downs.get(account);
+            if (down != null && !neighboursOf(account).containsKey(down)) {
+                put(new StoredLink(account, down, UNCHECKED, ""));
+                added++;
+            }
+            if (down != null && !descended.contains(down)) {
+                lowest.add(down);
+            }
+        }
+        account();
+        return added;
+    }
+
+    /** Returns a path in the graph of which the store has confirmed every link, if there is any. */
+    private @Nullable List<StoredLink> checkedPath() {
+        while (true) {
+            Map<Long, Long> towardsEnd = reachedFrom(to);
+            if (!towardsEnd.containsKey(from)) {
+                return null;
+            }
+            List<StoredLink> path = new ArrayList<>();
+            for (long at = from; at != to; at = path.getLast().otherThan(at)) {
+                path.add(Objects.requireNonNull(neighboursOf(at).get(towardsEnd.get(at))));
+            }
+            List<StoredLink> unchecked =
+                    path.stream().filter(link -> link.time() == UNCHECKED).toList();
+            if (unchecked.isEmpty()) {
+                return path;
+            }
+            check(unchecked);
+        }
+    }
+
+    /** Searches across the gap between the last loose end that the start reaches, and the next one that reaches the end. */
+    private @Nullable List<StoredLink> search() {
+        check(graph.values().stream()
+                .flatMap(links -> links.values().stream())
+                .filter(link -> link.time() == UNCHECKED)
+                .distinct()
+                .toList());
+        Set<Long> ofStart = reachedFrom(from).keySet();
+        Set<Long> ofEnd = reachedFrom(to).keySet();
+        long before = looseEnds.reversed().stream()
+                .filter(ofStart::contains)
+                .findFirst()
+                .orElseThrow();
+        long after = looseEnds.subList(looseEnds.lastIndexOf(before), looseEnds.size()).stream()
+                .filter(ofEnd::contains)
+                .findFirst()
+                .orElseThrow();
+        ShortestPath.Result found = ShortestPath.between(window, before, after, Follow.BINDING, REACH);
+        if (found.steps() == null) {
+            return null;
+        }
+        found.steps().forEach(step -> put(new StoredLink(step.from(), step.to(), step.time(), step.kind())));
+        account();
+        return Objects.requireNonNull(checkedPath(), "No links that bind join two accounts of one component");
+    }
+
+    private void check(List<StoredLink> unchecked) {
+        unchecked.forEach(this::remove);
+        PairLinks.leftOf(window, unchecked).forEach(link -> link.ifPresent(this::put));
+    }
+
+    /** Returns each account that one reaches in the graph, with its next on a shortest way there. */
+    private Map<Long, Long> reachedFrom(long start) {
+        Map<Long, Long> reached = new HashMap<>(Map.of(start, start));
+        for (Deque<Long> open = new ArrayDeque<>(List.of(start)); !open.isEmpty(); ) {
+            long account = open.removeFirst();
+            for (long neighbour : neighboursOf(account).keySet()) {
+                if (reached.putIfAbsent(neighbour, account) == null) {
+                    open.addLast(neighbour);
+                }
+            }
+        }
+        return reached;
+    }
+
+    private Map<Long, StoredLink> neighboursOf(long account) {
+        return graph.computeIfAbsent(account, _ -> new LinkedHashMap<>());
+    }
+
+    private void put(StoredLink link) {
+        neighboursOf(link.src()).put(link.dst(), link);
+        neighboursOf(link.dst()).put(link.src(), link);
+    }
+
+    private void remove(StoredLink link) {
+        neighboursOf(link.src()).remove(link.dst());
+        neighboursOf(link.dst()).remove(link.src());
+    }
+
+    /** An account has at most one link down, and two of the hooks. */
+    private void account() {
+        long bytes = (long) BYTES_PER_LINK * graph.size();
+        window.hold(bytes - heldBytes);
+        heldBytes = bytes;
+    }
+
+    private static Rows downs(Rows request, PartitionView state) {
+        TableView heights = state.table(HeightParts.ROWS);
+        Rows answer = new Rows(2);
+        for (int row = 0; row < request.size(); row++) {
+            long account = request.get(row, 0);
+            HeightParts.downOf(heights, Keys.addressIndex(account)).stream()
+                    .filter(down -> down != account)
+                    .forEach(down -> answer.add(down, account));
+        }
+        return answer;
+    }
+}

@@ -1,0 +1,107 @@
+package dev.windlass.components.contraction.query;
+
+import dev.windlass.api.PublishedWindow;
+import dev.windlass.components.common.LabelReader.Located;
+import dev.windlass.components.contraction.query.Hook.StoredLink;
+import dev.windlass.components.link.AccountId;
+import dev.windlass.components.read.RingReader;
+import dev.windlass.components.read.RingReader.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the path between two accounts of one ring. That is the one {@linkplain PathSearch along the hooks}, with any {@link Detours} that an
+ * earlier release has stored. A removal leaves the hooks as they are, so their links are checked, and the path is {@linkplain PathMender mended}
+ * if any has gone.
+ */
+final class RingPath {
+    private static final Path TOO_LONG = new Path(true, null, true);
+
+    private final PublishedWindow window;
+    private final Located start;
+    private final Located end;
+
+    RingPath(PublishedWindow window, Located start, Located end) {
+        this.window = window;
+        this.start = start;
+        this.end = end;
+    }
+
+    /** Takes the ids of its two ends. */
+    Path read(AccountId from, AccountId to) {
+        try (PathSearch search = new PathSearch(window, start.root().address())) {
+            List<Hook> hooks = search.between(start.address(), end.address());
+            boolean hasMetMoved = search.hasMet(Hook.Standing.MOVED);
+            // A bypass may also shorten a path that was too long.
+            if (hooks == null
+                    ? hasMetMoved || search.hasMet(Hook.Standing.STAYED)
+                    : !Detours.bypassedAmong(window, hooks).isEmpty()) {
+                hooks = Detours.between(window, search, start.root().address(), start.address(), end.address());
+            }
+            if (hooks == null) {
+                // What made it so long may have left the ring.
+                return hasMetMoved ? pathOf(mend(List.of(), List.of())) : TOO_LONG;
+            }
+            Path path = along(hooks);
+            return path.links() != null && hooks.stream().anyMatch(Hook::isRebuilt)
+                    ? JoiningLinks.path(window, start.root(), from, to, path.links())
+                            .orElse(path)
+                    : path;
+        }
+    }
+
+    private Path along(List<Hook> hooks) {
+        if (hooks.stream().anyMatch(hook -> hook.standing() != Hook.Standing.AS_JOINED)) {
+            List<StoredLink> chain = betweenAccounts(hooks);
+            List<Optional<StoredLink>> left = PairLinks.leftOf(window, chain);
+            if (hooks.stream().anyMatch(hook -> hook.standing() == Hook.Standing.MOVED)
+                    || !left.equals(chain.stream().map(Optional::of).toList())) {
+                List<StoredLink> mended = mend(chain, left);
+                if (mended == null) {
+                    throw new RingReader.PathOutOfReachException(window.window());
+                }
+                return pathOf(mended);
+            }
+        }
+        return new Path(true, HookReads.links(window, hooks), Hook.areAllCurrent(hooks));
+    }
+
+    private @Nullable List<StoredLink> mend(List<StoredLink> chain, List<Optional<StoredLink>> left) {
+        Map<Long, Long> accounts = HookReads.accountsOf(window, List.of(start.address(), end.address()));
+        try (PathMender mender = new PathMender(
+                window,
+                Objects.requireNonNull(accounts.get(start.address())),
+                Objects.requireNonNull(accounts.get(end.address())))) {
+            return mender.mend(chain, left);
+        }
+    }
+
+    private Path pathOf(@Nullable List<StoredLink> mended) {
+        if (mended == null || mended.size() > RingReader.MAX_PATH_LINKS) {
+            return TOO_LONG;
+        }
+        return new Path(true, HookReads.spellOut(window, mended), false);
+    }
+
+    /** A bypass names nodes, where a hook's link names accounts. */
+    private List<StoredLink> betweenAccounts(List<Hook> hooks) {
+        Map<Long, Long> accounts = HookReads.accountsOf(
+                window,
+                hooks.stream()
+                        .flatMap(
+                                hook -> Stream.of(hook.link().src(), hook.link().dst()))
+                        .toList());
+        return hooks.stream()
+                .map(Hook::link)
+                .map(link -> new StoredLink(
+                        Objects.requireNonNull(accounts.get(link.src())),
+                        Objects.requireNonNull(accounts.get(link.dst())),
+                        link.time(),
+                        link.kind()))
+                .toList();
+    }
+}
