@@ -35,6 +35,7 @@
     <module>server</module>
     <module>service</module>
     <module>cli</module>
+    <module>harness</module>
     <module>bench</module>
     <module>checker</module>
     <module>release</module>

@@ -68,7 +68,7 @@ tokens, at `86a8c87`, ordinary windows took 0.53 to 0.95 s, and loading 470 s in
 
 ## Five nodes with failures
 
-The command is [in the benchmarks' page](../../../docs/benchmarks.md#with-faults). The nodes shared one busy 32-core machine, and started with 96 million accounts. The client avoided a paused node.
+The command was `windlass bench wall --faults`, which `docs/benchmarks.md` describes at `1224c4a5`. The nodes shared one busy 32-core machine, and started with 96 million accounts. The client avoided a paused node.
 
 | Publish lag, s | Batches of 20,000, at `729c4a5` | Batches of 5,000, at `8467ffd` |
 |---|---|---|

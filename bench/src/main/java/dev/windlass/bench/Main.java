@@ -1,20 +1,14 @@
 package dev.windlass.bench;
 
 import dev.windlass.bench.check.WrongAnswer;
-import dev.windlass.bench.command.CpuCommand;
-import dev.windlass.bench.command.ExportCommand;
 import dev.windlass.bench.command.FileCommands;
-import dev.windlass.bench.command.FreshCommand;
 import dev.windlass.bench.command.KafkaCommand;
 import dev.windlass.bench.command.LinksCommand;
 import dev.windlass.bench.command.LookupsCommand;
 import dev.windlass.bench.command.ManualCommand;
-import dev.windlass.bench.command.PreloadCommand;
 import dev.windlass.bench.command.ReadsCommand;
 import dev.windlass.bench.command.SizingCommand;
 import dev.windlass.bench.command.TimelineCommand;
-import dev.windlass.bench.command.VerifyCommand;
-import dev.windlass.bench.command.WallCommand;
 import dev.windlass.bench.command.WholeCommand;
 import dev.windlass.bench.http.RequestFailure;
 import dev.windlass.bench.load.Share;
@@ -42,11 +36,8 @@ import picocli.CommandLine.TypeConversionException;
         subcommands = {
             WholeCommand.class,
             ManualCommand.class,
-            CpuCommand.class,
             TimelineCommand.class,
             LinksCommand.class,
-            WallCommand.class,
-            FreshCommand.class,
             ReadsCommand.class,
             LookupsCommand.class,
             SizingCommand.class,
@@ -54,9 +45,6 @@ import picocli.CommandLine.TypeConversionException;
             FileCommands.Replay.class,
             FileCommands.Components.class,
             KafkaCommand.class,
-            PreloadCommand.class,
-            ExportCommand.class,
-            VerifyCommand.class
         })
 public final class Main {
     @Option(

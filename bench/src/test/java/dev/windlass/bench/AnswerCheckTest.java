@@ -73,25 +73,18 @@ class AnswerCheckTest {
     }
 
     @Test
-    void aStalledExportEndsTheRunInsteadOfHangingIt() throws IOException {
-        try (FakeCluster cluster = new FakeCluster(Fault.STALLED_EXPORT)) {
-            assertThat(bench(cluster, "manual --patience 2s").err()).contains("/v1/labels", "had no answer for 2 s");
+    void aClusterThatHasPublishedIsRefused() throws IOException {
+        try (FakeCluster cluster = new FakeCluster(Fault.NONE)) {
+            assertThat(bench(cluster, "manual").status()).isZero();
+
+            assertThat(bench(cluster, "manual").err()).contains("already published a window");
         }
     }
 
     @Test
-    void theSharesOfAnExportAddUpOnlyIfAllAreThere() throws IOException {
-        try (FakeCluster cluster = new FakeCluster(Fault.NONE)) {
-            bench(cluster, "manual");
-            String first = bench(cluster, "export --share 0/2").out();
-            String second = bench(cluster, "export --share 1/2").out();
-
-            assertThat(bench(cluster, "verify --export-every 0 " + first + second)
-                            .out())
-                    .contains("exact (shared export): all labels of windows [2]");
-            assertThat(bench(cluster, "verify --export-every 0 " + first).err()).contains("WRONG ANSWER");
-            assertThat(bench(cluster, "verify --seed 2").err()).contains("WRONG ANSWER");
-            assertThat(bench(cluster, "manual").err()).contains("already published a window");
+    void aStalledExportEndsTheRunInsteadOfHangingIt() throws IOException {
+        try (FakeCluster cluster = new FakeCluster(Fault.STALLED_EXPORT)) {
+            assertThat(bench(cluster, "manual --patience 2s").err()).contains("/v1/labels", "had no answer for 2 s");
         }
     }
 
@@ -100,9 +93,8 @@ class AnswerCheckTest {
             manual --ids text --encoding binary | text ids need --encoding csv or ndjson
             manual --special 3=hub              | --special names window 3 of 3
             manual --window soon                | is not a duration such as 500ms
-            wall --share 1/2                    | need the same --start
-            wall --share 2/2                    | a share is I/N
-            wall --start 1000                   | --start has passed
+            whole --share 1/2                   | need --preload-only, and then one --start
+            whole --share 2/2                   | a share is I/N
             """)
     void badOptionsAreExplained(String arguments, String message) throws IOException {
         try (FakeCluster cluster = new FakeCluster(Fault.NONE)) {

@@ -13,15 +13,6 @@ class InterfacesIT {
     @TempDir
     Path scratch;
 
-    @Test
-    void aPreloadAndThenLiveTrafficAreExactForAnalystsToo() throws Exception {
-        String report = Bench.run(
-                scratch,
-                "wall --nodes 3 --preload 5000 --windows 4 --window 1s --grace 5s --links 5000 --batch 500 --analysts 10");
-
-        assertThat(report).contains("exact (as history): counts of 4 windows", "exact (analysts)", "20,000 accepted");
-    }
-
     /** A link of two UUIDs holds 32 bytes of ids and 16 of their hashes, and has three copies. */
     @Test
     void sizingTellsWhatLinksTakeFromWhatAccountsDo() throws Exception {
@@ -30,15 +21,6 @@ class InterfacesIT {
         assertThat(report).contains("exact (as history): counts of 2 windows");
         assertThat(Integer.parseInt(report.replaceAll("(?s).*for each kept link (\\d+).*", "$1")))
                 .isGreaterThan(3 * 48);
-    }
-
-    @Test
-    void processorTimeIsSortedIntoStages() throws Exception {
-        String report = Bench.run(scratch, "cpu --nodes 1 --preload 5000 --windows 4 --warm-up 1 --links 100000");
-
-        assertThat(report)
-                .contains("exact (as history): counts of 5 windows", "300,000 links in")
-                .containsPattern("loop: index probes +[1-9]");
     }
 
     @Test

@@ -36,4 +36,16 @@ class WholeIT {
                 .contains("exact: the label, size and tags in ", "4 requests of 100 links", "the giant's hub: ")
                 .doesNotContain("NOT APPLIED");
     }
+
+    @Test
+    void processorTimeIsSortedIntoStages(@TempDir Path scratch) throws Exception {
+        String report = Bench.runAsGiven(
+                scratch,
+                "whole --nodes 1 --accounts 100000 --hub 0 --links 100000 --batch 10000 --lookups 200 --removals 0"
+                        + " --warm-up 2 --windows 4 --phases calm --stacks " + scratch.resolve("stacks"));
+
+        assertThat(report)
+                .contains("exact: the label, size and tags in ")
+                .containsPattern("loop: index probes +[0-9.]+ cores");
+    }
 }

@@ -2,7 +2,6 @@ package dev.windlass.checker;
 
 import dev.windlass.checker.faults.Backup;
 import dev.windlass.checker.faults.Injector;
-import dev.windlass.checker.faults.LocalCluster;
 import dev.windlass.checker.faults.LocalKafka;
 import dev.windlass.checker.faults.Scenario;
 import dev.windlass.checker.history.Event;
@@ -14,6 +13,7 @@ import dev.windlass.checker.record.Nodes;
 import dev.windlass.checker.record.Recorder;
 import dev.windlass.checker.record.RestoredReader;
 import dev.windlass.checker.record.Topic;
+import dev.windlass.harness.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -107,7 +107,7 @@ final class LocalCommand implements Callable<Integer> {
             // The waits for plain senders would hide a broken promise to writers.
             start.add("--max-retry-wait=0s");
         }
-        try (var cluster = new LocalCluster(start, directory)) {
+        try (var cluster = LocalCluster.keptIn(directory, start)) {
             Run run = load.run(cluster.urls());
             try (var history = new HistoryFile(historyFile(), run);
                     var nodes = new Nodes(run.urls(), load.timeout, cluster.login(), history::add)) {
@@ -182,7 +182,7 @@ final class LocalCommand implements Callable<Integer> {
     private void restore(int firstPort, Nodes original, Consumer<Event> history)
             throws IOException, InterruptedException {
         List<String> start = clusterCommand(restoredNodeCount, firstPort, "--for-backup=" + backup().folder());
-        try (var cluster = new LocalCluster(start, directory.resolve("restored"));
+        try (var cluster = LocalCluster.keptIn(directory.resolve("restored"), start);
                 var nodes = new Nodes(cluster.urls(), load.timeout, cluster.login(), history)) {
             if (backup().restore(injector(cluster, nodes, history))) {
                 new RestoredReader(original, nodes, HistoryFile.read(historyFile()), history)
@@ -196,7 +196,7 @@ final class LocalCommand implements Callable<Integer> {
                 List.of(launcher, "cluster", "--nodes=" + nodes, "--port=" + firstPort, "--secure=" + secure));
         words.addAll(List.of(options));
         if (scenario == Scenario.ZONES) {
-            words.add("--zones=" + Injector.ZONES);
+            words.add("--zones=" + LocalCluster.ZONES);
         }
         words.addAll(clusterOptions);
         return words;

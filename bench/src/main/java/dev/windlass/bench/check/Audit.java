@@ -5,9 +5,7 @@ import dev.windlass.bench.http.WindowSummary;
 import dev.windlass.bench.load.Plan;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -20,7 +18,6 @@ import org.jspecify.annotations.Nullable;
 public final class Audit {
     private final Plan plan;
     private final List<Claim> claims = new ArrayList<>();
-    private final Map<Long, BitSet> leftOutByWindow = new HashMap<>();
 
     public Audit(Plan plan) {
         this.plan = plan;
@@ -28,13 +25,6 @@ public final class Audit {
 
     public synchronized void add(Claim claim) {
         claims.add(claim);
-    }
-
-    /** Notes the positions of links that the cluster has rejected. No claim of a path may come with this. */
-    public synchronized void leaveOut(Plan.Window window, List<Integer> positions) {
-        positions.forEach(position -> leftOutByWindow
-                .computeIfAbsent(window.number(), _ -> new BitSet())
-                .set(position));
     }
 
     /** Throws {@link WrongAnswer} for the earliest wrong claim, and otherwise says what was checked. */
@@ -49,17 +39,13 @@ public final class Audit {
             for (Claim claim : claims) {
                 while (!unread.isEmpty() && unread.element().number() <= claim.window()) {
                     last = unread.remove();
-                    if (leftOut(last).isEmpty()) {
-                        cited.replay(last, oracle);
-                    } else {
-                        oracle.addAllBut(last.traffic(), leftOut(last));
-                    }
+                    cited.replay(last, oracle);
                     digest = null;
                 }
                 switch (claim) {
                     case Claim.Counts counts -> {
                         int links = last != null && last.number() == claim.window()
-                                ? last.traffic().links() - leftOut(last).cardinality()
+                                ? last.traffic().links()
                                 : 0;
                         judgeCounts(counts, links, oracle);
                     }
@@ -85,10 +71,6 @@ public final class Audit {
             }
         }
         return describeClaims();
-    }
-
-    private BitSet leftOut(Plan.Window window) {
-        return leftOutByWindow.getOrDefault(window.number(), new BitSet());
     }
 
     private void judgeCounts(Claim.Counts claim, long links, Oracle oracle) {

@@ -8,7 +8,6 @@ import dev.windlass.traffic.Traffic;
 import dev.windlass.traffic.TrafficWindow;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -45,15 +44,6 @@ final class Oracle implements AutoCloseable {
         for (int position = from; position < to; position++) {
             add(window.link(position));
         }
-    }
-
-    void addAllBut(TrafficWindow window, BitSet leftOut) {
-        int from = 0;
-        for (int gap : leftOut.stream().toArray()) {
-            add(window, from, gap);
-            from = gap + 1;
-        }
-        add(window, from, window.links());
     }
 
     /** Adds one more link of the window that was added last, and tells whether its ends were apart until then. */

@@ -4,7 +4,6 @@ import dev.windlass.bench.http.ClusterClient;
 import dev.windlass.bench.http.LabelExport;
 import dev.windlass.bench.http.Lookup;
 import dev.windlass.bench.load.Plan;
-import dev.windlass.bench.load.Share;
 import dev.windlass.bench.load.Spelling;
 import dev.windlass.bench.load.Tasks;
 import dev.windlass.traffic.Link;
@@ -47,7 +46,7 @@ public record Witness(ClusterClient cluster, Plan plan, int exportEvery) {
     public void examine(Plan.Window window, String source, Audit audit) throws InterruptedException {
         sample(window, source, audit);
         if (exported().contains(window)) {
-            audit.add(new Claim.Labels(source, window.number(), export(window, Share.ALL)));
+            audit.add(new Claim.Labels(source, window.number(), export(window)));
         }
     }
 
@@ -66,13 +65,13 @@ public record Witness(ClusterClient cluster, Plan plan, int exportEvery) {
         return chosen;
     }
 
-    /** Digests a share of a window's labels, in parts from all nodes. Every share must be given as many nodes. */
-    public Digest export(Plan.Window window, Share share) throws InterruptedException {
+    /** Digests a window's labels, in parts from all nodes. */
+    private Digest export(Plan.Window window) throws InterruptedException {
         int parts = Math.max(MIN_PARTS, cluster.nodes().count());
         Queue<Digest> digests = new ConcurrentLinkedQueue<>();
         try (Tasks tasks =
                 new Tasks(Math.min(cluster.nodes().count(), Runtime.getRuntime().availableProcessors()))) {
-            for (int part = share.index(); part < parts; part += share.of()) {
+            for (int part = 0; part < parts; part++) {
                 LabelExport export = new LabelExport(window.number(), part, parts);
                 tasks.start(() -> digests.add(digest(export)));
             }

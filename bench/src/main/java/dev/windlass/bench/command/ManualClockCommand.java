@@ -1,6 +1,6 @@
 package dev.windlass.bench.command;
 
-import dev.windlass.bench.run.LocalCluster;
+import dev.windlass.harness.LocalCluster;
 import java.io.IOException;
 import picocli.CommandLine.Mixin;
 
@@ -10,7 +10,7 @@ abstract class ManualClockCommand extends ClusterCommand {
     NewClusterOptions newCluster = new NewClusterOptions();
 
     @Override
-    LocalCluster startCluster() throws IOException {
+    LocalCluster startCluster() throws IOException, InterruptedException {
         return newCluster.start(traffic.window, "--clock=manual");
     }
 }

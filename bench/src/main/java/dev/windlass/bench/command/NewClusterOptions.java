@@ -1,17 +1,24 @@
 package dev.windlass.bench.command;
 
 import dev.windlass.bench.desk.Windlass;
-import dev.windlass.bench.run.LocalCluster;
+import dev.windlass.harness.LocalCluster;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The cluster that a benchmark starts when it is not given one. */
 final class NewClusterOptions {
+    // Below the ports that systems hand out to outgoing connections.
+    private static final int LOWEST_PORT = 10_000;
+    private static final int HIGHEST_PORT = 20_000;
+
     @Option(names = "--nodes", paramLabel = "N", description = "Nodes of a new cluster.")
     int nodes;
 
@@ -47,15 +54,33 @@ final class NewClusterOptions {
         this.nodes = nodes;
     }
 
-    LocalCluster start(Duration window, String... settings) throws IOException {
-        List<String> options = new ArrayList<>(List.of(settings));
-        options.add("--window=" + window.toMillis() + "ms");
+    LocalCluster start(Duration window, String... settings) throws IOException, InterruptedException {
+        List<String> command = new ArrayList<>(List.of(launcher == null ? Windlass.launcher() : launcher, "cluster"));
+        command.add("--nodes=" + nodes);
+        command.add("--port=" + (port == 0 ? freePorts(LocalCluster.PORTS_PER_NODE * nodes + 1) : port));
+        command.addAll(List.of(settings));
+        command.add("--window=" + window.toMillis() + "ms");
         if (job != null) {
-            options.add("--job=" + job);
+            command.add("--job=" + job);
         }
         if (passedOn != null) {
-            options.addAll(passedOn);
+            command.addAll(passedOn);
         }
-        return new LocalCluster(launcher == null ? Windlass.launcher() : launcher, scratch, nodes, port, options);
+        return LocalCluster.temporary(scratch, command);
+    }
+
+    private static int freePorts(int count) throws IOException {
+        int first = ThreadLocalRandom.current().nextInt(LOWEST_PORT, (LOWEST_PORT + HIGHEST_PORT) / 2);
+        for (int port = first; port < HIGHEST_PORT; port++) {
+            try {
+                new ServerSocket(port, 1, InetAddress.getLoopbackAddress()).close();
+            } catch (IOException taken) {
+                first = port + 1;
+            }
+            if (port + 1 - first == count) {
+                return first;
+            }
+        }
+        throw new IOException("found no " + count + " free ports in a row: give --port");
     }
 }

@@ -4,9 +4,9 @@ import static dev.windlass.bench.command.TrafficOptions.require;
 
 import dev.windlass.bench.http.ClusterClient;
 import dev.windlass.bench.http.Nodes;
-import dev.windlass.bench.run.LocalCluster;
 import dev.windlass.bench.run.Target;
 import dev.windlass.client.Login;
+import dev.windlass.harness.LocalCluster;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.URI;
@@ -52,7 +52,7 @@ abstract class TargetCommand implements Callable<Integer> {
             throws IOException, InterruptedException;
 
     /** Starts a cluster, when none was named. */
-    LocalCluster startCluster() throws IOException {
+    LocalCluster startCluster() throws IOException, InterruptedException {
         throw new IllegalArgumentException("name a running cluster with --url or --cluster");
     }
 
@@ -67,7 +67,7 @@ abstract class TargetCommand implements Callable<Integer> {
             connectTo(Target.read(clusterDirectory));
         } else {
             try (LocalCluster cluster = startCluster()) {
-                connectTo(cluster.awaitStart());
+                connectTo(Target.read(cluster.folder()));
             }
         }
         return 0;

@@ -3,11 +3,9 @@ package dev.windlass.bench.command;
 import static dev.windlass.bench.command.TrafficOptions.require;
 
 import dev.windlass.bench.fault.Drumbeat;
-import dev.windlass.bench.fault.NodeProcesses;
 import dev.windlass.bench.http.ClusterClient;
 import dev.windlass.bench.load.Share;
 import dev.windlass.bench.load.Spelling;
-import dev.windlass.bench.run.LocalCluster;
 import dev.windlass.bench.run.StageMeter;
 import dev.windlass.bench.run.Target;
 import dev.windlass.bench.whole.Graph;
@@ -18,6 +16,7 @@ import dev.windlass.bench.whole.Schedule;
 import dev.windlass.bench.whole.WholeBenchmark;
 import dev.windlass.client.ClientOptions;
 import dev.windlass.client.WindlassClient;
+import dev.windlass.harness.LocalCluster;
 import dev.windlass.traffic.Giant;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -165,14 +164,14 @@ public final class WholeCommand extends TargetCommand {
     }
 
     @Override
-    LocalCluster startCluster() throws IOException {
+    LocalCluster startCluster() throws IOException, InterruptedException {
         require(share.of() == 1 && startMs == null, "--share and --start need --url or --cluster");
         ownCluster = newCluster.start(
                 window,
                 "--clock=manual",
                 "--grace=0s",
                 "--max-retry-wait=0s",
-                "--zones=" + Math.min(Drumbeat.ZONES, newCluster.nodes));
+                "--zones=" + Math.min(LocalCluster.ZONES, newCluster.nodes));
         return ownCluster;
     }
 
@@ -190,16 +189,14 @@ public final class WholeCommand extends TargetCommand {
             return;
         }
         long fromMs = startMs == null ? System.currentTimeMillis() + WINDOWS_TO_GET_READY * window.toMillis() : startMs;
-        try (NodeProcesses processes = ownCluster == null ? null : ownCluster.processes()) {
-            new WholeBenchmark(target, cluster, schedule, share, fromMs)
-                    .run(
-                            processes == null ? null : new Drumbeat(processes, every, length),
-                            stacksFile == null ? null : new StageMeter(target, stacksFile, out),
-                            Objects.requireNonNullElse(
-                                    connections, Math.max(WholeBenchmark.FIRST_CONNECTIONS, lookups / share.of() / 2)),
-                            out,
-                            progress);
-        }
+        new WholeBenchmark(target, cluster, schedule, share, fromMs)
+                .run(
+                        ownCluster == null ? null : new Drumbeat(ownCluster, every, length),
+                        stacksFile == null ? null : new StageMeter(target, stacksFile, out),
+                        Objects.requireNonNullElse(
+                                connections, Math.max(WholeBenchmark.FIRST_CONNECTIONS, lookups / share.of() / 2)),
+                        out,
+                        progress);
     }
 
     private Schedule schedule() {

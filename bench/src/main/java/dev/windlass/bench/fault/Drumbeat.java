@@ -2,6 +2,8 @@ package dev.windlass.bench.fault;
 
 import dev.windlass.bench.http.ClusterClient;
 import dev.windlass.bench.load.WallClock;
+import dev.windlass.harness.LocalCluster;
+import dev.windlass.harness.Processes;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -9,16 +11,13 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
-import java.util.stream.IntStream;
 
 /**
  * Strikes one node at a steady pace, whether or not the cluster has recovered. No client is warned.
  *
  * @param length how long a victim stays away
  */
-public record Drumbeat(NodeProcesses processes, Duration every, Duration length) {
-    /** A cluster that is to lose zones needs so many. */
-    public static final int ZONES = 3;
+public record Drumbeat(LocalCluster local, Duration every, Duration length) {
 
     private static final int STRIKES_PER_COORDINATOR = 3;
 
@@ -45,8 +44,8 @@ public record Drumbeat(NodeProcesses processes, Duration every, Duration length)
         }
     }
 
-    /** Strikes between two times, at any moment of a window, and returns how often. Every third victim is the coordinator. */
-    public int run(ClusterClient cluster, Kind kind, long fromMs, long untilMs, long windowMs, PrintWriter progress)
+    /** Strikes between two times, at any moment of a window. Every third victim is the coordinator. */
+    public void run(ClusterClient cluster, Kind kind, long fromMs, long untilMs, long windowMs, PrintWriter progress)
             throws InterruptedException {
         SplittableRandom random = new SplittableRandom(fromMs);
         int strikes = 0;
@@ -65,30 +64,30 @@ public record Drumbeat(NodeProcesses processes, Duration every, Duration length)
                     "%d: %s node %d%s%n",
                     System.currentTimeMillis(), kind, victim, isCoordinator ? ", the coordinator" : "");
             try {
-                strike(kind, kind == Kind.ZONE ? zoneOf(victim, nodes) : List.of(victim));
+                strike(kind, kind == Kind.ZONE ? local.zoneOf(victim) : List.of(victim));
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
         }
-        return strikes;
-    }
-
-    private static List<Integer> zoneOf(int victim, int nodes) {
-        return IntStream.range(0, nodes)
-                .filter(node -> node % ZONES == victim % ZONES)
-                .boxed()
-                .toList();
     }
 
     private void strike(Kind kind, List<Integer> victims) throws IOException, InterruptedException {
+        Processes processes = local.processes();
+        for (int node : victims) {
+            if (!processes.isAlive(node)) {
+                throw new IOException("node " + node + " has ended by itself");
+            }
+        }
         if (kind == Kind.PAUSE) {
-            processes.pause(victims);
+            processes.pause(victims.getFirst());
             Thread.sleep(length);
-            processes.resume(victims);
+            processes.resume(victims.getFirst());
         } else {
             processes.kill(victims);
             Thread.sleep(length);
-            processes.start(victims);
+            for (int node : victims) {
+                processes.start(node);
+            }
         }
     }
 }

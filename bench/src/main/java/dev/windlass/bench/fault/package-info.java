@@ -1,2 +1,2 @@
-/** Faults that a benchmark injects into its own local cluster, and what they cost. */
+/** Faults that a benchmark injects into its own local cluster. */
 package dev.windlass.bench.fault;

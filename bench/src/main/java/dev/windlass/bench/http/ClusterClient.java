@@ -1,20 +1,15 @@
 package dev.windlass.bench.http;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
 import java.net.URI;
-import java.net.URLEncoder;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
@@ -38,19 +33,6 @@ public record ClusterClient(Nodes nodes) implements WriterCalls {
             }
             return status.hasNonNull("published");
         });
-    }
-
-    /** Returns the coordinating node, if a window is published and every node is up and has its share of the partitions. */
-    public OptionalInt coordinatorIfRecovered(long window) throws InterruptedException {
-        JsonNode status = read("/v1/status");
-        IntSummaryStatistics shares = status.required("nodes")
-                .valueStream()
-                .mapToInt(node -> node.path("partitions").asInt(0))
-                .summaryStatistics();
-        boolean recovered = isWhole(status)
-                && status.path("published").asLong(-1) >= window
-                && shares.getMax() - shares.getMin() <= 1;
-        return recovered ? status.path("coordinator").intValueOpt() : OptionalInt.empty();
     }
 
     public int coordinator() throws InterruptedException {
@@ -173,26 +155,11 @@ public record ClusterClient(Nodes nodes) implements WriterCalls {
                 summary.required("links").asLong(),
                 summary.required("accounts").asLong(),
                 summary.required("components").asLong(),
-                summary.required("supersteps").asInt(),
-                summary.path("retry_wait_ms").asLong(0));
+                summary.required("supersteps").asInt());
     }
 
     public JsonNode read(String path) throws InterruptedException {
         return nodes.untilAnswered(path, node -> ok(get(node, path, TIMEOUT)));
-    }
-
-    /** Looks one account up in the latest window, of which there must be one. */
-    public Lookup lookUpLatest(String account) throws InterruptedException {
-        String path = "/v1/accounts/" + URLEncoder.encode(account, UTF_8);
-        return nodes.untilAnswered(path, node -> {
-            HttpResponse<String> response = get(node, path, TIMEOUT);
-            if (response.statusCode() == 404) {
-                return new Lookup(
-                        JSON.readTree(response.body()).required("window").asLong(), account, null, 0);
-            }
-            JsonNode found = ok(response);
-            return lookup(found, found, account);
-        });
     }
 
     public List<Lookup> lookUp(long window, List<String> accounts) throws InterruptedException {

@@ -27,7 +27,6 @@ public final class Nodes implements AutoCloseable {
     private final AtomicInteger turn = new AtomicInteger();
     private final HttpClient http;
     private final FailedNodes failed;
-    private volatile List<Integer> passedOver = List.of();
 
     /** One try of a call. An {@link IOException} means that there is no answer yet. */
     interface Attempt<T> {
@@ -53,11 +52,6 @@ public final class Nodes implements AutoCloseable {
         return urls.size();
     }
 
-    /** Sends no further calls to these nodes, as a load balancer would not, until others or none are named. */
-    public void passOver(List<Integer> nodes) {
-        passedOver = List.copyOf(nodes);
-    }
-
     /** Fails if something that was due at a time has been waited for too long. */
     public void checkPatience(String awaited, long dueMs) {
         if (System.currentTimeMillis() - dueMs > patience.toMillis()) {
@@ -78,7 +72,7 @@ public final class Nodes implements AutoCloseable {
         Duration pause = FIRST_PAUSE;
         for (int node = firstNode; ; node++) {
             int id = Math.floorMod(node, urls.size());
-            if (passedOver.contains(id) || isAvoided(id)) {
+            if (isAvoided(id)) {
                 continue;
             }
             URI url = urls.get(id);
@@ -101,8 +95,7 @@ public final class Nodes implements AutoCloseable {
 
     /** A node that has let a call time out is left alone until its health answers, while there is another. */
     private boolean isAvoided(int node) {
-        return isSilent(node)
-                && IntStream.range(0, urls.size()).anyMatch(other -> !passedOver.contains(other) && !isSilent(other));
+        return isSilent(node) && IntStream.range(0, urls.size()).anyMatch(other -> !isSilent(other));
     }
 
     private boolean isSilent(int node) {

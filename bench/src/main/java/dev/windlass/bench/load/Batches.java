@@ -26,11 +26,6 @@ public record Batches(Plan plan, Encoding encoding, int linksPerBatch, boolean i
                 triples.length / 3);
     }
 
-    /** Returns the same links for the Java client. */
-    dev.windlass.client.Batch makeForClient(Plan.Window window, int number) {
-        return encoding.forClient(key(window, number), triples(window, number), plan.spelling());
-    }
-
     private String key(Plan.Window window, int number) {
         return "bench-" + plan.traffic().ids().seed() + "-" + window.number() + "-" + number;
     }

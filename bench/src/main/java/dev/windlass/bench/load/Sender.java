@@ -3,7 +3,6 @@ package dev.windlass.bench.load;
 import dev.windlass.bench.http.Attempts;
 import dev.windlass.bench.http.Batch;
 import dev.windlass.bench.http.ClusterClient;
-import java.time.Duration;
 import java.util.Locale;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntFunction;
@@ -14,8 +13,6 @@ import org.jspecify.annotations.Nullable;
 public final class Sender {
     /** Bounds the client's memory in an outage. A batch that waits for room is still timed from when it was due. */
     private static final int OPEN_LOOP_IN_FLIGHT = 256;
-
-    private static final int STRAGGLER_EVERY = 50;
 
     private final ClusterClient cluster;
     private final Latencies acknowledgements = new Latencies();
@@ -39,45 +36,31 @@ public final class Sender {
     }
 
     /**
-     * Sends a share of the measured windows, each batch when it is due, whether or not earlier ones were answered.
+     * Sends the measured windows, each batch when it is due, whether or not earlier ones were answered.
      *
-     * @param straggle how much later every fiftieth batch is due
      * @param plain whether to do without a named writer
      */
-    public void sendOnTime(Batches batches, Share share, Duration straggle, boolean plain) throws InterruptedException {
+    public void sendOnTime(Batches batches, boolean plain) throws InterruptedException {
         WindowMarks marks = new WindowMarks(
                 cluster,
-                batches.plan().measured().stream()
-                        .collect(Collectors.toMap(
-                                batches.plan()::startMs, window -> share.countOf(batches.count(window)))));
+                batches.plan().measured().stream().collect(Collectors.toMap(batches.plan()::startMs, batches::count)));
         try (Tasks tasks = new Tasks(OPEN_LOOP_IN_FLIGHT)) {
             if (!plain) {
                 marks.register();
                 tasks.start(marks::run);
             }
             for (Plan.Window window : batches.plan().measured()) {
-                for (int number = share.index(); number < batches.count(window); number += share.of()) {
+                for (int number = 0; number < batches.count(window); number++) {
                     Batch batch = batches.make(window, number);
-                    long madeMs = batches.dueMs(window, number);
-                    long dueMs = madeMs + ((number + 1) % STRAGGLER_EVERY == 0 ? straggle.toMillis() : 0);
-                    WallClock.sleepUntil(madeMs);
+                    long dueNanos = WallClock.sleepUntil(batches.dueMs(window, number));
                     tasks.start(() -> {
-                        send(batch, plain ? null : marks.name(), WallClock.sleepUntil(dueMs));
+                        send(batch, plain ? null : marks.name(), dueNanos);
                         marks.noteVerdict(batches.plan().startMs(window));
                     });
                 }
             }
             tasks.awaitAll();
         }
-    }
-
-    public Latencies acknowledgements() {
-        return acknowledgements;
-    }
-
-    /** Describes the acknowledgements since the previous lap, and counts the refusals so far. */
-    public String lap() {
-        return acknowledgements.lap() + "; refused so far: " + refused.sum();
     }
 
     public String report() {

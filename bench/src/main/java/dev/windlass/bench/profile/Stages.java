@@ -42,8 +42,6 @@ public final class Stages {
             new Rule("loop: the rest", "ContractionLoop|engine/loop/|BatchRun"),
             new Rule("coordination, timers, other", ""));
 
-    private static final Pattern ENDS_UNOPTIMISED = Pattern.compile("_\\[[01]](;[^;]*_\\[i])* \\d+$");
-
     private record Rule(String stage, Pattern stack) {
         Rule(String stage, String stack) {
             this(stage, Pattern.compile(stack));
@@ -65,16 +63,6 @@ public final class Stages {
             shares.merge(first.stage(), samplesOf(stack) / all, Double::sum);
         }
         return shares;
-    }
-
-    /** Returns the share of the samples that ended in Java code which was interpreted, or compiled without optimising. */
-    public static double unoptimisedShareOf(List<String> stacks) {
-        double all = stacks.stream().mapToLong(Stages::samplesOf).sum();
-        return stacks.stream()
-                        .filter(ENDS_UNOPTIMISED.asPredicate())
-                        .mapToLong(Stages::samplesOf)
-                        .sum()
-                / all;
     }
 
     private static long samplesOf(String stack) {

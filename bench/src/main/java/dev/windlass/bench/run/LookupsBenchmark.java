@@ -8,7 +8,6 @@ import dev.windlass.bench.load.LookupLoad;
 import dev.windlass.bench.load.PipelinedLoad;
 import dev.windlass.bench.load.Plan;
 import dev.windlass.bench.load.Sender;
-import dev.windlass.bench.load.Share;
 import dev.windlass.bench.load.Tasks;
 import dev.windlass.traffic.Link;
 import dev.windlass.traffic.Scramble;
@@ -64,7 +63,7 @@ public final class LookupsBenchmark {
                 LookupLoad byHttp = new LookupLoad(this::accounts, newLog.get());
                 PipelinedLoad pipelined =
                         new PipelinedLoad(urls, run.target().login(), clients.pipelines, this::accounts, newLog)) {
-            ingest.start(() -> sender.sendOnTime(run.batches(), Share.ALL, Duration.ZERO, plain));
+            ingest.start(() -> sender.sendOnTime(run.batches(), plain));
             run.cluster().awaitWindow(plan.measured().getFirst().number());
             if (clients.pipelines == 0) {
                 byHttp.connect(urls, run.target().login(), clients.connections, clients.connections);

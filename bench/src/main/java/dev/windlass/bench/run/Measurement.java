@@ -5,9 +5,4 @@ import dev.windlass.traffic.Shape;
 
 /** One window as the client saw it, and the nodes' memory just after. */
 record Measurement(
-        Shape shape, WindowSummary summary, double lagSeconds, Usage usage, long residentBytes, long mappedBytes) {
-    /** Leaves out the time in which the window waited for nothing but clients' retries. */
-    double lagWithoutRetryWaitSeconds() {
-        return lagSeconds - summary.retryWaitMs() / 1e3;
-    }
-}
+        Shape shape, WindowSummary summary, double lagSeconds, Usage usage, long residentBytes, long mappedBytes) {}

@@ -8,7 +8,6 @@ import dev.windlass.bench.http.RequestFailure;
 import dev.windlass.bench.load.Latencies;
 import dev.windlass.bench.load.Plan;
 import dev.windlass.bench.load.Sender;
-import dev.windlass.bench.load.Share;
 import dev.windlass.bench.load.Tasks;
 import dev.windlass.bench.load.WallClock;
 import dev.windlass.client.WindowReader;
@@ -54,7 +53,7 @@ public final class ReadsBenchmark {
         Sender sender = new Sender(run.cluster());
         Plan plan = run.plan();
         try (Tasks ingest = new Tasks(1)) {
-            ingest.start(() -> sender.sendOnTime(run.batches(), Share.ALL, Duration.ZERO, /* plain= */ false));
+            ingest.start(() -> sender.sendOnTime(run.batches(), /* plain= */ false));
             run.cluster().awaitWindow(plan.measured().getFirst().number());
             for (Desk desk : desks) {
                 // The first reads run code that no JVM has compiled yet. They are checked, and reported apart.

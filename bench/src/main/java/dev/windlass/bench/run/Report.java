@@ -5,7 +5,7 @@ import java.io.PrintWriter;
 import java.util.List;
 import java.util.Locale;
 
-/** The parts of the output that both benchmarks share. */
+/** Prints the table of windows, and what they cost. */
 record Report(PrintWriter out, List<Measurement> windows) {
     Series lag() {
         return Series.of("publish lag", windows, Measurement::lagSeconds);

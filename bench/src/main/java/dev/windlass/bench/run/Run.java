@@ -45,26 +45,11 @@ public record Run(
     /** Sends and closes windows at full speed, each while the one before it loops. Returns once all are published. */
     void sendInARow(List<Plan.Window> windows, int inFlight, Consumer<WindowSummary> onPublished)
             throws InterruptedException {
-        sendInARow(windows, atFullSpeed(inFlight), onPublished);
-    }
-
-    /** Sends all of a window's batches, and returns once they are accepted. */
-    interface WindowSender {
-        void send(Plan.Window window) throws InterruptedException;
-    }
-
-    WindowSender atFullSpeed(int inFlight) {
         Sender sender = new Sender(cluster);
-        return window ->
-                sender.sendAtFullSpeed(batches.count(window), number -> batches.make(window, number), inFlight);
-    }
-
-    void sendInARow(List<Plan.Window> windows, WindowSender sender, Consumer<WindowSummary> onPublished)
-            throws InterruptedException {
         for (int i = 0; i <= windows.size(); i++) {
             if (i < windows.size()) {
                 Plan.Window window = windows.get(i);
-                sender.send(window);
+                sender.sendAtFullSpeed(batches.count(window), number -> batches.make(window, number), inFlight);
                 cluster.moveWatermark(plan().endMs(window));
             }
             if (i > 0) {
@@ -80,10 +65,9 @@ public record Run(
         Usage usage = Usage.soFar(target).minus(before);
         progress.printf(
                 Locale.ROOT,
-                "window %d: lag %.3f s, of which %.3f s for retries, %d supersteps, %,d accounts%n",
+                "window %d: lag %.3f s, %d supersteps, %,d accounts%n",
                 window.number(),
                 lagSeconds,
-                summary.retryWaitMs() / 1e3,
                 summary.supersteps(),
                 summary.accounts());
         return new Measurement(

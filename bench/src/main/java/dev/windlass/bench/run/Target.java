@@ -1,6 +1,7 @@
 package dev.windlass.bench.run;
 
 import dev.windlass.client.Login;
+import dev.windlass.harness.ListedNode;
 import java.io.File;
 import java.io.IOException;
 import java.net.URI;
@@ -9,31 +10,18 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
-import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.json.JsonMapper;
 
 /** Where a cluster's nodes answer, and their process ids and data directories if they run on this machine. */
 public record Target(List<URI> urls, List<Long> pids, List<Path> dataDirectories, Login login) {
-    static final String CLUSTER_FILE = "cluster.json";
 
     /** Reads the folder of {@code windlass cluster}. */
     public static Target read(Path directory) throws IOException {
-        JsonNode nodes = listedNodes(directory);
+        List<ListedNode> nodes = ListedNode.readAll(directory);
         return new Target(
-                nodes.valueStream()
-                        .map(node -> URI.create(node.required("url").asString()))
-                        .toList(),
-                nodes.valueStream().map(node -> node.required("pid").asLong()).toList(),
-                nodes.valueStream()
-                        .map(node -> Path.of(node.required("data").asString()))
-                        .toList(),
+                nodes.stream().map(ListedNode::url).toList(),
+                nodes.stream().map(ListedNode::pid).toList(),
+                nodes.stream().map(ListedNode::data).toList(),
                 Login.toLocalCluster(directory));
-    }
-
-    static JsonNode listedNodes(Path directory) throws IOException {
-        return JsonMapper.shared()
-                .readTree(Files.readString(directory.resolve(CLUSTER_FILE)))
-                .required("nodes");
     }
 
     /** Returns the resident memory, other than files, of the nodes that this machine shows, which only Linux does. */

@@ -68,7 +68,7 @@ record Figures(
             if (schedule.phaseNumber(batch.step()) == phase) {
                 long shownNanos = Objects.requireNonNull(shownNanosByStep.ceilingEntry((long) batch.step()))
                         .getValue();
-                freshness.add(batch.links(), /* late= */ 0, batch.dueNanos(), batch.answeredNanos(), shownNanos);
+                freshness.add(batch.links(), batch.dueNanos(), batch.answeredNanos(), shownNanos);
             }
         }
         return freshness.row(

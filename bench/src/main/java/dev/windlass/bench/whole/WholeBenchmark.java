@@ -141,7 +141,7 @@ public final class WholeBenchmark {
 
     private void strike(Drumbeat faults, PrintWriter progress) throws InterruptedException {
         for (int phase = 0; phase < load.phases().size(); phase++) {
-            var _ = faults.run(
+            faults.run(
                     cluster,
                     load.phases().get(phase).fault(),
                     startMsOf(schedule.firstStepOf(phase)),

@@ -13,12 +13,4 @@ class FiguresTest {
         assertThat(lag.warm()).hasToString("lag: median 4.000 s, worst 7.000 s");
         assertThat(lag).hasToString("lag: median 5.500 s, worst 90.000 s");
     }
-
-    @Test
-    void backlogGrowsOnlyIfItHasNotDrainedByTheEnd() {
-        assertThat(WallBenchmark.describeBacklog(new Series("lag", List.of(7.0, 10.0, 13.0)), 6))
-                .isEqualTo("backlog: GROWING; at most 2 windows, and 2 at the end");
-        assertThat(WallBenchmark.describeBacklog(new Series("lag", List.of(1.0, 13.0, 8.0, 2.0)), 6))
-                .isEqualTo("backlog: not growing; at most 2 windows, and 0 at the end");
-    }
 }

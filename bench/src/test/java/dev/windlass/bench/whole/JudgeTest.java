@@ -62,7 +62,7 @@ class JudgeTest {
                     .distinct()
                     .count();
             judge.check(
-                    new WindowSummary(FIRST + step, 0, 0, schedule.links(step), accounts.size(), components, 0, 0),
+                    new WindowSummary(FIRST + step, 0, 0, schedule.links(step), accounts.size(), components, 0),
                     effects);
         }
 

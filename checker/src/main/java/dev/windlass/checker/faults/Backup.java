@@ -1,6 +1,7 @@
 package dev.windlass.checker.faults;
 
 import dev.windlass.checker.faults.Injector.StalledException;
+import dev.windlass.harness.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,12 +24,12 @@ public record Backup(String launcher, Path folder) {
                             .map(status -> status.required("published").longValue()));
             var command = new ArrayList<>(command("backup", cluster));
             command.add("--window=" + window);
-            int backup = cluster.startBeside(command, "backup");
+            int backup = cluster.processes().startNew(command, "backup");
             var _ = faults.await(
                     "the backup's first partition",
                     () -> Optional.of(true)
-                            .filter(_ ->
-                                    Files.exists(folder.resolve("partition-00001.pages")) || !cluster.isAlive(backup)));
+                            .filter(_ -> Files.exists(folder.resolve("partition-00001.pages"))
+                                    || !cluster.processes().isAlive(backup)));
             boolean underWay = !Files.exists(folder.resolve("SHA256SUMS"));
             faults.kill(underWay ? "kill-in-backup" : "kill", List.of(victim), 3000);
             faults.awaitExit(backup, 0, "the backup");
@@ -44,13 +45,14 @@ public record Backup(String launcher, Path folder) {
         LocalCluster cluster = faults.cluster();
         try {
             int victim = faults.victim();
-            int restore = cluster.startBeside(command("restore", cluster), "restore");
+            int restore = cluster.processes().startNew(command("restore", cluster), "restore");
             var _ = faults.await(
                     "the restore to begin",
                     () -> faults.status(victim)
-                            .filter(status -> status.path("restoring").asBoolean(false) || !cluster.isAlive(restore)));
+                            .filter(status -> status.path("restoring").asBoolean(false)
+                                    || !cluster.processes().isAlive(restore)));
             Thread.sleep(faults.random().nextLong(500));
-            faults.kill(cluster.isAlive(restore) ? "kill-in-restore" : "kill", List.of(victim, restore), 0);
+            faults.kill(cluster.processes().isAlive(restore) ? "kill-in-restore" : "kill", List.of(victim, restore), 0);
             faults.awaitExit(restore, 0, "the restore");
             faults.kill("kill-all", faults.allNodes(), 0);
             faults.awaitFullyReplicated();

@@ -4,6 +4,9 @@ import dev.windlass.checker.history.Event;
 import dev.windlass.checker.record.Clock;
 import dev.windlass.checker.record.Nodes;
 import dev.windlass.checker.record.Roster;
+import dev.windlass.harness.Damage;
+import dev.windlass.harness.LocalCluster;
+import dev.windlass.harness.Processes;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -34,14 +37,13 @@ public final class Injector {
         DAMAGE
     }
 
-    public static final int ZONES = 3;
-
     /** A slowed node is stopped for less than any silence that counts as a failure, again and again. */
     private static final long SLOW_STOP_MS = 450;
 
     private static final long SLOW_RUN_MS = 50;
 
     private final LocalCluster cluster;
+    private final Processes processes;
     private final Nodes nodes;
     private final SplittableRandom random;
     private final Consumer<Event> history;
@@ -51,6 +53,7 @@ public final class Injector {
     public Injector(
             LocalCluster cluster, Nodes nodes, long seed, Consumer<Event> history, PrintWriter log, Duration patience) {
         this.cluster = cluster;
+        this.processes = cluster.processes();
         this.nodes = nodes;
         this.random = new SplittableRandom(seed);
         this.history = history;
@@ -104,13 +107,6 @@ public final class Injector {
         return List.of(node, another(node));
     }
 
-    /** Returns the nodes that {@code windlass cluster --zones 3} puts in one's zone. */
-    List<Integer> zoneOf(int node) {
-        return allNodes().stream()
-                .filter(other -> cluster.id(other) % ZONES == cluster.id(node) % ZONES)
-                .toList();
-    }
-
     /** Kills some nodes of a fully replicated cluster. The others must go on without them. */
     void killUntilOthersGoOn(String kind, List<Integer> victims, boolean wipeOne)
             throws IOException, InterruptedException, StalledException {
@@ -132,13 +128,13 @@ public final class Injector {
         awaitFullyReplicated();
         note(kind, victims);
         for (int node : victims) {
-            cluster.pause(node);
+            processes.pause(node);
         }
         try {
             awaitWindowsWithout(victims);
         } finally {
             for (int node : victims) {
-                cluster.resume(node);
+                processes.resume(node);
             }
             say("resume " + victims);
         }
@@ -175,7 +171,7 @@ public final class Injector {
     void killForGood(String kind, List<Integer> victims) throws IOException, InterruptedException {
         restartCrashed(allNodes(), List.of());
         note(kind, victims);
-        cluster.kill(victims);
+        processes.kill(victims);
     }
 
     void pause(int node, long pausedMs) throws IOException, InterruptedException {
@@ -201,11 +197,11 @@ public final class Injector {
 
     private void stopFor(List<Integer> victims, long pausedMs) throws IOException, InterruptedException {
         for (int node : victims) {
-            cluster.pause(node);
+            processes.pause(node);
         }
         Thread.sleep(pausedMs);
         for (int node : victims) {
-            cluster.resume(node);
+            processes.resume(node);
         }
     }
 
@@ -242,9 +238,9 @@ public final class Injector {
         Path copy = data.resolveSibling("earlier-disk");
         if (harm == Disk.ROLL_BACK) {
             say("copy the disk of [" + node + "]");
-            cluster.pause(node);
+            processes.pause(node);
             FileUtils.copyDirectory(data.toFile(), copy.toFile());
-            cluster.resume(node);
+            processes.resume(node);
             Thread.sleep(random.nextLong(2000, 6000));
             awaitFullyReplicated();
         }
@@ -278,9 +274,9 @@ public final class Injector {
     void damageCopiesInUse(int node) throws IOException, InterruptedException {
         restartCrashed(allNodes(), List.of());
         note("damage-copies-in-use", List.of(node));
-        cluster.pause(node);
+        processes.pause(node);
         damageCopiesOf(List.of(node));
-        cluster.resume(node);
+        processes.resume(node);
     }
 
     private void damageCopiesOf(List<Integer> victims) throws IOException {
@@ -309,7 +305,7 @@ public final class Injector {
         var mayStop = new ArrayList<>(damaged);
         long deadlineMs = Clock.nowMs() + patience.toMillis();
         while (!isFullyReplicated()) {
-            if (!mayStop.isEmpty() && !cluster.isAlive(mayStop.getFirst())) {
+            if (!mayStop.isEmpty() && !processes.isAlive(mayStop.getFirst())) {
                 int node = mayStop.removeFirst();
                 say("node " + node + " refused its damaged disk, and gets an empty one");
                 FileUtils.deleteDirectory(cluster.data(node).toFile());
@@ -339,7 +335,7 @@ public final class Injector {
 
     /** Waits for a process to end by itself, as it must, with a certain status. */
     void awaitExit(int process, int status, String what) throws InterruptedException, StalledException {
-        OptionalInt ended = cluster.awaitExit(process, patience);
+        OptionalInt ended = processes.awaitExit(process, patience);
         if (ended.isEmpty()) {
             throw gaveUpOn("the exit of " + what);
         }
@@ -370,9 +366,9 @@ public final class Injector {
         return true;
     }
 
-    void restartCrashed(List<Integer> processes, List<Integer> excused) throws IOException, InterruptedException {
-        for (int node : processes) {
-            if (!cluster.isAlive(node) && !excused.contains(node)) {
+    void restartCrashed(List<Integer> numbers, List<Integer> excused) throws IOException, InterruptedException {
+        for (int node : numbers) {
+            if (!processes.isAlive(node) && !excused.contains(node)) {
                 stalled("process " + node + " exited by itself");
                 start(List.of(node));
                 Thread.sleep(1000);
@@ -382,7 +378,7 @@ public final class Injector {
 
     void start(List<Integer> stopped) throws IOException {
         for (int node : stopped) {
-            cluster.start(node);
+            processes.start(node);
         }
         say("start " + stopped);
     }

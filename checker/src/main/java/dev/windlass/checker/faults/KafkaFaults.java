@@ -37,13 +37,13 @@ record KafkaFaults(Injector faults, LocalKafka.Parts kafka) {
 
     private void restart(String kind, List<Integer> victims) throws IOException, InterruptedException {
         faults.note(kind, victims);
-        faults.cluster().kill(victims);
+        faults.cluster().processes().kill(victims);
         faults.start(victims);
     }
 
     private void rewind(long records) throws IOException, InterruptedException {
         faults.note("reset-offsets", kafka.sources());
-        faults.cluster().kill(kafka.sources());
+        faults.cluster().processes().kill(kafka.sources());
         while (!kafka.topic().rewind(records)) {
             Thread.sleep(500);
         }

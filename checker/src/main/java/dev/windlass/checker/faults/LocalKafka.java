@@ -2,6 +2,7 @@ package dev.windlass.checker.faults;
 
 import dev.windlass.checker.record.ChangesTopic;
 import dev.windlass.checker.record.Topic;
+import dev.windlass.harness.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -54,10 +55,16 @@ public final class LocalKafka {
                 """.formatted(
                                 brokers, port + 1, directory.resolve("kafka")))
                 .toString();
-        cluster.runToEnd(
-                java("kafka.tools.StorageTool", "format", "--config", config, "--cluster-id=" + Uuid.randomUuid()),
-                "kafka-format");
-        broker = cluster.startBeside(java("kafka.Kafka", config), "kafka");
+        cluster.processes()
+                .runToEnd(
+                        java(
+                                "kafka.tools.StorageTool",
+                                "format",
+                                "--config",
+                                config,
+                                "--cluster-id=" + Uuid.randomUuid()),
+                        "kafka-format");
+        broker = cluster.processes().startNew(java("kafka.Kafka", config), "kafka");
     }
 
     public String brokers() {
@@ -69,13 +76,13 @@ public final class LocalKafka {
      * read, because nothing holds a window open for a group that has never run.
      */
     public Parts start(Topic topic) throws IOException, InterruptedException {
-        int sinkNumber = cluster.startBeside(sink, "sink");
+        int sinkNumber = cluster.processes().startNew(sink, "sink");
         List<Integer> sources = new ArrayList<>();
         for (int i = 0; i < SOURCES; i++) {
-            sources.add(cluster.startBeside(source, "source-" + i));
+            sources.add(cluster.processes().startNew(source, "source-" + i));
         }
         for (int i = 0; i < SOURCES; i++) {
-            cluster.awaitLogged("source-" + i, "This source reads");
+            cluster.processes().awaitLogged("source-" + i, "This source reads");
         }
         return new Parts(broker, sources, sinkNumber, topic);
     }

@@ -2,6 +2,7 @@ package dev.windlass.checker.faults;
 
 import dev.windlass.checker.faults.Injector.StalledException;
 import dev.windlass.checker.record.Roster;
+import dev.windlass.harness.LocalCluster;
 import java.io.IOException;
 import java.net.URI;
 import java.util.ArrayList;
@@ -101,7 +102,7 @@ final class Resizer {
             // A try that got no answer may have worked, and then all further ones are refused.
             var _ = faults.await(
                     "a restart to be taken",
-                    () -> cluster.isAlive(node)
+                    () -> cluster.processes().isAlive(node)
                             ? Roster.announce(faults.nodes(), "restart", body).map(_ -> true)
                             : Optional.of(true));
             faults.awaitExit(node, START_AGAIN, "a node told to restart");
@@ -123,7 +124,7 @@ final class Resizer {
             case RUNNING -> faults.say("node " + node + " will leave");
             case PAUSED -> {
                 faults.note("pause-leaver", List.of(node));
-                cluster.pause(node);
+                cluster.processes().pause(node);
             }
             case DEAD -> faults.killForGood("kill-leaver", List.of(node));
             case DESTROYED -> destroy(node);
@@ -136,7 +137,7 @@ final class Resizer {
             return;
         }
         if (leaver != Leaver.DEAD) {
-            cluster.resume(node);
+            cluster.processes().resume(node);
             faults.awaitExit(node, HAS_LEFT, "a node that has left");
         }
         faults.start(List.of(node));

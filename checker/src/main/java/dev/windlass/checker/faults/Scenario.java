@@ -126,7 +126,10 @@ public enum Scenario {
             case SLOW -> inRounds(slowFaults(faults), faults.random(), endMs);
             case IN_GRACE -> inRounds(faultsInGrace(faults, traffic), faults.random(), endMs);
             case ZONES ->
-                inRounds(sharedFaults(faults, "zone", () -> faults.zoneOf(faults.victim())), faults.random(), endMs);
+                inRounds(
+                        sharedFaults(faults, "zone", () -> faults.cluster().zoneOf(faults.victim())),
+                        faults.random(),
+                        endMs);
             case PAIRS ->
                 inRounds(
                         sharedFaults(faults, "two", () -> faults.withAnother(faults.victim())), faults.random(), endMs);

@@ -1,2 +1,2 @@
-/** Starts a cluster on this machine and harms its processes and disks. */
+/** Decides which faults a local cluster meets, records them, and waits for its recovery. */
 package dev.windlass.checker.faults;

@@ -1,4 +1,4 @@
-package dev.windlass.checker.faults;
+package dev.windlass.harness;
 
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
@@ -14,12 +14,12 @@ import java.util.TreeMap;
 import org.apache.commons.io.FileUtils;
 
 /** The ways in which one of a stopped node's files is damaged. */
-enum Damage {
+public enum Damage {
     EMPTIED,
     TRUNCATED,
     BIT_FLIPPED;
 
-    static Damage draw(SplittableRandom random) {
+    public static Damage draw(SplittableRandom random) {
         return values()[random.nextInt(values().length)];
     }
 
@@ -27,7 +27,7 @@ enum Damage {
      * Draws one of the directory's entries, and then a file in it. The local copies of state are so many that a draw from
      * all files would seldom hit a ledger or the metadata.
      */
-    static Path drawFile(Path data, SplittableRandom random) {
+    public static Path drawFile(Path data, SplittableRandom random) {
         List<List<Path>> groups = List.copyOf(filesIn(data).stream()
                 .collect(groupingBy(file -> data.relativize(file).getName(0), TreeMap::new, toList()))
                 .values());
@@ -36,7 +36,7 @@ enum Damage {
     }
 
     /** Returns the files that hold anything. */
-    static List<Path> filesIn(Path folder) {
+    public static List<Path> filesIn(Path folder) {
         if (!Files.isDirectory(folder)) {
             return List.of();
         }
@@ -47,7 +47,7 @@ enum Damage {
                 .toList();
     }
 
-    void inflict(Path victim, SplittableRandom random) throws IOException {
+    public void inflict(Path victim, SplittableRandom random) throws IOException {
         try (var file = new RandomAccessFile(victim.toFile(), "rw")) {
             long position = random.nextLong(usedLength(file));
             switch (this) {
