@@ -76,7 +76,7 @@ final class RetractingRun implements AutoCloseable {
         this(plan, new BindingOracle(List.of(), Map.of(), WINDOW_MILLIS), options);
     }
 
-    private RetractingRun(JobPlan plan, BindingOracle binding, LocalRunner.Options options) {
+    RetractingRun(JobPlan plan, BindingOracle binding, LocalRunner.Options options) {
         this.binding = binding;
         runner = new LocalRunner(plan, options.withThreads(Harness.REPEATABLE.threads()));
     }

@@ -2,6 +2,7 @@ package dev.windlass.components.contraction.removal;
 
 import dev.windlass.api.Channel;
 import dev.windlass.api.Keys;
+import dev.windlass.api.LoopContext;
 import dev.windlass.api.Outbox;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Sets;
@@ -22,6 +23,9 @@ final class Cutter {
     /** As it is packed, without its kind. */
     private static final int BYTES_PER_TOMBSTONE = 8;
 
+    /** What the listener keeps of a link. */
+    private static final int BYTES_PER_NOTE = 24;
+
     final Superstep step;
     final Lane lane;
 
@@ -32,17 +36,19 @@ final class Cutter {
     final int partition;
     private final Sets links;
     private final RemovalListener listener;
+    private final CutLinks cutLinks;
     private long work;
     private long writtenBytes;
     private boolean hasSent;
 
-    Cutter(Superstep step, int partition, Lane lane, long firstFence, RemovalListener listener) {
+    Cutter(Superstep step, LoopContext context, Lane lane, long firstFence, RemovalListener listener) {
         this.step = step;
-        this.partition = partition;
+        partition = context.partition();
         this.lane = lane;
         this.firstFence = firstFence;
         until = Progress.TAKEN_UP.get(step, lane.number);
         this.listener = listener;
+        cutLinks = new CutLinks(step, context, lane, listener);
         links = step.sets(LinkStore.LINKS);
     }
 
@@ -57,6 +63,7 @@ final class Cutter {
     }
 
     void receive() {
+        cutLinks.receive();
         for (Rows ends : step.inbox(channelOf(lane))) {
             for (int row = 0; row < ends.size(); row++) {
                 cutEnd(ends.get(row, 0), ends.get(row, 1), ends.copyBytes(row), ends.get(row, 2));
@@ -65,13 +72,14 @@ final class Cutter {
     }
 
     /** For a link that the other owner finds by itself, if it has a part of it. */
-    void cutHere(long own, long other, byte[] kind, long fence) {
+    void cutHere(long own, long other, byte[] kind, long firstTime, long fence) {
         cutEnd(own, other, kind, fence);
-        listener.removed(step, lane, fence, own, other, kind);
+        cutLinks.add(own, other, kind, firstTime, fence);
+        writtenBytes += BYTES_PER_NOTE;
     }
 
-    void cutBothEnds(long own, long other, byte[] kind, long fence) {
-        cutHere(own, other, kind, fence);
+    void cutBothEnds(long own, long other, byte[] kind, long firstTime, long fence) {
+        cutHere(own, other, kind, firstTime, fence);
         Outbox out = outbox(channelOf(lane));
         out.send(other, own, fence);
         out.appendBytes(kind, 0, kind.length);
@@ -93,7 +101,7 @@ final class Cutter {
     }
 
     boolean hasSent() {
-        return hasSent;
+        return hasSent || cutLinks.hasSent();
     }
 
     void count(long entries) {
@@ -105,7 +113,7 @@ final class Cutter {
         return HeapCosts.entriesPerRead(step, SLICE_ENTRIES);
     }
 
-    /** Returns about what its tombstones add to the pass's changes. */
+    /** Returns about what its tombstones and the listener's notes add to the pass's changes. */
     long writtenBytes() {
         return writtenBytes;
     }

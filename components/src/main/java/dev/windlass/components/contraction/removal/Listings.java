@@ -172,6 +172,7 @@ final class Listings {
                         LinkStore.accountOf(entries.get(row, SetsView.KEY), cutter.partition),
                         entries.get(row, SetsView.VALUE),
                         kind,
+                        entries.get(row, SetsView.FIRST_TIME),
                         fence);
             }
         }
@@ -182,14 +183,14 @@ final class Listings {
         }
     }
 
-    private void cut(long account, long value, byte[] kind, long fence) {
+    private void cut(long account, long value, byte[] kind, long firstTime, long fence) {
         if (LinkStore.isMark(value)) {
             cutter.outbox(channel)
                     .send(value, LinkStore.keyOf(account, LinkStore.partitionIn(value)), 0, Long.MAX_VALUE, fence);
         } else if (Keys.addressPartition(account) == cutter.partition) {
-            cutter.cutBothEnds(account, LinkStore.neighbourIn(value), kind, fence);
+            cutter.cutBothEnds(account, LinkStore.neighbourIn(value), kind, firstTime, fence);
         } else {
-            cutter.cutHere(LinkStore.neighbourIn(value), account, kind, fence);
+            cutter.cutHere(LinkStore.neighbourIn(value), account, kind, firstTime, fence);
         }
     }
 }

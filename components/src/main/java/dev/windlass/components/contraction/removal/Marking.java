@@ -33,7 +33,7 @@ public final class Marking implements Loop {
     /** That many take some 30 ms, by which they may delay a window. */
     private static final int ENTRIES_PER_PASS = 250_000;
 
-    private static final int DISK_BYTES_PER_ENTRY = 16;
+    private static final int DISK_BYTES_PER_ENTRY = 24;
     private static final int MAX_SUPERSTEPS = 32;
 
     /** A pass's changes are in the heap as it ends, and so are two copies of them on their way to the journal. */
@@ -126,7 +126,7 @@ public final class Marking implements Loop {
             return;
         }
         takeUp(step, lane, until.getAsLong());
-        Cutter cutter = new Cutter(step, context.partition(), lane, until.getAsLong(), listener);
+        Cutter cutter = new Cutter(step, context, lane, until.getAsLong(), listener);
         boolean goesOn = stateOfAll != STOPPED
                 && work.get(0, lane.number) < entriesFor(step)
                 && written.get(0, lane.number) <= step.headroom().heapBytes() / COPIES_OF_CHANGES

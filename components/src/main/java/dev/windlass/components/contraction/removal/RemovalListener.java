@@ -7,11 +7,13 @@ public interface RemovalListener {
     RemovalListener NONE = new RemovalListener() {};
 
     /**
-     * The sightings of a link before {@code until} go. The owners of both ends are told, each with its own account's address first. But
-     * the owner of a {@linkplain #retracted retracted} account need not be told of that account's links, and in the slow lane only one
-     * of the two owners may be.
+     * The sightings of a link before {@code until} go, and the link may have bound. At least one of its two owners is told, with its own
+     * account's address first.
      */
-    default void removed(Superstep step, Lane lane, long until, long own, long other, byte[] kind) {}
+    default void removed(Superstep step, Lane lane, long until, long own, long other) {}
+
+    /** One of this partition's accounts loses a link that is not reported as {@link #removed}, since it did not bind. That may be its last. */
+    default void mayBeUnlinked(Superstep step, Lane lane, long until, long own) {}
 
     /** All links of one of this partition's accounts before {@code until} go. */
     default void retracted(Superstep step, Lane lane, long until, long own) {}

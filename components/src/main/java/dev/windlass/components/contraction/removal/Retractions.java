@@ -30,6 +30,7 @@ public final class Retractions {
         for (Lane lane : Lane.values()) {
             Names.declareIn(flow, lane);
             Listings.declareIn(flow, lane);
+            CutLinks.declareIn(flow, lane);
             flow.declare(Cutter.channelOf(lane));
         }
     }

@@ -160,7 +160,9 @@ final class SeenScan {
         long own = LinkStore.accountOf(entries.get(from, KEY), cutter.partition);
         long other = LinkStore.neighbourIn(entries.get(from, VALUE));
         if (!isPart) {
-            rules.forEachCut(entries, from, to, fence -> cutter.cutHere(own, other, entries.copyBytes(from), fence));
+            long first = entries.get(from, FIRST_TIME);
+            rules.forEachCut(
+                    entries, from, to, fence -> cutter.cutHere(own, other, entries.copyBytes(from), first, fence));
             return;
         }
         Outbox out = cutter.outbox(PARTS);
@@ -188,8 +190,13 @@ final class SeenScan {
                     past.addCopy(own, next);
                 }
             }
+            Rows sorted = byTime(past);
+            long first = sorted.get(0, FIRST_TIME);
             rules.forEachCut(
-                    byTime(past), 0, past.size(), fence -> cutter.cutBothEnds(link.own, link.other, link.kind, fence));
+                    sorted,
+                    0,
+                    sorted.size(),
+                    fence -> cutter.cutBothEnds(link.own, link.other, link.kind, first, fence));
         }
     }
 

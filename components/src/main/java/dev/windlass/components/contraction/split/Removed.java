@@ -17,12 +17,11 @@ import dev.windlass.components.contraction.removal.Cut;
 import dev.windlass.components.contraction.removal.Lane;
 import dev.windlass.components.contraction.removal.RemovalListener;
 import dev.windlass.components.contraction.removal.Retractions;
-import dev.windlass.components.contraction.stages.Variables;
 import dev.windlass.components.contraction.store.Register;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
-/** Notes what retractions remove, and keeps that until they have taken effect. */
+/** Notes the links that retractions remove, as far as they bound, and the accounts that may be gone. It keeps those on disk until the retractions have taken effect. */
 public final class Removed implements RemovalListener {
     static final int OWN = 0;
     static final int OTHER = 1;
@@ -33,9 +32,6 @@ public final class Removed implements RemovalListener {
 
     private static final int NOTES_PER_READ = 4_096;
 
-    /** So many repairs' worth of links may wait for {@link Instalments}. */
-    private static final int MOST_REPAIRS_NOTED = 16;
-
     /** Used notes stay in front of more than this, since the rest has to pass through the heap. */
     private static final int MOST_REWRITTEN = 1 << 15;
 
@@ -45,35 +41,28 @@ public final class Removed implements RemovalListener {
     /** The slot of each account that has ever been retracted, and the first {@code until} of that in each lane, or 0. */
     private static final TableSpec ACCOUNTS = new TableSpec("retracted-accounts", 3).startingEmpty();
 
-    private final LoopContext context;
-    private final Effort effort;
     private final Rows quick;
     private final Rows slow;
-    private final Variables<Lane> notedInPass;
 
     public Removed(LoopContext context, Effort effort) {
-        this.context = context;
-        this.effort = effort;
         quick = context.rows(QUICK.name(), QUICK.width());
         slow = context.rows(SLOW.name(), SLOW.width());
-        notedInPass = new Variables<>(context, "noted-links");
     }
 
     public static void declareIn(Dataflow flow) {
         flow.declare(QUICK, SLOW, ACCOUNTS);
     }
 
-    /** Links are noted only as far as repairs could test them. */
     @Override
-    public void removed(Superstep step, Lane lane, long until, long own, long other, byte[] kind) {
-        long forOne = effort.forRepair(step, context, lane) / Effort.ENTRIES_PER_REMOVED_LINK;
-        if (notedInPass.get(lane) < forOne
-                && step.archive(archiveOf(lane)).size() < MOST_REPAIRS_NOTED * forOne
-                && until > unnoted(lane).get(step)) {
-            unstored(lane).add(own, other, until);
-            notedInPass.add(lane, 1);
-        } else {
-            unnoted(lane).set(step, Math.max(until, unnoted(lane).get(step)));
+    public void removed(Superstep step, Lane lane, long until, long own, long other) {
+        unstored(lane).add(own, other, until);
+    }
+
+    /** No ring changes by such a link, but an account that has been retracted goes with its last. */
+    @Override
+    public void mayBeUnlinked(Superstep step, Lane lane, long until, long own) {
+        if (step.table(ACCOUNTS).find(Keys.addressIndex(own)) != KeyedRows.ABSENT) {
+            unstored(lane).add(own, ITSELF, until);
         }
     }
 
@@ -105,7 +94,7 @@ public final class Removed implements RemovalListener {
         }
     }
 
-    /** Tells whether all links that one cut removes beyond another have been noted. Those that a repair has applied were. */
+    /** Tells whether all links that one cut removes beyond another have been noted. Only releases up to 0.6.0 left any out. */
     static boolean hasAllLinks(LoopPhase phase, Cut from, Cut to) {
         return Arrays.stream(Lane.values())
                 .allMatch(lane -> Math.min(to.until(lane), unnoted(lane).get(phase))

@@ -51,7 +51,7 @@ public enum Register {
     ARREARS_JOINED,
     /** Counts the times that roots have become smaller. */
     SHRINKS,
-    /** The latest {@code until} of each lane whose removed links this partition has not all noted. */
+    /** The latest {@code until} of each lane whose removed links this partition has not all noted. Only releases up to 0.6.0 set these. */
     UNNOTED_QUICK,
     UNNOTED_SLOW,
     /** This partition's accounts when the live forest took over. */
