@@ -15,6 +15,7 @@ import dev.windlass.cli.remote.LookupCommand;
 import dev.windlass.cli.remote.NodesCommands;
 import dev.windlass.cli.remote.ReadCommands;
 import dev.windlass.cli.remote.RetractCommands;
+import dev.windlass.cli.remote.SearchCommands;
 import dev.windlass.cli.remote.StatusCommand;
 import dev.windlass.cli.remote.TagCommand;
 import dev.windlass.cli.remote.TokenCommands;
@@ -72,7 +73,8 @@ public final class Main {
             ReadCommands.Members.class,
             ReadCommands.History.class,
             ReadCommands.Top.class,
-            ReadCommands.Path.class,
+            SearchCommands.Path.class,
+            SearchCommands.Nearby.class,
             ReadCommands.Labels.class,
             ReadCommands.Merges.class,
             ReadCommands.Splits.class,

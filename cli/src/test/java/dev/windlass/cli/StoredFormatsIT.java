@@ -162,6 +162,9 @@ class StoredFormatsIT {
         Caller.Answer before = cluster.get(0, "/v1/accounts/20/links?window=4");
         assertThat(before.text()).contains("\"complete\":" + complete);
         assertThat(before.json().get("links").isEmpty()).isNotEqualTo(complete);
+        for (String search : List.of("/v1/near?account=30", "/v1/path?from=3&to=20&shortest=true&window=4")) {
+            assertThat(cluster.get(0, search).status()).isEqualTo(complete ? 200 : 409);
+        }
     }
 
     /** Releases before 0.3.0 did not keep the links that joined. Window 5 is published by this release. */

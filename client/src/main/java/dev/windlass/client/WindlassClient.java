@@ -51,7 +51,14 @@ public final class WindlassClient implements AutoCloseable {
     /** Each window of a request takes a few rounds of questions, and its old values come from disks. */
     private static final Duration PAST_LOOKUPS_TIME = Duration.ofMinutes(1);
 
+    /** These two are half of what a node takes in one call. */
+    private static final int NEAR_QUERIES_AT_ONCE = 5_000;
+
+    private static final int NEAR_ACCOUNTS_AT_ONCE = 5_000_000;
+
     private record PastLookups(List<PastLookup> results) {}
+
+    private record PastNears(List<PastNear> results) {}
 
     private final ClientOptions options;
     private final Nodes nodes;
@@ -298,6 +305,23 @@ public final class WindlassClient implements AutoCloseable {
             Call call =
                     Call.postJson("/v1/lookup-each", Map.of("queries", some)).taking(PAST_LOOKUPS_TIME);
             results.addAll(transport.json(call, PastLookups.class).results());
+        }
+        return results;
+    }
+
+    /** Like {@link #lookupEach}, but counts the accounts and tags that were near each account. */
+    public List<PastNear> nearEach(List<PastLookup.Query> queries, Search search) {
+        int atOnce = Math.clamp(NEAR_ACCOUNTS_AT_ONCE / Math.max(1, search.limit()), 1, NEAR_QUERIES_AT_ONCE);
+        List<PastNear> results = new ArrayList<>(queries.size());
+        for (int from = 0; from < queries.size(); from += atOnce) {
+            Map<String, Object> body = Map.of(
+                    "queries", queries.subList(from, Math.min(queries.size(), from + atOnce)),
+                    "hops", search.hops(),
+                    "kinds", search.kinds(),
+                    "max_degree", search.maxDegree(),
+                    "limit", search.limit());
+            Call call = Call.postJson("/v1/near-each", body).taking(PAST_LOOKUPS_TIME);
+            results.addAll(transport.json(call, PastNears.class).results());
         }
         return results;
     }

@@ -23,6 +23,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WindowReader {
     private static final int MAX_LOOKUP = 100_000;
+
+    /** A search may read millions of links. */
+    private static final Duration SEARCH_TIME = Duration.ofSeconds(10);
+
     private static final long SLOW_COUNT_LINKS_PER_SECOND = 500_000;
 
     /**
@@ -105,6 +109,20 @@ public final class WindowReader {
 
         public Path(boolean connected, @Nullable List<Link> links, boolean earliest) {
             this(connected, links, earliest, List.of());
+        }
+    }
+
+    /**
+     * A path with the fewest links, each with its first sighting.
+     *
+     * @param connected whether the links that were followed connect the two, whatever their components. It and {@code links} are null if the search
+     *     gave up, with over 100,000 accounts or a million links in reach, or after 1,000 hops.
+     * @param unseen the ends that do not exist in the window
+     */
+    public record ShortestPath(
+            @Nullable Boolean connected, @Nullable List<Link> links, List<String> unseen) {
+        public ShortestPath {
+            unseen = Objects.requireNonNullElse(unseen, List.of());
         }
     }
 
@@ -261,6 +279,18 @@ public final class WindowReader {
 
     public Path path(String from, String to) {
         return read(Call.get("/v1/path").with("from", from).with("to", to), Path.class);
+    }
+
+    /** Searches by the kinds and the degree of {@code search}, whose hops and limit play no part. The two ends may have any degree. */
+    public ShortestPath shortestPath(String from, String to, Search search) {
+        Call call = Call.get("/v1/path").with("from", from).with("to", to).with("shortest", true);
+        return read(search.following(call).taking(SEARCH_TIME), ShortestPath.class);
+    }
+
+    /** Searches outwards from an account, over links whether they bind or not. An unseen account is a 404. */
+    public Near near(String id, Search search) {
+        Call call = Call.get("/v1/near").with("account", id).with("hops", search.hops());
+        return read(search.following(call).with("limit", search.limit()).taking(SEARCH_TIME), Near.class);
     }
 
     /** Returns the accounts that most of this window's links name. The node reads all its links, which takes seconds. */

@@ -15,7 +15,6 @@ import java.net.HttpURLConnection;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -263,35 +262,6 @@ public final class ReadCommands {
         void print(WindowReader window) {
             row("account", "links");
             window.busiest(limit).forEach(busy -> row(busy.account(), busy.links()));
-        }
-    }
-
-    @Command(name = "path", description = "Print links that lead from one account to another, or fail if none do.")
-    public static final class Path extends Read {
-        @Parameters(index = "0", paramLabel = "FROM", description = "An account.")
-        private String from;
-
-        @Parameters(index = "1", paramLabel = "TO", description = "Another.")
-        private String to;
-
-        @Override
-        void print(WindowReader window) {
-            WindowReader.Path path = window.path(from, to);
-            String pair = Excerpts.quote(from) + " and " + Excerpts.quote(to);
-            if (!path.unseen().isEmpty()) {
-                throw new CommandFailure(pair + " are not connected: this window has no account "
-                        + path.unseen().stream().map(Excerpts::quote).collect(Collectors.joining(" or ")));
-            }
-            if (!path.connected()) {
-                throw new CommandFailure(pair + " are not connected");
-            }
-            List<Link> links = path.links();
-            if (links == null) {
-                throw new CommandFailure(pair + " are connected, but by a path too long to list");
-            }
-            warnUnlessEarliest(path.earliest());
-            row("src", "dst", "time", "kind");
-            links.forEach(link -> row(link.src(), link.dst(), Times.spell(link.time()), link.kind()));
         }
     }
 

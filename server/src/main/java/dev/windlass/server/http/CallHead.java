@@ -1,5 +1,6 @@
 package dev.windlass.server.http;
 
+import dev.windlass.text.Excerpts;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +14,7 @@ import tools.jackson.core.JsonParser;
 /** What a client asked, apart from the body. Values are read through parsers, and a parser's {@link IllegalArgumentException} becomes a 400 that names the value. */
 public abstract sealed class CallHead permits Call, QuickCall {
     private final String encodedArgument;
-    private final Map<String, String> parameters;
+    private final Map<String, List<String>> parameters;
     private final HttpFields headers;
 
     CallHead(RouteTable.Match match, @Nullable String query, HttpFields headers) {
@@ -50,8 +51,14 @@ public abstract sealed class CallHead permits Call, QuickCall {
     }
 
     public <T> Optional<T> parameter(String name, Function<String, T> parser) {
+        requireAtMostOnce(name);
         return Optional.ofNullable(parameters.get(name))
-                .map(text -> parse("The parameter '" + name + "'", text, parser));
+                .map(texts -> parse("The parameter '" + name + "'", texts.getFirst(), parser));
+    }
+
+    /** Returns all values of a parameter that is {@linkplain Route#repeatable repeatable}. */
+    public List<String> parameters(String name) {
+        return parameters.getOrDefault(name, List.of());
     }
 
     public <T> T requiredParameter(String name, Function<String, T> parser) {
@@ -68,9 +75,18 @@ public abstract sealed class CallHead permits Call, QuickCall {
 
     final void requireOnlyParameters(List<String> known) {
         if (!parameters.isEmpty()) {
-            UnknownNames unknown = new UnknownNames("parameter", known);
+            UnknownNames unknown = new UnknownNames(
+                    "parameter", known.stream().map(Route::nameOf).toList());
             parameters.keySet().forEach(unknown::note);
             unknown.refuseAny();
+            parameters.keySet().stream().filter(known::contains).forEach(this::requireAtMostOnce);
+        }
+    }
+
+    /** One that is given twice has no single meaning. */
+    private void requireAtMostOnce(String name) {
+        if (parameters(name).size() > 1) {
+            throw Problem.badRequest("The parameter " + Excerpts.quote(name) + " is given more than once");
         }
     }
 

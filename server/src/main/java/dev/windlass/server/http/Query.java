@@ -1,7 +1,8 @@
 package dev.windlass.server.http;
 
-import dev.windlass.text.Excerpts;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -9,18 +10,17 @@ import org.jspecify.annotations.Nullable;
 final class Query {
     private Query() {}
 
-    /** Returns the decoded parameters in their order. One that is given twice has no single meaning, and is refused. */
-    static Map<String, String> parse(@Nullable String query) {
-        Map<String, String> parameters = new LinkedHashMap<>();
+    /** Returns the decoded parameters in their order, each with all its values. */
+    static Map<String, List<String>> parse(@Nullable String query) {
+        Map<String, List<String>> parameters = new LinkedHashMap<>();
         for (String pair : query == null ? new String[0] : query.split("&", -1)) {
             if (pair.isEmpty()) {
                 continue;
             }
             String[] parts = pair.split("=", 2);
-            String name = PercentEncoding.decode(parts[0]);
-            if (parameters.put(name, parts.length == 2 ? PercentEncoding.decode(parts[1]) : "") != null) {
-                throw Problem.badRequest("The parameter " + Excerpts.quote(name) + " is given more than once");
-            }
+            parameters
+                    .computeIfAbsent(PercentEncoding.decode(parts[0]), _ -> new ArrayList<>(1))
+                    .add(parts.length == 2 ? PercentEncoding.decode(parts[1]) : "");
         }
         return parameters;
     }

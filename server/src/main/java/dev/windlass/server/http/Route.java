@@ -32,6 +32,8 @@ public record Route(
         Supplier<Map<String, String>> replyHeaders) {
     public static final List<String> WINDOW_PARAMETERS = List.of("window", "at", "before");
 
+    private static final String REPEATABLE = "...";
+
     /** A route's way without a thread. */
     public record Quick(Lane lane, List<String> parameters, int maxBodyBytes, QuickEndpoint endpoint) {}
 
@@ -52,6 +54,18 @@ public record Route(
     /** Creates a route that refuses every parameter, and any body. */
     public Route(String method, String pattern, Access access, Lane lane, Endpoint endpoint) {
         this(method, pattern, access, lane, endpoint, _ -> List.of(), false, null, Map::of);
+    }
+
+    /** Marks the name of a parameter that may be given several times. */
+    public static String repeatable(String name) {
+        return name + REPEATABLE;
+    }
+
+    /** Returns a parameter's name without that mark. */
+    static String nameOf(String parameter) {
+        return parameter.endsWith(REPEATABLE)
+                ? parameter.substring(0, parameter.length() - REPEATABLE.length())
+                : parameter;
     }
 
     public boolean isRead() {

@@ -55,6 +55,7 @@ public final class Components implements JobService {
                         new AccountLinks(backend, this).routes(lanes),
                         new PastLookups(backend, this).routes(lanes),
                         new Rings(backend, this).routes(lanes),
+                        new Searches(backend, this).routes(lanes),
                         new Hubs(backend, this).routes(lanes),
                         new Denying(backend, this).routes(lanes),
                         new Tagging(backend, this).routes(lanes),

@@ -3,27 +3,20 @@ package dev.windlass.service.endpoints;
 import static dev.windlass.server.endpoints.Routes.post;
 import static dev.windlass.server.http.Access.READ;
 
-import dev.windlass.components.link.AccountId;
 import dev.windlass.components.link.AccountIds;
 import dev.windlass.components.read.TaggedLabels;
 import dev.windlass.engine.EngineException;
 import dev.windlass.server.endpoints.Backend;
 import dev.windlass.server.endpoints.Lanes;
 import dev.windlass.server.http.Call;
-import dev.windlass.server.http.Problem;
 import dev.windlass.server.http.Reply;
 import dev.windlass.server.http.Route;
-import dev.windlass.server.input.JsonValues;
-import dev.windlass.service.links.JsonAccount;
-import dev.windlass.text.Excerpts;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
-import tools.jackson.core.JsonParser;
-import tools.jackson.core.JsonToken;
 
 /** Looks each of many accounts up as it was before a time of its own, as features for training. Those of one window are asked together. */
 record PastLookups(Backend backend, Components components) {
@@ -108,43 +101,19 @@ record PastLookups(Backend backend, Components components) {
     private List<Query> read(Call call) {
         List<Query> queries = new ArrayList<>();
         Map<Long, Group> filling = new HashMap<>();
-        call.requiredJsonList("queries", array -> {
-            if (array.currentToken() != JsonToken.START_ARRAY) {
-                throw new IllegalArgumentException("queries must be an array");
-            }
-            while (array.nextToken() != JsonToken.END_ARRAY) {
-                if (queries.size() == Accounts.MAX_LOOKUP) {
-                    throw new Problem(413, "One call takes at most " + Accounts.MAX_LOOKUP + " queries");
-                }
-                if (queries.size() % GROUP_ACCOUNTS == 0 && !queries.isEmpty()) {
-                    call.room().take((long) BYTES_PER_QUERY * GROUP_ACCOUNTS);
-                }
-                queries.add(readQuery("queries[" + queries.size() + "]", array, filling));
-            }
-        });
+        call.requiredJsonList(
+                "queries",
+                array -> PastQuery.readAll(array, Accounts.MAX_LOOKUP, query -> {
+                    if (queries.size() % GROUP_ACCOUNTS == 0 && !queries.isEmpty()) {
+                        call.room().take((long) BYTES_PER_QUERY * GROUP_ACCOUNTS);
+                    }
+                    Group group = filling.compute(
+                            backend.windowBefore(query.before()),
+                            (window, last) ->
+                                    last == null || last.accounts.size() == GROUP_ACCOUNTS ? new Group(window) : last);
+                    group.accounts.add(query.account());
+                    queries.add(new Query(group, group.accounts.size() - 1));
+                }));
         return queries;
-    }
-
-    private Query readQuery(String place, JsonParser object, Map<Long, Group> filling) {
-        AccountId account = null;
-        Long before = null;
-        boolean isObject = object.currentToken() == JsonToken.START_OBJECT;
-        while (isObject && object.nextToken() == JsonToken.PROPERTY_NAME) {
-            String name = object.currentName();
-            object.nextToken();
-            switch (name) {
-                case "account" -> account = JsonAccount.read(place + ".account", object);
-                case "before" -> before = JsonValues.time(place + ".before", object);
-                default -> throw new IllegalArgumentException(place + " has no field " + Excerpts.quote(name));
-            }
-        }
-        if (account == null || before == null) {
-            throw new IllegalArgumentException(place + " must be an object with the fields account and before");
-        }
-        Group group = filling.compute(
-                backend.windowBefore(before),
-                (window, last) -> last == null || last.accounts.size() == GROUP_ACCOUNTS ? new Group(window) : last);
-        group.accounts.add(account);
-        return new Query(group, group.accounts.size() - 1);
     }
 }

@@ -75,7 +75,8 @@ record Rings(Backend backend, Components components) {
                 get("/v1/components/history", READ, lanes.reads(), this::historyByQuery)
                         .takingWindow("account", "limit"),
                 get("/v1/tags", READ, lanes.reads(), this::tags).takingWindow(),
-                get("/v1/path", READ, lanes.reads(), this::path).takingWindow("from", "to"));
+                get("/v1/path", READ, lanes.reads(), this::path)
+                        .takingWindow("from", "to", "shortest", Searches.KIND, "max_degree"));
     }
 
     void members(Call call, Reply reply) {
@@ -159,6 +160,13 @@ record Rings(Backend backend, Components components) {
     void path(Call call, Reply reply) {
         AccountId from = call.requiredParameter("from", AccountId::parse);
         AccountId to = call.requiredParameter("to", AccountId::parse);
+        if (call.parameter("shortest", Rings::parseBoolean).orElse(false)) {
+            new Searches(backend, components).shortestPath(from, to, call, reply);
+            return;
+        }
+        if (!call.parameters("kind").isEmpty() || !call.parameters("max_degree").isEmpty()) {
+            throw Problem.badRequest("The parameters 'kind' and 'max_degree' need shortest=true");
+        }
         long window = backend.windowFor(call);
         RingReader.Path path = components.ringReader(window).path(from, to);
         call.room().take(path.links() == null ? 0 : (long) path.links().size() * BYTES_PER_LINK);
@@ -203,6 +211,13 @@ record Rings(Backend backend, Components components) {
 
     private static int limit(Call call, int fallback, int max) {
         return call.parameter("limit", Numbers.between(1, max)).orElse(fallback);
+    }
+
+    private static boolean parseBoolean(String text) {
+        if (!text.equals("true") && !text.equals("false")) {
+            throw new IllegalArgumentException("it must be true or false");
+        }
+        return text.equals("true");
     }
 
     private static Ranking parseRanking(String text) {
