@@ -36,6 +36,7 @@ class EveryOptionIT {
             "history 1",
             "top",
             "path 1 2",
+            "near 1",
             "labels",
             "merges",
             "splits",
@@ -125,6 +126,9 @@ class EveryOptionIT {
             --limit=0
             --by=missing
             --max-size=1
+            --hops=0
+            --max-degree=0
+            --shortest
             --splits-known
             --owners
             --help

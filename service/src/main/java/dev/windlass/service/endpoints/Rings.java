@@ -168,7 +168,12 @@ record Rings(Backend backend, Components components) {
             throw Problem.badRequest("The parameters 'kind' and 'max_degree' need shortest=true");
         }
         long window = backend.windowFor(call);
-        RingReader.Path path = components.ringReader(window).path(from, to);
+        RingReader.Path path;
+        try {
+            path = components.ringReader(window).path(from, to);
+        } catch (RingReader.PathOutOfReachException e) {
+            throw new Problem(503, String.valueOf(e.getMessage()));
+        }
         call.room().take(path.links() == null ? 0 : (long) path.links().size() * BYTES_PER_LINK);
         reply.json(new Path(window, path.connected(), path.links(), path.earliest(), path.unseen()));
     }

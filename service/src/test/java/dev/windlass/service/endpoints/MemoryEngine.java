@@ -71,6 +71,7 @@ final class MemoryEngine implements Engine {
         this.runner = new LocalRunner(
                 plan,
                 LocalRunner.Options.defaults()
+                        .withKeptWindows(settings.keptWindows())
                         .withWindowMillis(settings.window().toMillis()));
     }
 
