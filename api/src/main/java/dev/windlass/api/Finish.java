@@ -11,6 +11,9 @@ public interface Finish extends LoopPhase {
     /** The total behind {@link #awaitClose}. */
     Aggregate AWAITING_CLOSE = Aggregate.sum("awaiting-close");
 
+    /** The total behind {@link #passBeforeInput}. */
+    Aggregate BEFORE_INPUT = Aggregate.min("before-input-window");
+
     /** Passes rows to the stream that follows the loop. They must not be changed afterwards. */
     void emit(Rows rows);
 
@@ -33,5 +36,18 @@ public interface Finish extends LoopPhase {
      */
     default void awaitClose() {
         publish(AWAITING_CLOSE, 1);
+    }
+
+    /**
+     * Asks that the next pass over {@code window} or a later one {@linkplain Superstep#isBeforeInput gets no input}. That is for a change
+     * which must come before a window's input, and is too large for one pass. The job must be incremental, and declare {@link #WAKE} and
+     * {@link #BEFORE_INPUT}.
+     *
+     * <p>A cluster that is behind may run a few windows as usual first. But a pass before input that names its own window is sure to be
+     * followed by another, and the window is not published in between. A window has at most {@link LoopContext#MAX_PASSES_BEFORE_INPUT} of them.
+     */
+    default void passBeforeInput(long window) {
+        publish(BEFORE_INPUT, window);
+        wakeAt(window);
     }
 }

@@ -18,6 +18,9 @@ public interface Superstep extends LoopPhase {
      */
     boolean hasLastInput();
 
+    /** Tells whether the job has {@linkplain Finish#passBeforeInput asked} that this pass gets no input. It is the same in all partitions. */
+    boolean isBeforeInput();
+
     /** Writes a line to the log of the partition's node. A superstep that is run again writes it again. */
     void log(String line);
 

@@ -146,7 +146,8 @@ final class Committer {
         if (waiting.isEmpty()) {
             empty.noteNoneWaiting();
             if (ready
-                    && (early.isDue(control, reports, clusterTime)
+                    && (control.results().wantsPassBeforeInput(control.published() + 1)
+                            || early.isDue(control, reports, clusterTime)
                             || (control.results().wake() <= control.published() + 1
                                     && early.takeSpare(control, clusterTime)))) {
                 long window = control.published() + 1;
@@ -182,7 +183,8 @@ final class Committer {
                     control.watermark().firstOpen());
             int beforeDue = Math.clamp(
                     waiting.stream().filter(each -> each.window() < due).count(), 1, windows);
-            long[] first = firstBatchOf(waiting, hasBegun(control, window) ? 1 : beforeDue, control, reports);
+            boolean runsAlone = hasBegun(control, window) || control.results().wantsPassBeforeInput(window);
+            long[] first = firstBatchOf(waiting, runsAlone ? 1 : beforeDue, control, reports);
             SpareTime spare = isEmpty
                     ? early.spareWithoutInput(control, window)
                     : early.spareOnceClosed(
@@ -255,7 +257,8 @@ final class Committer {
                         ? control.watermark().firstOpen() - 1
                         : 0,
                 spareTime,
-                scale.halvings());
+                scale.halvings(),
+                control.results().wantsPassBeforeInput(windows[0]));
     }
 
     private Control endBatch(Control control, Batch done, List<Report> reports, long clusterTime) {

@@ -3,6 +3,7 @@ package dev.windlass.engine.coordinator;
 import dev.windlass.api.Aggregate;
 import dev.windlass.api.BackedUpInput;
 import dev.windlass.api.Finish;
+import dev.windlass.api.LoopContext;
 import dev.windlass.engine.log.Attachment;
 import dev.windlass.engine.protocol.Commit;
 import dev.windlass.engine.state.CarriedState;
@@ -35,7 +36,14 @@ record Results(History history, long lastWithInput, Underway underway) {
 
     /** Tells whether the job's last pass has left work without which its window must not be published. */
     boolean needsAnotherPass() {
-        return wake() == BackedUpInput.UNFINISHED || latest(Finish.AWAITING_CLOSE) > 0;
+        return wake() == BackedUpInput.UNFINISHED
+                || latest(Finish.AWAITING_CLOSE) > 0
+                || wantsPassBeforeInput(history.published() + 1);
+    }
+
+    /** Tells whether the next pass, if it is over this window, is to get no input. */
+    boolean wantsPassBeforeInput(long window) {
+        return latest(Finish.BEFORE_INPUT) <= window && underway.passes().count() < LoopContext.MAX_PASSES_BEFORE_INPUT;
     }
 
     boolean hasWorkAtStake() {

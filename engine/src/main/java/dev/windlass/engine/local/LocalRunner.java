@@ -64,7 +64,11 @@ public final class LocalRunner implements AutoCloseable {
     private boolean windowUsedCache;
 
     /** {@code isLast} says that no later pass over the window brings any. */
-    private record PassInput(List<List<Rows>> byPartition, boolean isLast) {}
+    private record PassInput(List<List<Rows>> byPartition, boolean isLast, boolean isBeforeInput) {
+        PassInput(List<List<Rows>> byPartition, boolean isLast) {
+            this(byPartition, isLast, /* isBeforeInput= */ false);
+        }
+    }
 
     public LocalRunner(JobPlan job, Options options) {
         this(job, options, _ -> Folder.NONE);
@@ -109,8 +113,10 @@ public final class LocalRunner implements AutoCloseable {
         requireNext(window);
         WindowRun run = new WindowRun(0, 0, new long[states.size()]);
         try {
-            int pass = 0;
             windowUsedCache = false;
+            List<WindowRun> before = runBeforeInput(window);
+            int pass = before.size();
+            run = before.isEmpty() ? run : before.getLast();
             boolean awaitsClose = false;
             do {
                 List<Rows> batches = passes.hasNext() ? passes.next() : List.of();
@@ -150,11 +156,12 @@ public final class LocalRunner implements AutoCloseable {
             requireNext(first.getKey());
             windowUsedCache = false;
             try {
+                int pass = runBeforeInput(first.getKey()).size();
                 runs.addAll(runLoop(
                         first.getKey(),
-                        0,
+                        pass,
                         first.getValue(),
-                        catalog.job().sharesLoops() ? waiting : Collections.emptySortedMap(),
+                        catalog.job().sharesLoops() && pass == 0 ? waiting : Collections.emptySortedMap(),
                         threads));
             } catch (EngineException e) {
                 rollBack();
@@ -217,6 +224,17 @@ public final class LocalRunner implements AutoCloseable {
         if (memory.scope().isAlive()) {
             memory.close();
         }
+    }
+
+    /** Runs the passes that the job wants before a window's input, and returns their costs. */
+    private List<WindowRun> runBeforeInput(long window) {
+        List<WindowRun> runs = new ArrayList<>();
+        while (runs.size() < LoopContext.MAX_PASSES_BEFORE_INPUT && open(window).total(Finish.BEFORE_INPUT) <= window) {
+            var none = new PassInput(deal(List.of(), _ -> false), /* isLast= */ false, /* isBeforeInput= */ true);
+            runs.addAll(runLoop(
+                    window, runs.size(), none, Collections.emptySortedMap(), new PoolThreads(options.threads())));
+        }
+        return runs;
     }
 
     private boolean isAwake(long window) {
@@ -330,6 +348,9 @@ public final class LocalRunner implements AutoCloseable {
                 .toList();
         if (inputs.isLast()) {
             shares.forEach(share -> share.loop().noteLastInput());
+        }
+        if (inputs.isBeforeInput()) {
+            shares.forEach(share -> share.loop().noteBeforeInput());
         }
         return shares;
     }

@@ -38,6 +38,7 @@ public final class PartitionLoop {
     private int preparedBatches;
     private boolean outgrowsAhead;
     private volatile boolean hasLastInput;
+    private volatile boolean isBeforeInput;
     private long[] totals;
     private long work;
     private long records;
@@ -96,6 +97,11 @@ public final class PartitionLoop {
         hasLastInput = true;
     }
 
+    /** Notes that the job has asked for this pass to get no input. */
+    public void noteBeforeInput() {
+        isBeforeInput = true;
+    }
+
     /** Lets the first passes over the next windows share this one. They must have prepared all their input. */
     synchronized void offer(List<PartitionLoop> later) {
         laterLoops = later;
@@ -115,7 +121,16 @@ public final class PartitionLoop {
             usable.sets().limitUnsorted(lane.headroom().heapBytes() / SPARE_PER_UNSORTED_BYTE);
         }
         Turn.Stepping turn = new Turn.Stepping(
-                catalog, usable, run.input().batches(), position, unread, totals, lane, laterWindows, hasLastInput);
+                catalog,
+                usable,
+                run.input().batches(),
+                position,
+                unread,
+                totals,
+                lane,
+                laterWindows,
+                hasLastInput,
+                isBeforeInput);
         runJob("in superstep " + position.barriers(), usable, loop -> {
             if (position.superstep() == 0) {
                 loop.entry(turn);

@@ -174,6 +174,7 @@ abstract sealed class Turn implements LoopPhase {
         private final Lane lane;
         private final List<LaterWindow> laterWindows;
         private final boolean hasLastInput;
+        private final boolean isBeforeInput;
 
         Stepping(
                 Catalog catalog,
@@ -184,12 +185,19 @@ abstract sealed class Turn implements LoopPhase {
                 long[] totals,
                 Lane lane,
                 List<LaterWindow> laterWindows,
-                boolean hasLastInput) {
+                boolean hasLastInput,
+                boolean isBeforeInput) {
             super(catalog, state, input, position.aggregated(), parcels, totals);
             this.number = position.superstep();
             this.lane = lane;
             this.laterWindows = laterWindows;
             this.hasLastInput = hasLastInput;
+            this.isBeforeInput = isBeforeInput;
+        }
+
+        @Override
+        public boolean isBeforeInput() {
+            return isBeforeInput;
         }
 
         @Override

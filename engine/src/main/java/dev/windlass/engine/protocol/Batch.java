@@ -13,6 +13,7 @@ import dev.windlass.api.LoopContext;
  * @param lastDue the latest window that the wall clock has closed, or 0 on the manual clock
  * @param spareTime of the first window and of the last. The others have none.
  * @param halvings how often to halve the size of a pass, since larger ones have lately outgrown a heap
+ * @param beforeInput whether this is a pass over one window that takes no input, as the job has asked
  */
 public record Batch(
         long number,
@@ -23,7 +24,8 @@ public record Batch(
         long spareDiskBytes,
         long lastDue,
         SpareTime spareTime,
-        int halvings) {
+        int halvings,
+        boolean beforeInput) {
     /** The other passes that a window may have are kept for the input that is waiting when it closes. */
     public static final int MAX_EARLY_PASSES = LoopContext.MAX_PASSES - LoopContext.MAX_PASSES / 8;
 

@@ -179,7 +179,7 @@ final class BatchRun {
 
     private void noteLastInput() {
         for (int place : places()) {
-            if (!batch.early() && preparer(place).isLast(passes[place])) {
+            if (!batch.early() && !batch.beforeInput() && preparer(place).isLast(passes[place])) {
                 passes[place].loop().noteLastInput();
             }
         }
@@ -215,6 +215,10 @@ final class BatchRun {
 
     /** Only the batch's last window may be left unfinished. Those before it are small. */
     private void takeInput(long window) {
+        if (batch.beforeInput()) {
+            places().forEach(place -> passes[place] = preparer(place).takeNone(window));
+            return;
+        }
         boolean isInMemory =
                 partitions.stream().allMatch(partition -> partition.preparer().holdsInput(window));
         // While journals are read, any partition may get more.
@@ -248,6 +252,9 @@ final class BatchRun {
         Map<WindowLoop.Share, StateLog> shares = new LinkedHashMap<>();
         places().forEach(place -> shares.put(shareAt.apply(place), log(place)));
 
+        if (batch.beforeInput()) {
+            shares.keySet().forEach(share -> share.loop().noteBeforeInput());
+        }
         var limits = new WindowLoop.Limits(
                 node.settings().partitions(),
                 node.settings().maxSupersteps(),

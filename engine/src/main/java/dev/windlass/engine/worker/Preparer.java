@@ -113,6 +113,15 @@ final class Preparer {
         return take(nextPass(window), PassSize.ALL);
     }
 
+    /** Gives away a window's next pass, without input. */
+    Pass takeNone(long window) {
+        Pass prepared = nextPass(window);
+        InputMark start = prepared.input().start();
+        nextPasses.put(window, newPass(prepared.number() + 1, start));
+        noteInput();
+        return newPass(prepared.number(), start);
+    }
+
     /** Returns a loop for a window's next pass into which a cut can be restored. */
     PartitionLoop emptyLoop(long window) {
         return newLoop(window, nextPass(window).number());

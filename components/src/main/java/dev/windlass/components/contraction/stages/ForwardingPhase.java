@@ -94,6 +94,11 @@ public abstract class ForwardingPhase implements Superstep, Finish {
     }
 
     @Override
+    public boolean isBeforeInput() {
+        return ((Superstep) phase).isBeforeInput();
+    }
+
+    @Override
     public boolean hasLastInput() {
         return ((Superstep) phase).hasLastInput();
     }
