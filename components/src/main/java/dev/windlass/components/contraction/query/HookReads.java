@@ -21,9 +21,12 @@ import dev.windlass.components.link.Link;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
 
@@ -121,6 +124,23 @@ final class HookReads {
                         link.time(),
                         link.kind()))
                 .toList();
+    }
+
+    /** Returns the hooks whose accounts have stayed in their places, and whose sightings have not been removed. */
+    static Set<Hook> leftAmong(PublishedWindow window, List<Hook> hooks) {
+        Set<Hook> left = new HashSet<>(hooks);
+        left.removeIf(hook -> hook.standing() == Hook.Standing.MOVED);
+        List<Hook> inDoubt = hooks.stream()
+                .filter(hook -> hook.standing() == Hook.Standing.STAYED)
+                .toList();
+        List<Optional<Hook.StoredLink>> found =
+                PairLinks.leftOf(window, inDoubt.stream().map(Hook::link).toList());
+        for (int index = 0; index < inDoubt.size(); index++) {
+            if (!found.get(index).equals(Optional.of(inDoubt.get(index).link()))) {
+                left.remove(inDoubt.get(index));
+            }
+        }
+        return left;
     }
 
     static Map<Long, AccountId> idsAt(PublishedWindow window, Collection<Long> addresses) {

@@ -69,9 +69,9 @@ final class PathSearch implements AutoCloseable {
         return path;
     }
 
-    /** Tells whether any hook that it has fetched has a standing. */
-    boolean hasMet(Hook.Standing standing) {
-        return hooks.values().stream().anyMatch(hook -> hook.standing() == standing);
+    /** Returns the hooks that it has fetched. */
+    List<Hook> fetched() {
+        return List.copyOf(hooks.values());
     }
 
     /** Splits some gaps at their links, and stops soon after a limit. Tells whether they have no more than that. */

@@ -25,11 +25,9 @@ import dev.windlass.components.read.RingReader.History;
 import dev.windlass.components.read.RingReader.Merge;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -140,7 +138,7 @@ final class RingHistory {
                         .filter(address -> address != origin.root)
                         .toList());
         List<Link> links = HookReads.links(published, hooks);
-        Set<Hook> left = leftAmong(hooks);
+        Set<Hook> left = HookReads.leftAmong(published, hooks);
         Remnants remnants = new Remnants(published, labels, root);
         for (int index = 0; index < hooks.size(); index++) {
             long address = sides.get(index).top();
@@ -156,23 +154,6 @@ final class RingHistory {
         }
         allCurrent &= !(mayHaveLost && remnants.recount());
         merges.addAll(remnants.merges());
-    }
-
-    /** Returns the hooks whose accounts have stayed in their places, and whose sightings have not been removed. */
-    private Set<Hook> leftAmong(List<Hook> hooks) {
-        Set<Hook> left = new HashSet<>(hooks);
-        left.removeIf(hook -> hook.standing() == Hook.Standing.MOVED);
-        List<Hook> inDoubt = hooks.stream()
-                .filter(hook -> hook.standing() == Hook.Standing.STAYED)
-                .toList();
-        List<Optional<Hook.StoredLink>> found =
-                PairLinks.leftOf(published, inDoubt.stream().map(Hook::link).toList());
-        for (int index = 0; index < inDoubt.size(); index++) {
-            if (!found.get(index).equals(Optional.of(inDoubt.get(index).link()))) {
-                left.remove(inDoubt.get(index));
-            }
-        }
-        return left;
     }
 
     /** Returns an account in the main part of an origin's window, if the oldest hook that is shown is from there. */

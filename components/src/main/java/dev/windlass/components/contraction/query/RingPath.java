@@ -35,16 +35,16 @@ final class RingPath {
     Path read(AccountId from, AccountId to) {
         try (PathSearch search = new PathSearch(window, start.root().address())) {
             List<Hook> hooks = search.between(start.address(), end.address());
-            boolean hasMetMoved = search.hasMet(Hook.Standing.MOVED);
+            boolean isLongAndBroken = hooks == null && hasLostAny(search.fetched());
             // A bypass may also shorten a path that was too long.
             if (hooks == null
-                    ? hasMetMoved || search.hasMet(Hook.Standing.STAYED)
+                    ? mayHaveLostAny(search.fetched())
                     : !Detours.bypassedAmong(window, hooks).isEmpty()) {
                 hooks = Detours.between(window, search, start.root().address(), start.address(), end.address());
             }
             if (hooks == null) {
-                // What made it so long may have left the ring.
-                return hasMetMoved ? pathOf(mend(List.of(), List.of())) : TOO_LONG;
+                // The links that hold the ring together now may be far fewer.
+                return isLongAndBroken ? pathOf(mend(List.of(), List.of())) : TOO_LONG;
             }
             Path path = along(hooks);
             return path.links() != null && hooks.stream().anyMatch(Hook::isRebuilt)
@@ -54,8 +54,16 @@ final class RingPath {
         }
     }
 
+    private static boolean mayHaveLostAny(List<Hook> hooks) {
+        return hooks.stream().anyMatch(hook -> hook.standing() != Hook.Standing.AS_JOINED);
+    }
+
+    private boolean hasLostAny(List<Hook> hooks) {
+        return HookReads.leftAmong(window, hooks).size() < hooks.size();
+    }
+
     private Path along(List<Hook> hooks) {
-        if (hooks.stream().anyMatch(hook -> hook.standing() != Hook.Standing.AS_JOINED)) {
+        if (mayHaveLostAny(hooks)) {
             List<StoredLink> chain = betweenAccounts(hooks);
             List<Optional<StoredLink>> left = PairLinks.leftOf(window, chain);
             if (hooks.stream().anyMatch(hook -> hook.standing() == Hook.Standing.MOVED)
