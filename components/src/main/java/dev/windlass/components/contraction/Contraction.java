@@ -9,7 +9,6 @@ import dev.windlass.api.PublishedWindow;
 import dev.windlass.api.RowLimit;
 import dev.windlass.api.Rows;
 import dev.windlass.components.contraction.caps.BindingRules;
-import dev.windlass.components.contraction.heights.HeightKeeper;
 import dev.windlass.components.contraction.near.NeighbourQuery;
 import dev.windlass.components.contraction.query.ForestReader;
 import dev.windlass.components.contraction.query.LinkPages;
@@ -119,9 +118,6 @@ public final class Contraction implements Job {
             Retractions.declareIn(flow);
             LinkPages.declareQueries(flow);
             NeighbourQuery.declareIn(flow);
-            if (strategy.effort().byHeights()) {
-                HeightKeeper.declareIn(flow);
-            }
         }
         BiFunction<LoopContext, @Nullable Rows, ContractionLoop> loops = (context, copies) ->
                 new ContractionLoop(context, strategy, keepsLinks, prefixes, expiry, rules, copies);

@@ -33,6 +33,10 @@ final class HeightKeepers {
         return of(forests.getFirst());
     }
 
+    HeightKeeper second() {
+        return of(forests.get(1));
+    }
+
     private HeightKeeper of(ForestPhase forest) {
         return keepers.computeIfAbsent(
                 forest.generation(), generation -> new HeightKeeper(context, generation, sliceEntries));

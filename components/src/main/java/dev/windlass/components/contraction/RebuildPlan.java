@@ -5,7 +5,9 @@ import dev.windlass.api.LoopContext;
 import dev.windlass.api.LoopPhase;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
+import dev.windlass.components.contraction.heights.HeightKeeper;
 import dev.windlass.components.contraction.heights.Heights;
+import dev.windlass.components.contraction.heights.Proof;
 import dev.windlass.components.contraction.removal.Cut;
 import dev.windlass.components.contraction.removal.Retractions;
 import dev.windlass.components.contraction.split.Rebuild;
@@ -20,11 +22,15 @@ import dev.windlass.components.contraction.store.Register;
 import dev.windlass.components.contraction.tags.TagPass;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The stages of one round of a {@link Rebuild}: a slice, or now and then a {@link Repair} of the second forest. The live forest is repaired first, so
- * small removals do not wait for this one. If it then cannot follow, it starts again, and they do.
+ * The stages of one round of a {@link Rebuild}: a slice, or a {@link Repair} of the second forest.
+ *
+ * <p>Retractions by name go on in the live forest. The second one is repaired for all of those together, once it has been given all stored links:
+ * before that its rings are mere parts, whose trees would keep taking each other over. Its first search has to wait for a flood, so the live forest goes on
+ * meanwhile, and waits only for a second search. If the repair is given up the rebuild starts again, and the live forest waits for all of that.
  */
 final class RebuildPlan implements Stages.Plan<RebuildPlan.Stage> {
     enum Task {
@@ -47,18 +53,22 @@ final class RebuildPlan implements Stages.Plan<RebuildPlan.Stage> {
     /** {@code part} means something only in a repair. */
     record Stage(Task task, Repair.Stage part) {
         Stage(Task task) {
-            this(task, Repair.Stage.SURVEY);
+            this(task, Repair.Stage.SEARCH);
         }
     }
 
     static final Background.Track TRACK = new Background.Track(
-            "rebuild", List.of(Rebuild.DECLARATIONS, Repair.DECLARATIONS, Rejoining.DECLARATIONS, TagPass.CHANNELS));
+            "rebuild",
+            List.of(
+                    Rebuild.DECLARATIONS,
+                    Repair.DECLARATIONS,
+                    Proof.DECLARATIONS,
+                    Rejoining.DECLARATIONS,
+                    TagPass.CHANNELS));
 
     static final List<Stage> STAGES = Arrays.stream(Task.values())
             .flatMap(task -> Arrays.stream(Repair.Stage.values()).map(part -> new Stage(task, part)))
             .toList();
-
-    private static final int SLICES_PER_REPAIR = 8;
 
     /** As they were when a stage began. */
     private enum Noted {
@@ -72,16 +82,25 @@ final class RebuildPlan implements Stages.Plan<RebuildPlan.Stage> {
     private final Repair repair;
     private final Variables<Noted> noted;
 
-    RebuildPlan(LoopContext pass, LoopContext lasting, Strategy strategy) {
+    RebuildPlan(LoopContext pass, LoopContext lasting, Strategy strategy, Supplier<HeightKeeper> heights) {
         this.pass = pass;
         this.strategy = strategy;
         rebuild = new Rebuild(lasting, strategy.effort());
-        repair = new Repair(lasting, pass.window(), strategy.effort(), /* isLive= */ false);
+        repair = new Repair(lasting, pass.window(), strategy.effort(), /* isLive= */ false, heights);
         noted = new Variables<>(lasting, "noted");
     }
 
     static boolean isDue(LoopPhase phase) {
         return Rebuild.phase(phase) != Rebuild.Phase.IDLE && !Rebuild.isAboutToSwitch(phase);
+    }
+
+    /** Tells whether no repair of the live forest may take effect, since the store must keep the links that the second forest's repair reads. */
+    static boolean barsLiveForest(LoopPhase phase) {
+        return Register.BUILD_IS_IN_REPAIR.get(phase) != 0 && Register.BUILD_HAS_SEARCHED.get(phase) != 0;
+    }
+
+    Repair repair() {
+        return repair;
     }
 
     /** Tells whether this partition is in a part of a stage that may not be suspended. */
@@ -165,13 +184,11 @@ final class RebuildPlan implements Stages.Plan<RebuildPlan.Stage> {
     private @Nullable Stage first(Superstep step) {
         Cut built = Rebuild.cut(step);
         boolean isCounted = Rebuild.phase(step) == Rebuild.Phase.COUNTED;
-        boolean repairs = Rebuild.isFollowing(step)
-                && !Rebuild.barsRepairs(step)
-                && target(step) > built.quick()
-                && (isCounted || Register.SLICES_SINCE_REPAIR.get(step) >= SLICES_PER_REPAIR);
+        long applied = Retractions.applied(step).quick();
+        boolean repairs = isCounted && applied > built.quick();
         Register.BUILD_IS_IN_REPAIR.set(step, repairs ? 1 : 0);
         if (repairs) {
-            repair.begin(step, built, new Cut(target(step), built.slow()));
+            repair.begin(step, built, new Cut(applied, built.slow()));
             return climb(step);
         }
         if (isCounted || Rebuild.phase(step) == Rebuild.Phase.WEIGHING) {
@@ -182,7 +199,7 @@ final class RebuildPlan implements Stages.Plan<RebuildPlan.Stage> {
         if (!Rebuild.isFollowing(step)) {
             return new Stage(Task.CLEAR);
         }
-        Register.SLICES_SINCE_REPAIR.add(step, 1);
+
         rebuild.readStored(step);
         return climb(step);
     }
@@ -230,32 +247,28 @@ final class RebuildPlan implements Stages.Plan<RebuildPlan.Stage> {
                 : new Stage(Task.COMPARE_AGAIN);
     }
 
-    /** While the live forest is stuck this one goes ahead, or too much would be left for after the switch. */
-    private static long target(LoopPhase phase) {
-        long applied = Retractions.applied(phase).quick();
-        boolean goesAhead = Rebuild.cut(phase).quick() >= applied
-                && Register.LIVE_IS_STUCK.get(phase) != 0
-                && Register.BUILD_IS_STUCK.get(phase) == 0;
-        return goesAhead ? Retractions.marked(phase).quick() : applied;
-    }
-
     private @Nullable Stage endSlice(Superstep step, long signals) {
         rebuild.endSlice(step, signals, pass.window());
         return null;
     }
 
     private @Nullable Stage goOnRepairing(Repair.Stage ended, long signals, Superstep step) {
+        if (ended == Repair.Stage.SEARCH) {
+            Register.BUILD_HAS_SEARCHED.set(step, 1);
+        }
+        if (repair.to().quick() < Retractions.applied(step).quick()) {
+            // The store may have dropped links since. The next round keeps the ways that this one has found.
+            return null;
+        }
         Repair.Stage next = repair.after(ended, signals, ForestPhase.building(step), /* standsStill= */ true);
         if (next != null) {
             return new Stage(Task.REPAIR, next);
         }
         Register.BUILD_IS_IN_REPAIR.set(step, 0);
-        Register.SLICES_SINCE_REPAIR.set(step, 0);
-        if (Rebuild.cut(step).quick() < Retractions.applied(step).quick()) {
+        if (ended == Repair.Stage.GIVING_UP) {
             Register.LIVE_IS_STUCK.set(step, 1);
             Rebuild.start(step);
         } else {
-            Register.BUILD_IS_STUCK.set(step, ended == Repair.Stage.GIVING_UP ? 1 : 0);
             Rebuild.noteRepaired(step);
         }
         return null;

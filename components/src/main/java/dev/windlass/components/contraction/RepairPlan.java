@@ -5,6 +5,7 @@ import dev.windlass.api.LoopContext;
 import dev.windlass.api.LoopPhase;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
+import dev.windlass.components.contraction.heights.HeightKeeper;
 import dev.windlass.components.contraction.heights.Proof;
 import dev.windlass.components.contraction.removal.Retractions;
 import dev.windlass.components.contraction.split.Instalments;
@@ -17,6 +18,7 @@ import dev.windlass.components.contraction.store.Register;
 import dev.windlass.components.contraction.tags.TagPass;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The stages of one {@link Repair} of the live forest. One that is given up, or that leaves the forest untidy, starts a {@link Rebuild}. */
@@ -40,12 +42,11 @@ final class RepairPlan implements Stages.Plan<Repair.Stage> {
             LoopContext lasting,
             Strategy strategy,
             BooleanSupplier standsStill,
-            @Nullable HeightKeepers heights) {
+            Supplier<HeightKeeper> heights) {
         this.pass = pass;
         this.strategy = strategy;
         this.standsStill = standsStill;
-        repair = new Repair(
-                lasting, pass.window(), strategy.effort(), /* isLive= */ true, heights == null ? null : heights::live);
+        repair = new Repair(lasting, pass.window(), strategy.effort(), /* isLive= */ true, heights);
         untidy = lasting.rows("untidy", 1);
     }
 
@@ -66,7 +67,7 @@ final class RepairPlan implements Stages.Plan<Repair.Stage> {
         ForestPhase forest = ForestPhase.repairing(step, pass.window());
         if (ended == null) {
             Register.REPAIR_WINDOW.set(step, pass.window());
-            if (Rebuild.isUntidy(step, forest, pass.partitions(), strategy.effort()) && Rebuild.wouldFit(step)) {
+            if (Rebuild.isUntidy(step, forest, strategy.effort()) && Rebuild.wouldFit(step)) {
                 untidy.add();
             }
             return repair.begin(step, Retractions.applied(step), Instalments.next(step));
@@ -90,7 +91,7 @@ final class RepairPlan implements Stages.Plan<Repair.Stage> {
                 step.log("A rebuild begins in window " + pass.window() + ", since "
                         + (ended == Repair.Stage.GIVING_UP
                                 ? "a repair was given up."
-                                : "repairs have moved many accounts or bypassed many links."));
+                                : "repairs have moved many accounts ."));
             }
             Rebuild.start(step);
         }

@@ -52,14 +52,8 @@ final class RetractingPass implements Loop {
     private static final long MAY_TRY_A_PART = 64;
     private static final long CHOOSES_A_PART = 128;
 
-    /** Counts the partitions that can call a rebuild off, which those of 0.5.0 cannot. They know this aggregate, but only as a total. */
-    private static final Aggregate CAN_CALL_OFF = Rebuild.LACKING_MEMORY;
-
-    /** Is added to that by each partition that repairs in {@link Instalments}. */
-    private static final long IN_INSTALMENTS = 1L << Integer.SIZE;
-
-    /** The least {@link Instalments#firstWaiting}. It borrows a total in the same way. */
-    private static final Aggregate FIRST_WAITING = Finish.WAKE;
+    /** The least {@link Instalments#firstWaiting}. */
+    private static final Aggregate FIRST_WAITING = new Aggregate("first-waiting", Long.MAX_VALUE, Math::min);
 
     /** With so many supersteps to spare a whole repair will probably fit, so the pass holds for it, and it shows a window sooner. */
     private static final int SUPERSTEPS_PER_REPAIR = 48;
@@ -96,7 +90,7 @@ final class RetractingPass implements Loop {
     private final Variables<Flag> flags;
     private final Removed removed;
     private final Marking marking;
-    private final @Nullable HeightKeepers heights;
+    private final HeightKeepers heights;
     private final Background repair;
     private final RepairPlan repairPlan;
     private final Stages<Repair.Stage> repairStages;
@@ -113,20 +107,19 @@ final class RetractingPass implements Loop {
         flags = new Variables<>(context, "retracting-flags");
         removed = new Removed(context, strategy.effort());
         marking = new Marking(context, removed);
-        heights = strategy.effort().byHeights()
-                ? new HeightKeepers(context, strategy.effort().forFlood())
-                : null;
+        heights = new HeightKeepers(context, strategy.effort().forFlood());
         repair = new Background(RepairPlan.TRACK, context);
-        repairPlan = new RepairPlan(context, repair.context(), strategy, () -> flags.is(Flag.HOLDS), heights);
+        repairPlan = new RepairPlan(context, repair.context(), strategy, () -> flags.is(Flag.HOLDS), heights::live);
         repairStages = new Stages<>(repair.context(), RepairPlan.STAGES, repairPlan);
         links = new Stages<>(context, PassPlan.STAGES, new PassPlan(context, strategy, contraction));
         round = new Background(RebuildPlan.TRACK, context);
-        roundPlan = new RebuildPlan(context, round.context(), strategy);
+        roundPlan = new RebuildPlan(context, round.context(), strategy, heights::second);
         roundStages = new Stages<>(round.context(), RebuildPlan.STAGES, roundPlan);
     }
 
     static void declareIn(Dataflow flow) {
-        flow.declare(ALARMS, Finish.WORK_AT_STAKE, Stages.SIGNALS);
+        HeightKeeper.declareIn(flow);
+        flow.declare(ALARMS, FIRST_WAITING, Finish.WORK_AT_STAKE, Stages.SIGNALS);
         Removed.declareIn(flow);
         Rebuild.declareIn(flow);
         RepairPlan.TRACK.declareIn(flow);
@@ -170,11 +163,6 @@ final class RetractingPass implements Loop {
             resume(step, repair, Register.SUSPENDED_REPAIR, LOST_REPAIR);
         }
         resume(step, round, Register.SUSPENDED_BUILD, LOST_ROUND);
-        step.contribute(CAN_CALL_OFF, 1);
-        if (Instalments.areInUse(step)) {
-            step.contribute(CAN_CALL_OFF, IN_INSTALMENTS);
-            step.voteToContinue();
-        }
         if (Rebuild.isInTheWay(step)) {
             step.contribute(ALARMS, Register.BUILD_IS_NEEDED.get(step) == 0 ? REBUILD_IN_THE_WAY : MAY_TRY_A_PART);
             step.voteToContinue();
@@ -194,9 +182,7 @@ final class RetractingPass implements Loop {
             round.end();
             Register.BUILD_REPAIRS_LOST.add(step, Register.BUILD_IS_IN_REPAIR.get(step));
         }
-        if (step.number() == 1) {
-            requireSameInstalments(step);
-        }
+
         makeWayForRepairs(step);
         if (flags.is(Flag.MARKS)) {
             marking.step(step);
@@ -210,9 +196,7 @@ final class RetractingPass implements Loop {
             marking.finish(finish);
         }
         links.finish(finish);
-        if (heights != null) {
-            heights.finish(finish);
-        }
+        heights.finish(finish);
         if (!flags.is(Flag.LETS_REPAIR_WAIT)) {
             Register.REPAIR_WAITS.set(finish, repairStages.current() == Repair.Stage.WAITING ? 1 : 0);
             Register.REPAIR_LACKS_ROOM.set(finish, isRaised(finish, REPAIR_LACKS_ROOM) ? 1 : 0);
@@ -231,24 +215,11 @@ final class RetractingPass implements Loop {
         publish(finish, later.window());
     }
 
-    /** A partition that is or was on a node of 0.5.0 has none, and so may just have begun a repair of other retractions. */
-    private void requireSameInstalments(Superstep step) {
-        long users = step.aggregated(CAN_CALL_OFF) / IN_INSTALMENTS;
-        if (users > 0 && users < context.partitions()) {
-            Instalments.end(step);
-            if (Register.SUSPENDED_REPAIR.get(step) == 0) {
-                step.contribute(ALARMS, LOST_REPAIR);
-                step.voteToContinue();
-            }
-        }
-    }
-
     /** Calls off a rebuild that lacks room, if a repair of all that waits for it or of a part is worth a try. */
     private void makeWayForRepairs(Superstep step) {
-        boolean allCan = step.aggregated(CAN_CALL_OFF) % IN_INSTALMENTS == context.partitions();
-        if (allCan && isRaised(step, REBUILD_IN_THE_WAY)) {
+        if (isRaised(step, REBUILD_IN_THE_WAY)) {
             callOffRebuild(step);
-        } else if (allCan && isRaised(step, MAY_TRY_A_PART)) {
+        } else if (isRaised(step, MAY_TRY_A_PART)) {
             step.contribute(FIRST_WAITING, Instalments.firstWaiting(step));
             step.contribute(ALARMS, CHOOSES_A_PART);
             step.voteToContinue();
@@ -279,7 +250,7 @@ final class RetractingPass implements Loop {
                 && window > Register.REPAIR_WINDOW.get(finish) + WINDOWS_OF_YOUNG_REPAIR;
         finish.publish(Finish.WORK_AT_STAKE, isAtStake ? 1 : 0);
         Rebuild.publish(finish, window);
-        if (heights != null && RepairPlan.isAllowed(finish) && HeightKeeper.hasWork(ForestPhase.live(finish, window))) {
+        if (RepairPlan.isAllowed(finish) && HeightKeeper.hasWork(ForestPhase.live(finish, window))) {
             finish.wakeAt(window);
         }
         if (!Retractions.marked(finish).equals(Retractions.applied(finish))) {
@@ -315,10 +286,10 @@ final class RetractingPass implements Loop {
     private boolean shouldHold(Superstep step) {
         boolean fitsWhole = step.headroom().spareSupersteps() >= SUPERSTEPS_PER_REPAIR
                 && (flags.is(Flag.MARKS) || RepairPlan.isDue(step));
-        // While the second forest is being repaired, the store must keep all links that this one removes.
+
         return context.pass() == 0
                 && RepairPlan.isAllowed(step)
-                && Register.BUILD_IS_IN_REPAIR.get(step) == 0
+                && !RebuildPlan.barsLiveForest(step)
                 && (fitsWhole || Register.REPAIR_WAITS.get(step) != 0);
     }
 
@@ -330,14 +301,11 @@ final class RetractingPass implements Loop {
 
     private void advance(Superstep step) {
         Rebuild.Phase before = Rebuild.phase(step);
-        if (heights != null) {
-            heights.receive(step);
-        }
+        heights.receive(step);
         advanceAll(step);
         Rebuild.Phase now = Rebuild.phase(step);
-        if (heights != null) {
-
-            advanceFlood(step, heights);
+        if (heights.send(liveFlood(step), secondFlood(step)) && Background.hasTime(step)) {
+            step.voteToContinue();
         }
         if (now != before && before != Rebuild.Phase.IDLE) {
             log(
@@ -349,19 +317,30 @@ final class RetractingPass implements Loop {
         }
     }
 
-    /** A flood uses spare time, and stops from a repair's last check until that takes effect. */
-    private void advanceFlood(Superstep step, HeightKeepers keepers) {
-        Repair.Stage stage = repairStages.current();
-        boolean isWanted = stage != null && repairPlan.repair().waitsForHeights();
+    private HeightKeeper.Allowance liveFlood(Superstep step) {
+        return RepairPlan.isAllowed(step)
+                ? flood(step, repairPlan.repair(), repairStages.current())
+                : HeightKeeper.Allowance.NONE;
+    }
+
+    /** Only during its repair is it known which links the second forest has. */
+    private HeightKeeper.Allowance secondFlood(Superstep step) {
+        RebuildPlan.Stage stage = roundStages.current();
+        return stage != null && stage.task() == RebuildPlan.Task.REPAIR
+                ? flood(step, roundPlan.repair(), stage.part())
+                : HeightKeeper.Allowance.NONE;
+    }
+
+    /** A flood uses spare time, and stops from a repair's check until that takes effect, unless the repair waits for it. */
+    private HeightKeeper.Allowance flood(Superstep step, Repair work, Repair.@Nullable Stage stage) {
+        boolean isWanted = stage != null && work.waitsForHeights();
         boolean mustStandStill = stage != null
-                && stage.compareTo(Repair.Stage.RECHECK) >= 0
+                && stage.compareTo(Repair.Stage.CHECK) >= 0
                 && stage.compareTo(Repair.Stage.REJOINING) <= 0;
-        boolean mayFlood = RepairPlan.isAllowed(step)
-                && (isWanted || (!mustStandStill && !flags.is(Flag.IS_BUSY) && Background.hasTime(step)));
-        var live = new HeightKeeper.Allowance(mayFlood, isWanted, context.window() * context.windowMillis());
-        if (keepers.send(live, HeightKeeper.Allowance.NONE) && Background.hasTime(step)) {
-            step.voteToContinue();
-        }
+        return new HeightKeeper.Allowance(
+                isWanted || (!mustStandStill && !flags.is(Flag.IS_BUSY) && Background.hasTime(step)),
+                isWanted,
+                work.joinedBefore());
     }
 
     private void advanceAll(Superstep step) {
@@ -408,7 +387,7 @@ final class RetractingPass implements Loop {
                 step.voteToContinue();
                 release(step, /* inVain= */ false);
             }
-            case SURVEY, PRUNING, HEAT, RECOUNT, RECHECK -> {
+            case SEARCH, CHECK -> {
                 if (repairPlan.repair().lacksRoom()) {
                     step.contribute(ALARMS, OUT_OF_TIME | REPAIR_LACKS_ROOM);
                 }

@@ -99,7 +99,7 @@ class BacklogTest {
     void retractionsTakeEffectExactlyInAClusterThatIsBehind(int seed) {
         Random random = new Random(Keys.mix(seed));
         Contraction job = Contraction.withRemainder(seed % 2 == 0 ? 200 : 100_000)
-                .with(new Effort(Effort.LEAST_SMALL_RING, 100, seed % 3 == 0 ? 400 : 100_000, 200));
+                .with(new Effort(Effort.LEAST_SMALL_RING, seed % 3 == 0 ? 400 : 100_000, 200));
         List<AccountId> ids = IntStream.range(0, 20 + random.nextInt(100))
                 .mapToObj(number -> AccountId.parse((number % 3 == 0 ? "card:" : "") + number))
                 .toList();

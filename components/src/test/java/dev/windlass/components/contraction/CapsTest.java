@@ -65,7 +65,7 @@ class CapsTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 100_000})
     void anAccountStartsAfreshOnlyAfterAWindowWithoutIt(int effort) {
-        var job = new Contraction().with(new Effort(Effort.LEAST_SMALL_RING, 5, effort, 1_000));
+        var job = new Contraction().with(new Effort(Effort.LEAST_SMALL_RING, effort, 1_000));
         try (RetractingRun run = runWith(job, Map.of("device:", 2), 2)) {
             List.of(ANN, BOB, CY).forEach(customer -> meet(run, customer));
             run.close(1);
@@ -94,7 +94,7 @@ class CapsTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 100_000})
     void aRetractedAccountExistsJustWhileItHasALinkThoughNoneBinds(int effort) {
-        var job = new Contraction().with(new Effort(Effort.LEAST_SMALL_RING, 5, effort, 1_000));
+        var job = new Contraction().with(new Effort(Effort.LEAST_SMALL_RING, effort, 1_000));
         try (RetractingRun run = runWith(job, Map.of("device:", 0), 2)) {
             run.retractAccount(ANN);
             run.close(1);

@@ -24,9 +24,9 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Repairs that search by heights. Paths and histories cannot follow those yet, so every other read is checked. */
+/** Checks the stored heights as well as every read, and what a repair costs. */
 class HeightRepairTest {
-    private static final Effort EFFORT = Effort.DEFAULT.withHeights();
+
     private static final LocalRunner.Options OPTIONS = Harness.REPEATABLE;
     private static final int BATCH = 100;
 
@@ -42,11 +42,7 @@ class HeightRepairTest {
     void everyWindowShowsWhatIsLeft(int seed) {
         Random random = new Random(Keys.mix(seed));
         Effort effort = new Effort(
-                        Effort.LEAST_SMALL_RING,
-                        0,
-                        List.of(200, 400, 1_500, 100_000).get(seed % 4),
-                        10 + random.nextInt(400))
-                .withHeights();
+                Effort.LEAST_SMALL_RING, List.of(200, 400, 1_500, 100_000).get(seed % 4), 10 + random.nextInt(400));
         Contraction job = (random.nextBoolean() ? Contraction.withRemainder(4) : new Contraction()).with(effort);
         List<AccountId> ids = IntStream.range(0, 20 + random.nextInt(300))
                 .mapToObj(number -> AccountId.parse((number % 3 == 0 ? "card:" : "") + number))
@@ -85,7 +81,7 @@ class HeightRepairTest {
     @ParameterizedTest
     @EnumSource(names = {"THIN", "BRIDGE", "HUB"})
     void otherShapesNeedNoRebuild(Giant.Kind kind) {
-        try (RemovalCosts costs = new RemovalCosts(EFFORT, giant(kind, 20_000), OPTIONS)) {
+        try (RemovalCosts costs = new RemovalCosts(Effort.DEFAULT, giant(kind, 20_000), OPTIONS)) {
             List<RemovalCosts.Batch> batches = List.of(
                     costs.remove(BATCH),
                     costs.remove(BATCH),
@@ -100,7 +96,7 @@ class HeightRepairTest {
     /** The rebuild drops all trees, and the next repair plants new ones over their rows. */
     @Test
     void twoPartsThatAreTooLargeToSearchGoToARebuildEarly() {
-        Effort effort = new Effort(16, 0, 8_000, 1 << 17).withHeights();
+        Effort effort = new Effort(16, 8_000, 1 << 17);
         try (RemovalCosts costs = new RemovalCosts(effort, giant(Giant.Kind.BRIDGE, 40_000), OPTIONS)) {
             assertThat(costs.remove(BATCH).wasGivenUp()).isFalse();
 
@@ -149,7 +145,7 @@ class HeightRepairTest {
     /** Links that are sent often are stored at their other ends, and each read of such an account leads to further pages. */
     @Test
     void aSearchThatGoesRoundACycleOfBusyAccountsEnds() {
-        try (RetractingRun run = new RetractingRun(StoredHeights.around(new Contraction().with(EFFORT)), OPTIONS)) {
+        try (RetractingRun run = new RetractingRun(StoredHeights.around(new Contraction()), OPTIONS)) {
             run.link(IntStream.range(0, 3_000)
                     .mapToObj(index ->
                             new Link(AccountId.of(index % 3), AccountId.of((index + 1) % 3), index, "k" + index % 7))
@@ -200,7 +196,7 @@ class HeightRepairTest {
 
     private RetractingRun meteredRun() {
         meter.start();
-        Job job = StoredHeights.around(new Contraction().with(EFFORT));
+        Job job = StoredHeights.around(new Contraction());
         return new RetractingRun(meter.around(JobPlan.of(job, Map.of())), OPTIONS.withPartitions(3));
     }
 
@@ -210,7 +206,7 @@ class HeightRepairTest {
     }
 
     private static long messagesOfRemovals(int accounts) {
-        try (RemovalCosts costs = new RemovalCosts(EFFORT, giant(Giant.Kind.RANDOM, accounts), OPTIONS)) {
+        try (RemovalCosts costs = new RemovalCosts(Effort.DEFAULT, giant(Giant.Kind.RANDOM, accounts), OPTIONS)) {
             var _ = costs.remove(BATCH);
             var _ = costs.finishBackgroundWork();
             long messages = IntStream.range(0, 3)
@@ -253,7 +249,7 @@ class HeightRepairTest {
     }
 
     private static void assertExact(RetractingRun run, int window) {
-        SplitChecks.assertExact(run, window, new Random(window), /* followsLinks= */ false);
+        SplitChecks.assertExact(run, window, new Random(window));
         var _ = StoredHeights.assertInvariant(
                 run.runner.open(window), run.truth(window).links());
     }

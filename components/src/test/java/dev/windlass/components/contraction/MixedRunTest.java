@@ -116,11 +116,8 @@ class MixedRunTest {
 
         Mix(Random random, BindingOracle binding) {
             this.random = random;
-            Effort effort = new Effort(
-                    oneOf(8, 16),
-                    oneOf(0, 10, 150),
-                    oneOf(40, 150, 600, 3_000, 100_000, 100_000),
-                    oneOf(15, 60, 300, 5_000));
+            Effort effort =
+                    new Effort(oneOf(8, 16), oneOf(40, 150, 600, 3_000, 100_000, 100_000), oneOf(15, 60, 300, 5_000));
             Contraction job = Contraction.withRemainder(oneOf(4, 16, 60, 200, 65_536, 65_536))
                     .with(effort);
             partitions = oneOf(1, 2, 3, 5, 8);

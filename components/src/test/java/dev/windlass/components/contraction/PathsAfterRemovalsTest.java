@@ -9,7 +9,6 @@ import dev.windlass.api.Keys;
 import dev.windlass.api.Loop;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
-import dev.windlass.components.contraction.split.Effort;
 import dev.windlass.components.contraction.store.Bypasses;
 import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.link.AccountId;
@@ -29,7 +28,7 @@ import org.junit.jupiter.api.Test;
 
 /** A removal that cuts nothing off leaves the hooks as they are, so readers have to find out which of their links have gone. */
 class PathsAfterRemovalsTest {
-    private static final Contraction JOB = new Contraction().with(Effort.DEFAULT.withHeights());
+    private static final Contraction JOB = new Contraction();
     private static final LocalRunner.Options OPTIONS =
             LocalRunner.Options.defaults().withPartitions(3);
 

@@ -102,8 +102,8 @@ class RebuildTest {
                 .withPartitions(1)
                 .withKeptWindows(1)
                 .withPageBytes(46L * accounts);
-        try (LocalRunner runner = new LocalRunner(
-                JobPlan.of(new Contraction().with(new Effort(16, 0, 1, accounts)), Map.of()), options)) {
+        try (LocalRunner runner =
+                new LocalRunner(JobPlan.of(new Contraction().with(new Effort(16, 1, accounts)), Map.of()), options)) {
             Rows links = new Rows(LinkRows.WIDTH);
             LongStream.range(0, accounts).forEach(account -> LinkRows.add(links, account, account, 0));
             runner.run(0, List.of(links));
@@ -119,7 +119,7 @@ class RebuildTest {
     @Test
     void almostEmptyPartitionsStaySmallThroughRebuilds() {
         var options = LocalRunner.Options.defaults().withPartitions(4).withPageBytes(8 << 20);
-        try (RetractingRun run = new RetractingRun(new Contraction().with(new Effort(16, 0, 1, 1_000)), options)) {
+        try (RetractingRun run = new RetractingRun(new Contraction().with(new Effort(16, 1, 1_000)), options)) {
             LongStream.range(0, 200).forEach(account -> run.link(account, account / 4));
             run.close(1);
 
@@ -237,7 +237,7 @@ class RebuildTest {
                 (_, state) -> state.sets(new SetsSpec("retractions-v1")).read(SetsView.Position.START, -1, 1_000));
         Job job = flow -> {
             new Contraction()
-                    .with(new Effort(Effort.LEAST_SMALL_RING, 0, 1, 1_000))
+                    .with(new Effort(Effort.LEAST_SMALL_RING, 1, 1_000))
                     .define(flow);
             flow.declare(filed);
         };
@@ -379,7 +379,7 @@ class RebuildTest {
 
     private static RetractingRun rebuilding(int sliceEntries, int partitions, boolean restores) {
         return new RetractingRun(
-                new Contraction().with(new Effort(Effort.LEAST_SMALL_RING, 0, 1, sliceEntries)),
+                new Contraction().with(new Effort(Effort.LEAST_SMALL_RING, 1, sliceEntries)),
                 LocalRunner.Options.defaults()
                         .withThreads(1)
                         .withPartitions(partitions)

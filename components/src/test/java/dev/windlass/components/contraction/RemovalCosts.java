@@ -30,11 +30,11 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Counts what removals cost the components job, with races or with heights, and checks it against a union-find. It runs the job in one
+ * Counts what removals cost the components job,  and checks it against a union-find. It runs the job in one
  * process. Every pass has time to spare, so a batch's supersteps include its marking and the links of its window. See
  * journal/decisions/state/removal-by-heights.md.
  *
- * <pre>RemovalCosts races|heights SHAPE|FILE ACCOUNTS LINKS_PER_BATCH BATCHES</pre>
+ * <pre>RemovalCosts SHAPE|FILE ACCOUNTS LINKS_PER_BATCH BATCHES</pre>
  */
 final class RemovalCosts implements AutoCloseable {
     private static final long WINDOW_MILLIS = 1_000;
@@ -96,20 +96,20 @@ final class RemovalCosts implements AutoCloseable {
     }
 
     public static void main(String[] words) throws IOException {
-        int size = Integer.parseInt(words[3]);
-        int count = Integer.parseInt(words[4]);
-        Graph graph = Files.exists(Path.of(words[1]))
-                ? Graph.read(Path.of(words[1]))
+        int size = Integer.parseInt(words[2]);
+        int count = Integer.parseInt(words[3]);
+        Graph graph = Files.exists(Path.of(words[0]))
+                ? Graph.read(Path.of(words[0]))
                 : Graph.of(new Giant(
-                        Giant.Kind.valueOf(words[1].toUpperCase(Locale.ROOT)),
-                        Integer.parseInt(words[2]),
+                        Giant.Kind.valueOf(words[0].toUpperCase(Locale.ROOT)),
+                        Integer.parseInt(words[1]),
                         size * (count + 1),
                         Long.getLong("seed", 1)));
-        Effort effort = words[0].equals("heights") ? Effort.DEFAULT.withHeights() : Effort.DEFAULT;
+
         PrintStream out = System.out;
         out.println(String.join(" ", words) + ": " + Arrays.toString(Cost.values()));
-        try (RemovalCosts costs =
-                new RemovalCosts(effort, graph, LocalRunner.Options.defaults().withPartitions(PARTITIONS))) {
+        try (RemovalCosts costs = new RemovalCosts(
+                Effort.DEFAULT, graph, LocalRunner.Options.defaults().withPartitions(PARTITIONS))) {
             print(out, "first", List.of(costs.remove(size)));
             print(out, "afterwards", List.of(costs.finishBackgroundWork()));
             List<Batch> batches = new ArrayList<>();

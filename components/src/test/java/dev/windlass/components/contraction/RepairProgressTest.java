@@ -88,7 +88,7 @@ class RepairProgressTest {
 
     @Test
     void aRebuildThatOnlyTidiesGivesWayOnceItLacksRoom() {
-        Effort soonUntidy = new Effort(16, 150, 200, 4);
+        Effort soonUntidy = new Effort(16, 200, 4);
         try (RetractingRun run = new RetractingRun(new Contraction().with(soonUntidy), OPTIONS)) {
             LongStream.range(0, 400).forEach(account -> run.link(1_000 + account, 1_000));
             while (run.window() == 0 || run.runner.open(run.window() - 1).total(Finish.WAKE) == Long.MAX_VALUE) {
@@ -163,7 +163,7 @@ class RepairProgressTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 3, 6})
+    @ValueSource(ints = {1, 3, 4})
     void aRebuildTakesOverFromSuchPartsOnceItHasRoom(int windowsWithoutRoom) {
         try (RetractingRun run = pileUp(/* byName= */ true, /* bySeen= */ true)) {
             IntStream.range(0, windowsWithoutRoom).forEach(_ -> run.close(1));
@@ -178,7 +178,7 @@ class RepairProgressTest {
     @Test
     @KnownBug(fails = "the hub is pending")
     void aHubThatIsTooLargeForOneRepairGoesWhereARebuildHasNoRoom() {
-        try (RetractingRun run = new RetractingRun(new Contraction().with(new Effort(16, 150, 600, 1_000)), OPTIONS)) {
+        try (RetractingRun run = new RetractingRun(new Contraction().with(new Effort(16, 600, 1_000)), OPTIONS)) {
             spare(run, 30_000, 1_000);
             LongStream.rangeClosed(1, 1_000).forEach(account -> run.link(0, account));
             run.retractAccount(AccountId.of(0));
@@ -201,8 +201,8 @@ class RepairProgressTest {
 
     @Test
     void steadyRepairsDoNotUseUpTheRoomForAFirstRebuild() {
-        try (RetractingRun run = new RetractingRun(
-                new Contraction().with(new Effort(16, 150, 1_000, 100_000)), OPTIONS.withPartitions(1))) {
+        try (RetractingRun run =
+                new RetractingRun(new Contraction().with(new Effort(16, 1_000, 100_000)), OPTIONS.withPartitions(1))) {
             spareMemory(run, 200_000);
             LongStream.range(0, 6_000).forEach(pair -> run.link(2 * pair, 2 * pair + 1));
             while (run.window() < 32) {
@@ -236,7 +236,7 @@ class RepairProgressTest {
     }
 
     private static RetractingRun pileUp(boolean byName, boolean bySeen) {
-        RetractingRun run = new RetractingRun(new Contraction().with(new Effort(16, 150, 600, 1_000)), OPTIONS);
+        RetractingRun run = new RetractingRun(new Contraction().with(new Effort(16, 600, 1_000)), OPTIONS);
         spare(run, 0, 0);
         LongStream.range(0, 60).forEach(account -> run.link(account, account + 1));
         run.retractAccount(AccountId.of(30));

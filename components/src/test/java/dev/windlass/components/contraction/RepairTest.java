@@ -23,7 +23,7 @@ class RepairTest {
 
     private final Random random = new Random(1);
     private final RetractingRun run = new RetractingRun(
-            new Contraction().with(new Effort(16, 150, 30_000, 10)),
+            new Contraction().with(new Effort(16, 30_000, 10)),
             LocalRunner.Options.defaults().withPartitions(16));
 
     @AfterEach
@@ -59,7 +59,7 @@ class RepairTest {
     }
 
     @Test
-    void cutsWithTwoLargeSidesAreBypassed() {
+    void manyCutsInsideAGiantAreRepairedTogether() {
         link(GIANT, _ -> random.nextInt(GIANT / 10), _ -> random.nextInt(GIANT / 10));
         run.links.subList(0, 200).forEach(link -> run.retractPair(link.src(), link.dst(), null));
         run.close(1);
@@ -69,7 +69,7 @@ class RepairTest {
     }
 
     @Test
-    void noBypassHangsTheGiantOnARingOfARetractedHub() {
+    void theGiantDoesNotHangOnARingOfARetractedHub() {
         int hub = 2 * GIANT;
         link(GIANT, account -> account, account -> account / 2);
         link(2_000, index -> GIANT + index, _ -> hub);

@@ -29,11 +29,6 @@ import org.jspecify.annotations.Nullable;
 /** Compares every read of one window with what is left in it. */
 record SplitChecks(RingReader reader, RetractingRun.Truth before, RetractingRun.Truth now) {
     static void assertExact(RetractingRun run, int window, Random random) {
-        assertExact(run, window, random, /* followsLinks= */ true);
-    }
-
-    /** Paths and histories are checked only with {@code followsLinks}. */
-    static void assertExact(RetractingRun run, int window, Random random, boolean followsLinks) {
         SplitChecks checks = new SplitChecks(
                 new ForestReader(
                         new CountingWindow(run.runner.open(window), window % 2 == 0 ? 1_000 : 1 << 30),
@@ -50,10 +45,8 @@ record SplitChecks(RingReader reader, RetractingRun.Truth before, RetractingRun.
             for (List<AccountId> members : checks.membersByLabel().values()) {
                 AccountId any = members.get(random.nextInt(members.size()));
                 checks.assertMembers(any, members, random);
-                if (followsLinks) {
-                    checks.assertPathsAndHistory(any, members, random);
-                    checks.assertFormedWindow(members, run, window);
-                }
+                checks.assertPathsAndHistory(any, members, random);
+                checks.assertFormedWindow(members, run, window);
             }
         } catch (AssertionError | RuntimeException e) {
             throw new AssertionError("In window " + window + ": " + e, e);

@@ -28,7 +28,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class SplitTest {
-    private static final Effort ONLY_REBUILDS = new Effort(Effort.LEAST_SMALL_RING, 0, 1, 500);
+    private static final Effort ONLY_REBUILDS = new Effort(Effort.LEAST_SMALL_RING, 1, 500);
 
     static IntStream seeds() {
         return IntStream.range(Integer.getInteger("splits.first", 0), Integer.getInteger("splits.seeds", 24));
@@ -40,10 +40,7 @@ class SplitTest {
     void everyReadOfEveryWindowShowsWhatIsLeft(int seed) {
         Random random = new Random(Keys.mix(seed));
         Effort effort = new Effort(
-                Effort.LEAST_SMALL_RING,
-                List.of(0, 10, 100).get(seed % 3),
-                List.of(60, 400, 1_500, 100_000).get(seed % 4),
-                10 + random.nextInt(100));
+                Effort.LEAST_SMALL_RING, List.of(60, 400, 1_500, 100_000).get(seed % 4), 10 + random.nextInt(100));
         Contraction job = (random.nextBoolean() ? Contraction.withRemainder(4) : new Contraction()).with(effort);
         String prefix = random.nextInt(4) == 0 ? "id" : "";
         List<AccountId> ids = IntStream.range(0, 20 + random.nextInt(300))
@@ -96,8 +93,8 @@ class SplitTest {
 
     @Test
     void aCutBetweenTwoGiantsThatAnotherLinkJoinsNearbyMovesNoAccount() {
-        try (RetractingRun run = new RetractingRun(
-                new Contraction().with(new Effort(16, 100, 1_000, 10)), LocalRunner.Options.defaults())) {
+        try (RetractingRun run =
+                new RetractingRun(new Contraction().with(new Effort(16, 1_000, 10)), LocalRunner.Options.defaults())) {
             LongStream.range(2, 6_000).forEach(account -> run.link(account, (account - 2) / 4 * 2 + account % 2));
             run.link(0, 1);
             run.close(1);
@@ -116,9 +113,9 @@ class SplitTest {
     }
 
     @Test
-    void aCutBetweenTwoGiantsIsBypassedLongBeforeItsSearchesCouldMeet() {
-        try (RetractingRun run = new RetractingRun(
-                new Contraction().with(new Effort(16, 100, 3_000, 10)), LocalRunner.Options.defaults())) {
+    void aCutBetweenTwoGiantsThatFarLinksJoinNeedsNoRebuild() {
+        try (RetractingRun run =
+                new RetractingRun(new Contraction().with(new Effort(16, 3_000, 10)), LocalRunner.Options.defaults())) {
             LongStream.range(2, 20_000).forEach(account -> run.link(account, (account - 2) / 4 * 2 + account % 2));
             run.link(0, 1);
             run.close(1);
@@ -166,7 +163,7 @@ class SplitTest {
     @Test
     void noPartitionHasToSearchAllTheRingsThatAHubGluedToAGiant() {
         try (RetractingRun run = new RetractingRun(
-                new Contraction().with(new Effort(16, 150, 30_000, 10)),
+                new Contraction().with(new Effort(16, 30_000, 10)),
                 LocalRunner.Options.defaults().withPartitions(32))) {
             LongStream.range(2, 30_000).forEach(account -> run.link(account, account / 2));
             run.close(1);
@@ -249,7 +246,7 @@ class SplitTest {
                 .withKeptWindows(2)
                 .withPageBytes(8 << 20);
         try (LocalRunner runner =
-                new LocalRunner(JobPlan.of(new Contraction().with(new Effort(16, 0, 1, 100_000)), Map.of()), options)) {
+                new LocalRunner(JobPlan.of(new Contraction().with(new Effort(16, 1, 100_000)), Map.of()), options)) {
             Random random = new Random(1);
             Rows links = new Rows(LinkRows.WIDTH);
             LongStream.range(1, 20_000)
@@ -271,11 +268,13 @@ class SplitTest {
         }
     }
 
+    /** The first removal in a ring gives it its heights, which is not counted. */
     private static long messagesOfRepair(int giant) {
         try (RetractingRun run = new RetractingRun(
                 new Contraction(), LocalRunner.Options.defaults().withThreads(1))) {
             LongStream.range(1, giant).forEach(account -> run.link(0, account));
-            run.close(1);
+            run.retractPair(AccountId.of(0), AccountId.of(giant - 1L), null);
+            IntStream.range(0, 3).forEach(_ -> run.close(1));
             run.link(giant, giant + 1L);
             run.link(giant, 0);
             run.retractPair(AccountId.of(0), AccountId.of(giant), null);

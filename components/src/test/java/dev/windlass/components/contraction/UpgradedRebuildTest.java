@@ -31,7 +31,7 @@ class UpgradedRebuildTest {
     }
 
     private static void assertEarliestAfterASwitchThatLeaves(int hooksFiled) {
-        JobPlan plan = JobPlan.of(new Contraction().with(new Effort(Effort.LEAST_SMALL_RING, 0, 1, 100_000)), Map.of());
+        JobPlan plan = JobPlan.of(new Contraction().with(new Effort(Effort.LEAST_SMALL_RING, 1, 100_000)), Map.of());
         JobPlan.Stage usual = plan.stages().getFirst();
         JobPlan.Stage stage = usual.withLoop(context -> context.window() == 5
                 ? new Leaving(usual.loop().create(context), hooksFiled)

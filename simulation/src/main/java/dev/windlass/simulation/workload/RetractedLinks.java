@@ -84,7 +84,7 @@ public final class RetractedLinks implements Workload {
         workload.rules = BindingModel.Rules.draw(random);
         return random.nextBoolean()
                 ? workload
-                : workload.with(new Effort(Effort.LEAST_SMALL_RING, 5, random.nextBoolean() ? 60 : 400, 200));
+                : workload.with(new Effort(Effort.LEAST_SMALL_RING, random.nextBoolean() ? 60 : 400, 200));
     }
 
     @Override

@@ -19,7 +19,7 @@ class RetractedRunTest {
                 .parallel()
                 .mapToInt(seed -> {
                     var workload =
-                            workloadOf(seed).with(new Effort(Effort.LEAST_SMALL_RING, 5, seed % 4 < 2 ? 60 : 400, 200));
+                            workloadOf(seed).with(new Effort(Effort.LEAST_SMALL_RING, seed % 4 < 2 ? 60 : 400, 200));
                     var _ = new RandomRun(new World(seed)).run(workload);
                     return workload.applied();
                 })

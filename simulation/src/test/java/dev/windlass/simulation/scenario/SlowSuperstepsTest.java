@@ -32,7 +32,7 @@ class SlowSuperstepsTest {
 
     private final Scenario s = new Scenario(1);
     private final RetractedLinks workload =
-            new RetractedLinks(24, 16_384, Map.of()).with(new Effort(16, 150, 12_000, 1_000));
+            new RetractedLinks(24, 16_384, Map.of()).with(new Effort(16, 12_000, 1_000));
     private final List<int[]> links = new ArrayList<>();
 
     @ParameterizedTest

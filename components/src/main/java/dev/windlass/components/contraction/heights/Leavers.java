@@ -36,6 +36,7 @@ final class Leavers {
 
     private final int partition;
     private final Ends ends;
+    private final long joinedBefore;
 
     /** Their rows of the ends, and 1 while all of that one's ring is known to leave. */
     private final Rows leaving;
@@ -44,7 +45,8 @@ final class Leavers {
     private final Variables<Count> counts;
 
     /** {@code links} takes rows of {@link LinksLeft}, with the two accounts in any order. */
-    Leavers(LoopContext context, Ends ends, Rows links) {
+    Leavers(LoopContext context, Ends ends, long joinedBefore, Rows links) {
+        this.joinedBefore = joinedBefore;
         this.partition = context.partition();
         this.ends = ends;
         this.links = links;
@@ -125,14 +127,16 @@ final class Leavers {
     }
 
     private void keep(Superstep step, long account, long fullSince, Pages.Page page) {
+        // A cap may yet keep a later link out, and the forest is still to be given it.
+        long before = Binding.of(step).finalBefore(joinedBefore);
         for (int entry = page.from; entry < page.to; entry++) {
             if (page.isMark(entry)) {
                 step.outbox(SHARES).send(page.placeOf(entry), account, fullSince);
-            } else if (page.isLeft(entry)) {
+            } else if (page.isLeft(entry) && page.timeOf(entry) < before) {
                 links.add(account, page.neighbourOf(entry), page.timeOf(entry));
                 links.appendBytesOf(page.entries, entry);
             }
-            if (page.mayBind(entry, fullSince)) {
+            if (page.mayBind(entry, Math.min(before, fullSince))) {
                 step.outbox(NEIGHBOURS).send(page.neighbourOf(entry), account, page.timeOf(entry));
             }
         }

@@ -33,7 +33,7 @@ import java.util.stream.IntStream;
  *   <li>{@link #checking} is the proof. The forest must get no links from its entry until the removals take effect. If it does, check again.
  * </ol>
  *
- * <p>Its loops need a {@link ForestPhase} of the live forest, and the pass's {@link HeightKeeper} must run before and after each superstep.
+ * <p>Its loops need a {@link ForestPhase}, and that forest's {@link HeightKeeper} must run before and after each superstep.
  */
 public final class Proof {
     /** Has the bits below from any partition. */
@@ -82,7 +82,7 @@ public final class Proof {
      * The state of {@code context} lasts through both stages.
      *
      * @param cut the removals that are to show. They must be marked.
-     * @param joinedBefore the start of the running window
+     * @param joinedBefore the start of a window, before which the forest has all stored links
      * @param links takes the links that the leaving accounts have left, as rows of {@link LinksLeft} with the two accounts in any order
      */
     public Proof(LoopContext context, HeightKeeper keeper, Reach reach, Cut cut, long joinedBefore, Rows links) {
@@ -94,7 +94,7 @@ public final class Proof {
         ends = new Ends(context, rings);
         searches = new Searches(context, reach, keeper, rings, ends);
         probes = new Probes(partition, ends);
-        leavers = new Leavers(context, ends, links);
+        leavers = new Leavers(context, ends, joinedBefore, links);
         terms = new Variables<>(context, "proof-terms");
     }
 
@@ -161,6 +161,11 @@ public final class Proof {
     public long rootOfLeaver(int number) {
         int ring = ends.ringOf(leavers.endOf(number));
         return rings.isKnown(ring) ? rings.rootOf(ring) : -1;
+    }
+
+    /** Returns the nodes of the own roots that ends have asked for. */
+    public int[] roots() {
+        return rings.ownRoots();
     }
 
     /** Tells whether some end waits for a flood. It is the same in all partitions, and the second stage does not end while it holds. */

@@ -12,6 +12,7 @@ import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.Nodes;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * Finds the roots of accounts, and the {@link Trees} that count in their rings. It has a row for each node that it has asked about, and asks
@@ -155,6 +156,12 @@ final class Rings {
 
     int size() {
         return known.size() + answered.size() + askers.size();
+    }
+
+    int[] ownRoots() {
+        return IntStream.range(0, answered.size())
+                .map(row -> (int) answered.get(row, 0))
+                .toArray();
     }
 
     private int top(int row) {

@@ -12,22 +12,15 @@ import dev.windlass.components.contraction.store.HeapCosts;
  * windows and small heaps get less than the most.
  *
  * @param smallRing a ring below this size is joined anew as a whole
- * @param headStart how far a search goes before a bypass will do, which makes paths slower to read
- * @param byHeights has the live forest's repairs search by heights, which costs the same in a ring of any size. It is off because paths
- *     and histories cannot get round a removed link that way yet. Turn it on once they can. See
- *     journal/decisions/state/removal-by-heights.md.
  */
-public record Effort(int smallRing, int headStart, int mostForRepair, int mostForSlice, boolean byHeights) {
-    public static final Effort DEFAULT = new Effort(16, 150, 1 << 20, 1 << 17);
+public record Effort(int smallRing, int mostForRepair, int mostForSlice) {
+    public static final Effort DEFAULT = new Effort(16, 1 << 20, 1 << 17);
 
     /** What a root's children tell of its rank is right for this size, so no ring shrinks below it. */
     public static final int LEAST_SMALL_RING = 8;
 
     private static final int HEAP_BYTES_PER_ENTRY = 128;
     private static final int SHARES_OF_BUSIEST = 4;
-
-    /** So many count as one if a repair reads them and does not keep them. */
-    static final int READS_PER_ENTRY = 4;
 
     /** Each removed link takes the heap of this many. */
     static final int ENTRIES_PER_REMOVED_LINK = 4;
@@ -56,14 +49,6 @@ public record Effort(int smallRing, int headStart, int mostForRepair, int mostFo
         }
     }
 
-    public Effort(int smallRing, int headStart, int mostForRepair, int mostForSlice) {
-        this(smallRing, headStart, mostForRepair, mostForSlice, /* byHeights= */ false);
-    }
-
-    public Effort withHeights() {
-        return new Effort(smallRing, headStart, mostForRepair, mostForSlice, /* byHeights= */ true);
-    }
-
     /** Returns how many entries a flood of heights may read in one superstep. */
     public int forFlood() {
         return Math.ceilDiv(mostForSlice, FLOOD_SUPERSTEPS_PER_SLICE);
@@ -77,7 +62,7 @@ public record Effort(int smallRing, int headStart, int mostForRepair, int mostFo
         return within(mostForRepair, lane == Lane.QUICK ? Math.max(byTime, ofRebuild) : byTime, step);
     }
 
-    /** A few partitions have the hard races, and may use heap that the others on their node leave. */
+    /** A few partitions have the longest searches, and may use heap that the others on their node leave. */
     static long forBusiest(Superstep step, long forRepair) {
         return Math.clamp(
                 step.headroom().nodeHeapBytes() / HEAP_BYTES_PER_ENTRY / 2, forRepair, SHARES_OF_BUSIEST * forRepair);

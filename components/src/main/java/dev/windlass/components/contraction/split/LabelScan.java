@@ -14,23 +14,15 @@ import dev.windlass.components.link.AccountId;
 /**
  * Finds the labels that a {@link LabelSearch} has not. Each partition finds the roots of all its accounts, a batch at a time, and names
  * its smallest id that stays in each of those rings.
- *
- * <p>A partition of 0.5.0 takes no part. So each first tells the root that it does, and without all of them the repair is given up.
  */
 final class LabelScan {
-    /** In place of whether an id stays. */
-    private static final long TAKES_PART = 2;
 
-    private static final int SUPERSTEP_OF_ROLL_CALL = 3;
     private static final int SLOT = RootSearch.WIDTH;
     private static final int LEAST_BATCH = 4_096;
     private static final int MOST_BATCH = 1 << 18;
 
     private enum Count {
-        NEXT_SLOT,
-
-        /** Those that have yet to say that they take part, over all rings that this partition has asked about. */
-        SILENT_PARTITIONS
+        NEXT_SLOT
     }
 
     private final LoopContext context;
@@ -59,16 +51,14 @@ final class LabelScan {
         for (int partition = 0; partition < context.partitions(); partition++) {
             step.outbox(LabelSearch.WANTED).send(Keys.address(partition, 0), 0, root);
         }
-        counts.add(Count.SILENT_PARTITIONS, context.partitions());
     }
 
     /** For each later superstep. */
     void step(Superstep step) {
-        hearAnswers(step);
+        step.inbox(LabelSearch.FOUND).forEach(answers -> found.addRange(answers, 0, answers.size()));
         for (Rows rings : step.inbox(LabelSearch.WANTED)) {
             for (int row = 0; row < rings.size(); row++) {
                 wanted.insert(rings.get(row, 2));
-                step.outbox(LabelSearch.FOUND).send(rings.get(row, 2), 0, TAKES_PART);
             }
         }
         roots.step(step);
@@ -90,21 +80,6 @@ final class LabelScan {
     /** Returns the rows of {@link LabelSearch#FOUND} for this partition's roots. */
     Rows found() {
         return found;
-    }
-
-    private void hearAnswers(Superstep step) {
-        for (Rows answers : step.inbox(LabelSearch.FOUND)) {
-            for (int row = 0; row < answers.size(); row++) {
-                if (answers.get(row, 2) == TAKES_PART) {
-                    counts.add(Count.SILENT_PARTITIONS, -1);
-                } else {
-                    found.addCopy(answers, row);
-                }
-            }
-        }
-        if (step.number() == SUPERSTEP_OF_ROLL_CALL && counts.is(Count.SILENT_PARTITIONS)) {
-            repair.giveUp(Repair.Obstacle.LABELS_NOT_FOUND);
-        }
     }
 
     private void beginBatch(Superstep step, TableView accounts) {

@@ -13,17 +13,16 @@ import dev.windlass.components.link.AccountId;
 import java.util.stream.IntStream;
 
 /**
- * Carries out the {@link Orders} as they come, as yet only in the repair's own lists. Each ring's root is told how many accounts leave it, and whether its label
- * does. It decides whether the rest leave too.
+ * Tells each ring's root how many accounts are to leave it, and whether its label is among them. It decides whether the rest leave too.
  */
 final class Losses {
-    /** A root's address, the smallest id that leaves one partition, and how many do, or 0 if all must. */
+    /** A root's address, the smallest id that leaves one partition, and how many do. */
     static final Channel CHANNEL = Channel.byAddress("losses", 3);
 
     /** A {@link LabelSearch} seldom finds the label of a ring that is smaller than this many small rings in each partition. */
     private static final int SPARSE_RING_PER_PARTITION = 4;
 
-    /** In place of the size of a ring that is not what its referee took it for. */
+    /** In place of the size of a ring whose root has been attached since its leavers asked. */
     private static final long OUTDATED = -1;
 
     private final LoopContext context;
@@ -36,10 +35,6 @@ final class Losses {
         this.repair = repair;
         wholeRings = new WholeRings(context, repair);
         ended = context.keyedRows("ended-rings", 1);
-    }
-
-    static void endRing(Superstep step, long root) {
-        step.outbox(CHANNEL).send(root);
     }
 
     /** Tells whether each root would still decide as it did. A ring that stays may have grown. */
@@ -55,25 +50,15 @@ final class Losses {
         });
     }
 
-    void startAgain(Superstep step) {
+    void startAgain() {
         repair.spend(-repair.leaving.size());
         repair.leaving.clear();
         repair.rings.clear();
         ended.clear();
-        repair.orders.sendAgain(step);
-    }
-
-    void advance(Superstep step) {
-        advance(step, repair.leaving.size());
     }
 
     /** The accounts in the repair's list from a row on have not been reported yet. */
     void advance(Superstep step, int reported) {
-        for (Rows orders : step.inbox(Orders.CHANNEL)) {
-            for (int row = 0; row < orders.size(); row++) {
-                repair.addLeaving(Keys.addressIndex(orders.get(row, 0)), orders.get(row, 1), /* wholeRing= */ false);
-            }
-        }
         if (reported < repair.leaving.size()) {
             report(step, reported);
         }
@@ -116,20 +101,20 @@ final class Losses {
         int root = Keys.addressIndex(losses.get(row, 0));
         int next = rings.size();
         int ring = rings.insert(root);
-        boolean isWhole = losses.get(row, 2) == 0;
+
         if (ring == next) {
             rings.set(ring, Repair.SIZE, Forest.isRoot(accounts, root) ? Forest.size(accounts, root) : OUTDATED);
             rings.set(ring, Repair.VALUE, accounts.get(root, Forest.VALUE));
             rings.set(ring, Repair.STATE, Forest.state(accounts, root));
         }
-        if (!Forest.isRoot(accounts, root) || (isWhole && !repair.isSmall(Forest.size(accounts, root)))) {
+        if (!Forest.isRoot(accounts, root)) {
             rings.set(ring, Repair.SIZE, OUTDATED);
         }
         long size = rings.get(ring, Repair.SIZE);
         if (size == OUTDATED || repair.endsWhole(ring)) {
             return;
         }
-        long lost = isWhole ? size : rings.get(ring, Repair.LOST) + losses.get(row, 2);
+        long lost = rings.get(ring, Repair.LOST) + losses.get(row, 2);
         if (lost < size && AccountId.compare(Repair.labelOf(step, root), 0, 0, losses, row, 1) == 0) {
             rings.set(ring, Repair.LOSES_LABEL, 1);
         }

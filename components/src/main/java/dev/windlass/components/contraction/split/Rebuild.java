@@ -21,7 +21,6 @@ import dev.windlass.components.contraction.removal.Retractions;
 import dev.windlass.components.contraction.stages.LocalStage;
 import dev.windlass.components.contraction.stages.Variables;
 import dev.windlass.components.contraction.store.Binding;
-import dev.windlass.components.contraction.store.Bypasses;
 import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.ForestPhase;
 import dev.windlass.components.contraction.store.ForestWriter;
@@ -72,12 +71,6 @@ public final class Rebuild {
     private static final int ACCOUNTS_PER_EXTRA_NODE_IF_TIGHT = 16;
 
     private static final int TOLERATED_EXTRA_NODES = 1 << 15;
-
-    /** With more, the detour of a path's bypassed link would usually meet another. */
-    private static final int ACCOUNTS_PER_BYPASS = 256;
-
-    private static final int TOLERATED_BYPASSES = 256;
-    private static final int MAX_BYPASSES = 1 << 15;
 
     /** A row without a key, and its share of larger roots and of recent old values. */
     public static final int MEMORY_PER_ACCOUNT = 13;
@@ -196,6 +189,7 @@ public final class Rebuild {
         ForestPhase.building(phase).beginToClear();
         Register.BUILD_ROUND.set(phase, 0);
         Register.COMPARED.set(phase, 0);
+        Register.BUILD_HAS_SEARCHED.set(phase, 0);
         enter(phase, Phase.CLEARING);
     }
 
@@ -224,7 +218,7 @@ public final class Rebuild {
     }
 
     private static void end(LoopPhase phase) {
-        Stream.of(Register.LIVE_IS_STUCK, Register.BUILD_IS_STUCK, Register.BUILD_IS_NEEDED, Register.MAY_TRY_A_PART)
+        Stream.of(Register.LIVE_IS_STUCK, Register.BUILD_IS_NEEDED, Register.MAY_TRY_A_PART)
                 .forEach(register -> register.set(phase, 0));
         enter(phase, Phase.IDLE);
     }
@@ -257,19 +251,14 @@ public final class Rebuild {
         return slice.is(Slice.IS_URGENT);
     }
 
-    /** Tells whether this partition has too many moved accounts or bypasses. */
-    public static boolean isUntidy(Superstep step, ForestPhase live, int partitions, Effort effort) {
+    /** Tells whether this partition has too many moved accounts. */
+    public static boolean isUntidy(Superstep step, ForestPhase live, Effort effort) {
         NodeTable nodes = ForestPhase.nodes(live);
         boolean isTight = step.headroom().memoryBytes() < 2 * memoryToBuild(step);
         return nodes.extraRows()
-                        > Math.max(
-                                Math.min(TOLERATED_EXTRA_NODES, effort.mostForRepair()),
-                                nodes.size() / (isTight ? ACCOUNTS_PER_EXTRA_NODE_IF_TIGHT : ACCOUNTS_PER_EXTRA_NODE))
-                || live.archive(Bypasses.ARCHIVE).size()
-                        > Math.clamp(
-                                (long) nodes.size() * partitions / ACCOUNTS_PER_BYPASS,
-                                TOLERATED_BYPASSES,
-                                MAX_BYPASSES);
+                > Math.max(
+                        Math.min(TOLERATED_EXTRA_NODES, effort.mostForRepair()),
+                        nodes.size() / (isTight ? ACCOUNTS_PER_EXTRA_NODE_IF_TIGHT : ACCOUNTS_PER_EXTRA_NODE));
     }
 
     public void beginSlice(Superstep step) {

@@ -19,7 +19,6 @@ import dev.windlass.components.contraction.removal.Retractions;
 import dev.windlass.components.contraction.stages.LocalStage;
 import dev.windlass.components.contraction.stages.Stages;
 import dev.windlass.components.contraction.stages.Variables;
-import dev.windlass.components.contraction.store.Bypasses;
 import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.ForestPhase;
 import dev.windlass.components.contraction.store.Nodes;
@@ -30,19 +29,16 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes some removed links out of one forest. Most joined nothing, and change nothing. Any other is a <em>cut</em> in a spanning tree. The
- * accounts on one side of each leave their ring for new {@link Nodes}, and are then joined anew by the links that they have left, to that
- * ring or to each other. If both sides are large, a link between them {@linkplain Bypasses bypasses} the cut instead.
+ * Takes some removed links out of one forest. A {@link Survey} finds the accounts that they cut off, and proves that the rest of each ring stays
+ * connected. Those accounts leave their rings for new {@link Nodes}, and are then joined anew by the links that they have left.
  *
  * <pre>
- * SURVEY, HEAT...   Referees find the cuts and their sides,   These only read, and go on
- *                   and roots learn who leaves.               beside any windows' links.
- * RECOUNT           if an order to leave no longer holds
- * WAITING           until the forest stands still
- * RECHECK           back to HEAT or RECOUNT, if need be       From here on, the live forest
- * LABEL_...         if a large ring loses its label           keeps a window's links waiting.
- * REJOINING         Accounts leave, and are joined anew.
- * INHERITANCE       The pieces are stored.                    beside that window's links
+ * SEARCH        finds what is cut off                         beside any windows' links
+ * WAITING       until the forest stands still
+ * CHECK         is the proof, and tells roots who leaves      From here on, the live forest
+ * LABEL_...     if a large ring loses its label               keeps a window's links waiting.
+ * REJOINING     Accounts leave, and are joined anew.
+ * INHERITANCE   The pieces are stored.                        beside that window's links
  * </pre>
  *
  * <p>Before {@link Stage#REJOINING}, any partition may give the repair up, once it has spent its {@link Effort}.
@@ -50,29 +46,15 @@ import org.jspecify.annotations.Nullable;
 public final class Repair {
     private static final Aggregate SPENT = Aggregate.sum("entries-spent");
 
-    /** What its stages send, apart from the loop that joins anew. */
+    /** What its stages send, apart from the proof and the loop that joins anew. */
     public static final List<Declaration> DECLARATIONS = List.of(
             SPENT,
-            Survey.CASES,
+            Survey.NOTES,
             RepairLog.MOST_SPENT,
             RepairLog.LEAVING,
             RepairLog.OBSTACLES,
-            RemovedEnds.CHANNEL,
-            RemovedEnds.PRUNED,
-            Referee.CASES,
-            Informant.QUESTIONS,
-            Informant.SET_QUESTIONS,
-            Facts.ACCOUNTS,
-            Facts.NODES,
-            Facts.LINKS,
-            Facts.SETS,
-            Informant.FATE_QUESTIONS,
-            Facts.FATES,
-            NewBypasses.CHANNEL,
-            Orders.CHANNEL,
             Losses.CHANNEL,
             WholeRings.GROUPS,
-            Recheck.ELSEWHERE,
             LabelSearch.WANTED,
             LabelSearch.FOUND,
             Inquiry.QUESTIONS,
@@ -82,18 +64,11 @@ public final class Repair {
 
     private static final long HAS_LEAVERS = Stages.ABANDON << 1;
     private static final long NEEDS_LABEL = HAS_LEAVERS << 1;
-    static final long HAS_BYPASSED = NEEDS_LABEL << 1;
-    static final long NEEDS_HEAT = HAS_BYPASSED << 1;
-    static final long NEEDS_PRUNING = NEEDS_HEAT << 1;
-    static final long HAS_PRUNED = NEEDS_PRUNING << 1;
-    static final long MOVES_SIDES = HAS_PRUNED << 1;
-    static final long IS_OUTDATED = MOVES_SIDES << 1;
+    private static final long IS_OUTDATED = NEEDS_LABEL << 1;
+    private static final long LACKS_ROOM = IS_OUTDATED << 1;
 
     /** The lowest bit of the signals that a repair does not use. */
-    public static final long NEXT_SIGNAL = IS_OUTDATED << 1;
-
-    /** It changes no choice of a stage, so partitions of 0.5.0 may ignore it. Their other signals end far below. */
-    private static final long LACKS_ROOM = 1L << Integer.SIZE;
+    public static final long NEXT_SIGNAL = LACKS_ROOM << 1;
 
     /** A search takes two or three for each link of its longest path. */
     private static final int MAX_SUPERSTEPS = 2_500;
@@ -102,7 +77,6 @@ public final class Repair {
     private static final int LEAST_SUPERSTEPS = 400;
 
     private static final int MILLIS_PER_SUPERSTEP = 50;
-    private static final int MAX_PRUNINGS = 3;
 
     /** Work that takes no heap may be this many times the entries that do. */
     private static final int WORK_PER_ENTRY = 2;
@@ -135,12 +109,9 @@ public final class Repair {
     static final int STATE = 5;
 
     public enum Stage {
-        SURVEY,
-        PRUNING,
-        HEAT,
-        RECOUNT,
+        SEARCH,
         WAITING,
-        RECHECK,
+        CHECK,
         LABEL_SEARCH,
         LABEL_CHOICE,
         REJOINING,
@@ -155,7 +126,7 @@ public final class Repair {
         TOO_MANY_SUPERSTEPS,
         TWO_LARGE_PARTS,
         LACK_OF_ROOM,
-        LABELS_NOT_FOUND,
+
         TOO_MANY_FAILURES
     }
 
@@ -171,21 +142,15 @@ public final class Repair {
         WORK,
         IS_GIVEN_UP,
         SUPERSTEPS_LEFT,
-        CASES,
-        RAISED,
-        FRUITLESS_HEATS,
-        PRUNINGS,
-        HAS_PRUNED_IN_VAIN,
-        SIDES_HAVE_MOVED,
-        SURVEYED_WINDOW,
-        RECHECKED_WINDOW,
+        NOTES,
+        IS_OUTDATED,
+        CHECKED_WINDOW,
         LACKING_MEMORY,
         LACKING_DISK
     }
 
     final Effort effort;
-    final NewBypasses bypasses;
-    final Orders orders;
+
     final KeyedRows leaving;
     final KeyedRows rings;
     final Rows triedLabels;
@@ -203,24 +168,17 @@ public final class Repair {
     private final RepairLog log;
     private final Rows links;
     private final Variables<Term> terms;
-    private final @Nullable Supplier<HeightKeeper> heights;
+    private final Supplier<HeightKeeper> heights;
 
     /** {@code context} is of the window in which the repair began, and {@code window} is the running one. */
-    public Repair(LoopContext context, long window, Effort effort, boolean isLive) {
-        this(context, window, effort, isLive, null);
-    }
-
-    /** With the pass's keeper of {@code heights}, a {@link HeightSurvey} takes the place of the referees. */
-    public Repair(
-            LoopContext context, long window, Effort effort, boolean isLive, @Nullable Supplier<HeightKeeper> heights) {
+    public Repair(LoopContext context, long window, Effort effort, boolean isLive, Supplier<HeightKeeper> heights) {
         this.heights = heights;
         this.context = context;
         this.window = window;
         this.effort = effort;
         this.isLive = isLive;
         inheritance = new Inheritance(context);
-        bypasses = new NewBypasses(context);
-        orders = new Orders(context);
+
         log = new RepairLog(context, this);
         leaving = context.keyedRows("leaving", WHOLE_RING + 1);
         rings = context.keyedRows("losing-rings", STATE + 1);
@@ -254,7 +212,7 @@ public final class Repair {
         if (losses().get(step) >= MOST_LOSSES && (!isLive || Rebuild.wouldFit(step))) {
             giveUp(Obstacle.TOO_MANY_FAILURES);
         }
-        return Stage.SURVEY;
+        return Stage.SEARCH;
     }
 
     /**
@@ -272,32 +230,16 @@ public final class Repair {
     }
 
     private @Nullable Stage choose(Stage ended, long signals, ForestPhase forest, boolean standsStill) {
-        terms.set(Term.RAISED, 0);
+        terms.set(Term.IS_OUTDATED, false);
         terms.set(Term.LACKING_MEMORY, 0);
         terms.set(Term.LACKING_DISK, 0);
 
-        bypasses.endHeat();
         if ((signals & Stages.ABANDON) != 0 && ended != Stage.GIVING_UP) {
             return Stage.GIVING_UP;
         }
-        terms.set(Term.SIDES_HAVE_MOVED, (signals & MOVES_SIDES) != 0);
-        if ((signals & (NEEDS_PRUNING | MOVES_SIDES)) == NEEDS_PRUNING) {
-            terms.add(Term.PRUNINGS, 1);
-            terms.add(Term.SUPERSTEPS_LEFT, LEAST_SUPERSTEPS);
-            return Stage.PRUNING;
-        }
-        if ((signals & (NEEDS_HEAT | MOVES_SIDES)) != 0) {
-            terms.add(Term.FRUITLESS_HEATS, (signals & HAS_BYPASSED) == 0 ? 1 : 0);
-            return Stage.HEAT;
-        }
         return switch (ended) {
-            case SURVEY, HEAT -> (signals & IS_OUTDATED) != 0 ? Stage.RECOUNT : recheckIf(standsStill);
-            case PRUNING -> {
-                terms.set(Term.HAS_PRUNED_IN_VAIN, (signals & HAS_PRUNED) == 0);
-                yield Stage.HEAT;
-            }
-            case RECOUNT, WAITING -> recheckIf(standsStill);
-            case RECHECK -> afterRecheck(signals, forest, standsStill);
+            case SEARCH, WAITING -> checkIf(standsStill);
+            case CHECK -> afterCheck(signals, forest, standsStill);
             case LABEL_SEARCH -> Stage.LABEL_CHOICE;
             case LABEL_CHOICE -> Stage.REJOINING;
             case REJOINING -> {
@@ -315,17 +257,10 @@ public final class Repair {
 
     /** {@code rejoining} makes the loop that joins the {@link #links}. */
     public Loop loopOf(Stage stage, LoopContext own, Supplier<Loop> rejoining) {
-        if (heights != null && stage.compareTo(Stage.RECHECK) <= 0) {
-            return log.counting(stage, new HeightSurvey(context, this, heights.get()).loopOf(stage));
-        }
         Loop loop = switch (stage) {
-            case SURVEY -> new Survey(context, this).firstHeat();
-            case HEAT -> new Survey(context, this).heat(terms.is(Term.SIDES_HAVE_MOVED));
-            case PRUNING -> new Survey(context, this).pruning();
-            case RECOUNT -> new Survey(context, this).recount();
-            case WAITING -> new Survey(context, this).waiting();
-            case GIVING_UP -> (LocalStage) _ -> {};
-            case RECHECK -> new Recheck(context, own, this);
+            case SEARCH -> survey().searching();
+            case WAITING, GIVING_UP -> (LocalStage) _ -> {};
+            case CHECK -> survey().checking();
             case LABEL_SEARCH -> new LabelSearch(own, this);
             case LABEL_CHOICE -> LabelSearch.choice(own, this);
             case REJOINING -> LocalStage.before(new Departure(own, this)::carryOut, rejoining.get());
@@ -336,14 +271,13 @@ public final class Repair {
 
     /** Tells whether a search waits for a flood of heights. It is the same in all partitions. */
     public boolean waitsForHeights() {
-        return heights != null && new HeightSurvey(context, this, heights.get()).isWaiting();
+        return survey().isWaiting();
     }
 
     public long signals() {
         return (terms.is(Term.IS_GIVEN_UP) ? Stages.ABANDON : 0)
-                | terms.get(Term.RAISED)
                 | (lacksRoom() ? LACKS_ROOM : 0)
-                | (orders.areOutdated() ? IS_OUTDATED : 0)
+                | (terms.is(Term.IS_OUTDATED) ? IS_OUTDATED : 0)
                 | (leaving.size() == 0 ? 0 : HAS_LEAVERS)
                 | (IntStream.range(0, rings.size()).anyMatch(this::needsLabel) ? NEEDS_LABEL : 0);
     }
@@ -374,49 +308,25 @@ public final class Repair {
         return new Cut(terms.get(Term.TO_QUICK), terms.get(Term.TO_SLOW));
     }
 
-    /** Returns the time from which stored links may still be on their way into the forest. */
-    long joinedBefore() {
-        return isLive ? startOfWindow() : Long.MAX_VALUE;
+    /** Returns the time from which stored links may still be on their way into the forest. The second one is given none while it is repaired. */
+    public long joinedBefore() {
+        return isLive ? startOfWindow() : beganAt();
     }
 
-    long startOfWindow() {
+    private long startOfWindow() {
         return window * context.windowMillis();
     }
 
-    long beganAt() {
+    private long beganAt() {
         return context.window() * context.windowMillis();
     }
 
-    /** Tells whether this is the first call in the running window. */
-    boolean entersWindow() {
-        boolean isNew = terms.get(Term.SURVEYED_WINDOW) != window;
-        terms.set(Term.SURVEYED_WINDOW, window);
-        return isNew;
-    }
-
     long size() {
-        return terms.get(Term.CASES);
+        return terms.get(Term.NOTES);
     }
 
-    void noteSize(long cases) {
-        terms.set(Term.CASES, cases);
-    }
-
-    int prunings() {
-        return (int) terms.get(Term.PRUNINGS);
-    }
-
-    boolean mayPrune() {
-        return prunings() < MAX_PRUNINGS && !terms.is(Term.HAS_PRUNED_IN_VAIN);
-    }
-
-    boolean isSmall(long ringSize) {
-        return ringSize < effort.smallRing();
-    }
-
-    /** A race that meets more than so often past a higher cut waits for that one's bypass. If none comes, it has to go further. */
-    long toleratedBlocks() {
-        return (1L << Math.min(Integer.SIZE, 2 * terms.get(Term.FRUITLESS_HEATS))) - 1;
+    void noteSize(long notes) {
+        terms.set(Term.NOTES, notes);
     }
 
     /** Counts work that keeps nothing, and tells whether the repair goes on. */
@@ -454,7 +364,7 @@ public final class Repair {
         log.note(obstacle);
     }
 
-    /** The recheck is spared this, since its links take little heap, and the facts are about to be freed. */
+    /** The check is spared this, since its links take little heap. */
     void requireHeap(Superstep step) {
         step.contribute(SPENT, entriesSpent());
         if (step.aggregated(SPENT) / context.partitions() > terms.get(Term.ENTRIES_ALLOWED)) {
@@ -508,49 +418,47 @@ public final class Repair {
         return label;
     }
 
-    /** They last until the stage ends. */
-    void raise(long signals) {
-        terms.set(Term.RAISED, terms.get(Term.RAISED) | signals);
+    /** Has the check run again, since a root is not what the leavers took it for. */
+    void noteOutdated() {
+        terms.set(Term.IS_OUTDATED, true);
+    }
+
+    private Survey survey() {
+        return new Survey(context, this, heights.get());
     }
 
     private Register losses() {
         return isLive ? Register.LIVE_REPAIRS_LOST : Register.BUILD_REPAIRS_LOST;
     }
 
-    private Stage recheckIf(boolean standsStill) {
+    private Stage checkIf(boolean standsStill) {
         if (!standsStill) {
             return Stage.WAITING;
         }
-        terms.set(Term.RECHECKED_WINDOW, window);
+        terms.set(Term.CHECKED_WINDOW, window);
 
-        return Stage.RECHECK;
+        return Stage.CHECK;
     }
 
-    private @Nullable Stage afterRecheck(long signals, ForestPhase forest, boolean standsStill) {
-        if ((signals & IS_OUTDATED) != 0) {
-            return Stage.RECOUNT;
-        }
-        if (!standsStill || (isLive && terms.get(Term.RECHECKED_WINDOW) != window)) {
-            return recheckIf(standsStill);
+    private @Nullable Stage afterCheck(long signals, ForestPhase forest, boolean standsStill) {
+        if ((signals & IS_OUTDATED) != 0 || !standsStill || (isLive && terms.get(Term.CHECKED_WINDOW) != window)) {
+            return checkIf(standsStill);
         }
         if ((signals & HAS_LEAVERS) == 0) {
             takeEffect(forest);
             return null;
         }
-        new Survey(context, this).forget();
+
         return (signals & NEEDS_LABEL) == 0 ? Stage.REJOINING : Stage.LABEL_SEARCH;
     }
 
     private void takeEffect(ForestPhase forest) {
-        int[] bypassed = bypasses.store(forest);
-        if (heights != null) {
-            new HeightSurvey(context, this, heights.get()).takeEffect(forest);
-        }
+        survey().takeEffect(forest);
         if (isLive) {
             Retractions.apply(forest, to());
         } else {
             Suspects.addGone(forest, leaving);
-            Suspects.addRoots(forest, bypassed);
+            Suspects.addRoots(forest, survey().roots());
             Rebuild.setCut(forest, to());
         }
         Removed.forgetUsed(forest);

@@ -84,8 +84,7 @@ final class RepairLog {
                 subject,
                 repair.size(),
                 obstacles.isEmpty()
-                        ? "has moved " + step.aggregated(LEAVING) + " accounts and bypassed " + repair.bypasses.size()
-                                + " links"
+                        ? "has moved " + step.aggregated(LEAVING) + " accounts"
                         : "is given up for " + obstacles,
                 step.clockMillis() - figures.get(Figure.BEGAN_AT),
                 context.window(),

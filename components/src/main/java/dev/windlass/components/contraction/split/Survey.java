@@ -1,148 +1,155 @@
 package dev.windlass.components.contraction.split;
 
 import dev.windlass.api.Aggregate;
-import dev.windlass.api.Keys;
 import dev.windlass.api.Loop;
 import dev.windlass.api.LoopContext;
+import dev.windlass.api.LoopPhase;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
+import dev.windlass.components.contraction.heights.HeightKeeper;
+import dev.windlass.components.contraction.heights.Proof;
+import dev.windlass.components.contraction.heights.Reach;
 import dev.windlass.components.contraction.stages.LocalStage;
-import dev.windlass.components.contraction.store.Binding;
+import dev.windlass.components.contraction.stages.Variables;
 import java.util.function.Consumer;
 
-/**
- * The stages of a repair that only read. Each partition is the {@link Referee} of some removed links, and the {@link Informant} about its own accounts.
- * A stage ends once its cases are decided, so facts that were asked for on a guess may arrive in any later one.
- */
+/** The stages of a {@link Repair} that only read, done by a {@link Proof}. It tells the rings' roots who leaves, and keeps the proof within the repair's effort. */
 final class Survey {
-    static final Aggregate CASES = Aggregate.sum("removed-links");
+    static final Aggregate NOTES = Aggregate.sum("removed-links");
 
-    private final int partition;
+    private static final int FIRST_VISITS = 1_024;
+    private static final int MOST_VISITS = 1 << 17;
+
+    /** Running searches may take one part in so many of the repair's entries. */
+    private static final int SHARE_OF_SEARCHES = 2;
+
+    private static final int ROWS_PER_ENTRY = 2;
+
+    private enum Count {
+        ENTRIES,
+        /** The proof's leavers that are in the repair's list. */
+        LEAVERS_LISTED
+    }
+
     private final Repair repair;
-    private final RemovedEnds removed;
-    private final Referee referee;
+    private final Proof proof;
     private final Losses losses;
-    final Informant informant;
+    private final Variables<Count> counts;
 
-    /** The state of {@code context} lasts for the whole repair. */
-    Survey(LoopContext context, Repair repair) {
-        partition = context.partition();
+    Survey(LoopContext context, Repair repair, HeightKeeper keeper) {
         this.repair = repair;
-        removed = new RemovedEnds(context);
-        informant = new Informant(context, repair, removed);
-        referee = new Referee(context, repair);
+        int held = Math.toIntExact(Math.ceilDiv(repair.entriesAllowed(), SHARE_OF_SEARCHES));
+        int mostVisits = Math.min(MOST_VISITS, held);
+        Reach reach = new Reach(repair.effort.smallRing(), Math.min(FIRST_VISITS, mostVisits / 4), mostVisits, held);
+        proof = new Proof(context, keeper, reach, repair.to(), repair.joinedBefore(), repair.links());
         losses = new Losses(context, repair);
+        counts = new Variables<>(context, "height-survey");
     }
 
-    Loop firstHeat() {
-        return stage(this::submit, step -> {
-            // The entry's messages may be those of a repair that was lost.
-            if (step.number() > 0) {
-                race(step);
-                repair.noteSize(step.aggregated(CASES));
-                step.contribute(CASES, referee.cases());
-            }
-        });
+    Loop searching() {
+        return stage(this::beginSearching, this::search);
     }
 
-    Loop heat(boolean sidesHaveMoved) {
-        return stage(_ -> referee.beginHeat(sidesHaveMoved), this::race);
+    Loop checking() {
+        return stage(this::beginChecking, this::check);
     }
 
-    /** Returns the stage that {@linkplain Referee#prune prunes} between two heats. */
-    Loop pruning() {
-        return stage(referee::prune, step -> {
-            removed.prune(step);
-            exchangeFacts(step);
-        });
+    /** Returns the nodes of the own roots whose rings have lost a link. */
+    int[] roots() {
+        return proof.roots();
     }
 
-    Loop recount() {
-        return stage(losses::startAgain, step -> {
-            losses.advance(step);
-            exchangeFacts(step);
-        });
+    boolean isWaiting() {
+        return proof.isWaiting();
     }
 
-    Loop waiting() {
-        return stage(_ -> {}, this::exchangeFacts);
+    void takeEffect(LoopPhase phase) {
+        proof.takeEffect(phase);
     }
 
-    void advance(Superstep step) {
-        repair.countSuperstep(step);
-        int known = removed.accounts();
-        removed.receive(step);
-        submitRetracted(step, known);
-        repair.bypasses.receive(step);
-        if (repair.entersWindow()) {
-            informant.renewRoots(step);
-        }
-        exchangeFacts(step);
-        referee.judge(step);
-        losses.advance(step);
-    }
-
-    private void race(Superstep step) {
-        repair.requireHeap(step);
-        advance(step);
-    }
-
-    private void exchangeFacts(Superstep step) {
-        informant.answer(step);
-        referee.receive(step);
-    }
-
-    /** Frees most of the repair's heap, which a long pass would also have to save. */
-    void forget() {
-        removed.forget();
-        informant.forget();
-        referee.forget();
-    }
-
-    private void submit(Superstep step) {
+    private void beginSearching(Superstep step) {
         if (!Removed.hasAllLinks(step, repair.from(), repair.to())) {
             repair.giveUp(Repair.Obstacle.TOO_MANY_LINKS);
             return;
         }
-        Rows notes = Removed.between(
-                step, repair.from(), repair.to(), repair.entriesLeft() / Effort.ENTRIES_PER_REMOVED_LINK);
-        if (repair.spend((long) Effort.ENTRIES_PER_REMOVED_LINK * notes.size())) {
-            removed.spread(step, notes);
-            Referee.submit(step, notes);
-            submitRetracted(step, 0);
-        }
-    }
-
-    /**
-     * A retracted account goes with its last link. If that did not bind it is no cut, so the account needs a case of its own. This looks at the
-     * ends of removed links from one on.
-     */
-    private void submitRetracted(Superstep step, int from) {
-        if (from == removed.accounts() || !Binding.of(step).isRestricted()) {
+        long most = repair.entriesLeft() / Effort.ENTRIES_PER_REMOVED_LINK;
+        Rows notes = Removed.between(step, repair.from(), repair.to(), most);
+        if (notes.size() > most) {
+            repair.giveUp(Repair.Obstacle.TOO_MANY_LINKS);
             return;
         }
-        Rows notes = new Rows(Removed.OTHER + 1);
-        for (int number = from; number < removed.accounts(); number++) {
-            long account = removed.account(number);
-            if (Keys.addressPartition(account) == partition
-                    && Removed.isRetracted(step, Keys.addressIndex(account), repair.to())) {
-                notes.add(account, Removed.ITSELF);
-            }
-        }
-        Referee.submit(step, notes);
+        step.contribute(NOTES, notes.size());
+        proof.beginSearching(step, notes);
     }
 
-    private static Loop stage(LocalStage first, Consumer<Superstep> always) {
+    private void search(Superstep step) {
+        if (step.number() == 1) {
+            repair.noteSize(step.aggregated(NOTES));
+        }
+        proof.searching(step);
+        repair.requireHeap(step);
+        account(step);
+    }
+
+    /** It counts the leavers by the roots that they had. If any has changed since, the stage is run again. */
+    private void beginChecking(Superstep step) {
+        losses.startAgain();
+        counts.set(Count.LEAVERS_LISTED, 0);
+        proof.beginChecking(step, mostLinks());
+        countLeavers(step);
+    }
+
+    private void check(Superstep step) {
+        proof.checking(step, mostLinks());
+        countLeavers(step);
+        repair.requireRoom(step);
+        if (!Losses.stillHold(step, repair)) {
+            repair.noteOutdated();
+        }
+    }
+
+    private void countLeavers(Superstep step) {
+        int reported = repair.leaving.size();
+        int listed = (int) counts.get(Count.LEAVERS_LISTED);
+        for (; listed < proof.leavers() && proof.rootOfLeaver(listed) >= 0; listed++) {
+            repair.addLeaving(proof.slotOfLeaver(listed), proof.rootOfLeaver(listed), /* wholeRing= */ false);
+        }
+        counts.set(Count.LEAVERS_LISTED, listed);
+        int beforeWholeRings = repair.leaving.size();
+        losses.advance(step, reported);
+        for (int row = beforeWholeRings; row < repair.leaving.size(); row++) {
+            proof.addWithWholeRing(step, (int) repair.leaving.get(row, 0));
+            step.voteToContinue();
+        }
+        account(step);
+    }
+
+    private long mostLinks() {
+        return repair.links().size() + repair.entriesLeft();
+    }
+
+    private void account(Superstep step) {
+        long entries = proof.rows() / ROWS_PER_ENTRY + Effort.entriesOf(repair.links());
+        repair.spend(entries - counts.get(Count.ENTRIES));
+        counts.set(Count.ENTRIES, entries);
+        if (proof.isStuck()) {
+            repair.giveUp(Repair.Obstacle.TWO_LARGE_PARTS);
+        }
+        if (!proof.isSlowedByWork(step)) {
+            repair.countSuperstep(step);
+        }
+    }
+
+    private static Loop stage(LocalStage entry, Consumer<Superstep> later) {
         return new Loop() {
             @Override
             public void entry(Superstep step) {
-                first.entry(step);
-                always.accept(step);
+                entry.entry(step);
             }
 
             @Override
             public void step(Superstep step) {
-                always.accept(step);
+                later.accept(step);
             }
         };
     }

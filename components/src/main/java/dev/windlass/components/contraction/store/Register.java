@@ -30,8 +30,9 @@ public enum Register {
     /** The bytes of memory and of disk for which this partition is waiting. */
     LACKS_MEMORY,
     LACKS_DISK,
-    /** 1 if a repair of that forest has been given up, so that it gets no other before the switch. */
+    /** 1 if a repair of the live forest has been given up, so that it gets no other before the switch. */
     LIVE_IS_STUCK,
+    /** Only releases up to 0.6.0 use it. */
     BUILD_IS_STUCK,
     /** The ticket of the live forest's repair and of the rebuild's work, while the last pass has left that suspended. */
     SUSPENDED_REPAIR,
@@ -42,9 +43,10 @@ public enum Register {
     REPAIR_WAITS,
     /** How often it has kept a window waiting in vain. */
     VAIN_HOLDS,
-    /** 1 while the second forest is being repaired, and otherwise how many slices it has had since. */
+    /** 1 while the second forest is being repaired. */
     BUILD_IS_IN_REPAIR,
-    SLICES_SINCE_REPAIR,
+    /** Not 0 once such a repair has searched. From then on, the live forest waits for it. */
+    BUILD_HAS_SEARCHED,
     /** The window in which the last slice began. */
     SLICE_WINDOW,
     /** How many of the links that this partition has kept for the second forest are joined there. */
