@@ -26,11 +26,6 @@ public interface LoopContext {
 
     int partitions();
 
-    /** Tells whether a node of release 0.5.0 may yet run a pass, or coordinate. */
-    default boolean isUpgrading() {
-        return false;
-    }
-
     /** Returns the loop state of that name, which is empty at first. */
     Rows rows(String name, int width);
 

@@ -88,8 +88,8 @@ record EndMark(String text) {
 
         private void requireMark() throws IOException {
             if (!Arrays.equals(buffer, start, end, mark, 0, mark.length)) {
-                throw new IOException("its end is missing. If that happens every time, a proxy drops the header "
-                        + HEADER + ", or the cluster is older than release 0.5.0");
+                throw new IOException(
+                        "its end is missing. If that happens every time, a proxy drops the header " + HEADER);
             }
         }
     }

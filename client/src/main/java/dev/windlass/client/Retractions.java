@@ -53,7 +53,7 @@ public final class Retractions {
         return transport.json(Call.get("/v1/retractions/" + Call.escape(id)), Retraction.class);
     }
 
-    /** Returns the one that was made under an idempotency key. A node of release 0.5.0 tells of none. */
+    /** Returns the one that was made under an idempotency key. */
     public Optional<Retraction> madeUnder(String key) {
         try {
             return Optional.of(

@@ -1,7 +1,6 @@
 package dev.windlass.engine;
 
 import java.time.Duration;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -15,7 +14,6 @@ import java.util.function.Supplier;
  * @param keyRetention how long an idempotency key keeps its verdict
  * @param memoryBytes this node's heap beyond its fixed needs, from which its buffers are sized
  * @param allowances the rest, which may change at any moment, so keep no copy
- * @param upgrading whether a node of release 0.5.0 may yet take part
  */
 public record EngineSettings(
         int nodes,
@@ -25,8 +23,7 @@ public record EngineSettings(
         ClockMode clock,
         Duration keyRetention,
         long memoryBytes,
-        Supplier<Allowances> allowances,
-        BooleanSupplier upgrading) {
+        Supplier<Allowances> allowances) {
 
     public static final int MAX_VOTERS = 5;
     public static final int DEFAULT_FUTURE_WINDOWS = 8;
@@ -72,13 +69,7 @@ public record EngineSettings(
                 clock,
                 keyRetention,
                 memoryBytes,
-                new Allowances(grace, futureWindows, maxSupersteps, new Keeping(keptWindows, keptInputWindows)),
-                () -> false);
-    }
-
-    public EngineSettings upgradingWhile(BooleanSupplier condition) {
-        return new EngineSettings(
-                nodes, partitions, window, maxRetryWait, clock, keyRetention, memoryBytes, allowances, condition);
+                new Allowances(grace, futureWindows, maxSupersteps, new Keeping(keptWindows, keptInputWindows)));
     }
 
     /** Returns how long after its end a window stays open on the wall clock. */

@@ -7,9 +7,7 @@ import dev.windlass.client.Matches;
 import dev.windlass.client.Retractions.Match;
 import dev.windlass.client.Status;
 import dev.windlass.client.WindlassClient;
-import dev.windlass.client.WindlassException;
 import dev.windlass.kafka.Floors.BackedUp;
-import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -81,7 +79,7 @@ final class RestoredRetractions {
         }
         long now = Objects.requireNonNull(cluster.clusterTime());
         return new RestoredRetractions(
-                matchesFrom(client, openFrom(cluster)).stream()
+                client.retractions().matchesFrom(openFrom(cluster)).stream()
                         .filter(match -> match.until() <= now)
                         .toList(),
                 partition -> Place.byWindow(keys.backedUp(keys.prefix() + partition + "-later-stamps")
@@ -92,18 +90,6 @@ final class RestoredRetractions {
                 settings.grace(),
                 settings.idleAfter(),
                 settings.maxHold());
-    }
-
-    private static List<Match> matchesFrom(WindlassClient client, long time) {
-        try {
-            return client.retractions().matchesFrom(time);
-        } catch (WindlassException e) {
-            // A node of release 0.5.0 lacks the call.
-            if (e.status() != HttpURLConnection.HTTP_NOT_FOUND) {
-                throw e;
-            }
-            return List.of();
-        }
     }
 
     private static long openFrom(Status cluster) {

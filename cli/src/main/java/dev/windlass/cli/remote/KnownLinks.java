@@ -137,19 +137,11 @@ final class KnownLinks {
     /** Hands over the links that a window has accepted so far, anew after a broken export, and returns false if they cannot be read. */
     static boolean readAccepted(
             WindlassClient client, long window, Consumer<Stream<dev.windlass.client.Link>> consumer) {
-        try {
-            return tryToRead(() -> {
-                try (var links = client.acceptedLinks(window)) {
-                    consumer.accept(links);
-                }
-            });
-        } catch (WindlassException e) {
-            // A node of release 0.5.0 lacks the call.
-            if (e.status() != HttpURLConnection.HTTP_NOT_FOUND) {
-                throw e;
+        return tryToRead(() -> {
+            try (var links = client.acceptedLinks(window)) {
+                consumer.accept(links);
             }
-            return false;
-        }
+        });
     }
 
     /** Returns false if what is to be read has expired, or the token may not read it. A read that breaks off is run again. */

@@ -90,7 +90,7 @@ final class RetractedRows {
         this.client = client;
         this.firstTime = firstTime;
         this.unpublished = unpublished;
-        List<Match> matches = matchesFrom(client, firstTime);
+        List<Match> matches = client.retractions().matchesFrom(firstTime);
         earlier = before != null ? before.earlier : idsOf(matches.stream());
         appliedEarlier =
                 before != null ? before.appliedEarlier : idsOf(matches.stream().filter(match -> !match.isPending()));
@@ -260,18 +260,6 @@ final class RetractedRows {
 
     private static Set<String> idsOf(Stream<Match> matches) {
         return matches.map(Match::retraction).collect(toSet());
-    }
-
-    private static List<Match> matchesFrom(WindlassClient client, long time) {
-        try {
-            return client.retractions().matchesFrom(time);
-        } catch (WindlassException e) {
-            // A node of release 0.5.0 lacks the call.
-            if (e.status() != HttpURLConnection.HTTP_NOT_FOUND) {
-                throw e;
-            }
-            return List.of();
-        }
     }
 
     private static Match later(Match one, Match other) {

@@ -249,28 +249,28 @@ class NodeSettingsTest {
         start(1, "");
         start(2, "");
         refreshAll();
-        assertThat(running.values()).allMatch(NodeSettings::isUpgrading);
+        assertThat(storedRecord().isUpgrading()).isTrue();
 
         start(0, "");
         refreshAll();
-        assertThat(running.values()).noneMatch(NodeSettings::isUpgrading);
+        assertThat(storedRecord().isUpgrading()).isFalse();
     }
 
     @Test
-    void aBackupBesideNodesOfRelease050HasThisNodesParameters() throws InterruptedException {
+    void aBackupBeforeAllNodesHaveStartedAfterRelease050HasThisNodesParameters() throws InterruptedException {
         storeAsOfRelease050("server.settings", "--expire=*=90d");
 
-        assertThat(start(0, "--expire=*=90d").parametersToSave(List.of("0.6.0+1", "0.5.0+2", "0.5.0+2")))
+        assertThat(start(0, "--expire=*=90d").parametersToSave())
                 .isNotEmpty()
                 .isEqualTo(options("--expire=*=90d").forNewCluster(3).job().parameters());
     }
 
     @Test
-    void soHasOneWhileAllThoseNodesAreDownButWithNoExpiryThatIsShorterThanAnothers() throws InterruptedException {
+    void butItHasNoExpiryThatIsShorterThanAnothers() throws InterruptedException {
         storeAsOfRelease050("server.settings", "--expire=*=90d");
         start(0, "--expire=*=90d --expire-every=2h");
 
-        assertThat(start(1, "--expire=*=2m --expire-every=2h").parametersToSave(List.of("0.6.0+1", "0.6.0+1", "null")))
+        assertThat(start(1, "--expire=*=2m --expire-every=2h").parametersToSave())
                 .isEqualTo(options("--expire=*=90d --expire-every=2h")
                         .forNewCluster(3)
                         .job()
@@ -302,7 +302,7 @@ class NodeSettingsTest {
         start(2, "");
         refreshAll();
         refreshAll();
-        assertThat(running.values()).noneMatch(NodeSettings::isUpgrading);
+        assertThat(storedRecord().isUpgrading()).isFalse();
 
         start(0, forBackup);
         start(2, "--expire=*=90d");
@@ -357,6 +357,11 @@ class NodeSettingsTest {
         String json = new String(options(given).forNewCluster(3).toJson(), UTF_8).replaceFirst("\\d+", "3");
         assertThat(metadata.compareAndSet(key, Metadata.ABSENT, json.getBytes(UTF_8)))
                 .isCompletedWithValue(true);
+    }
+
+    private SettingsRecord storedRecord() {
+        return SettingsRecord.fromJson(
+                metadata.read(SettingsRecord.KEY).join().orElseThrow().value());
     }
 
     private void assertInForce(String given) throws InterruptedException {

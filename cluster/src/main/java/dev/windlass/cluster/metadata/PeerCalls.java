@@ -103,12 +103,12 @@ public final class PeerCalls {
         return replyOf(config, node, config.known().list().addressOf(node)).diskRefusingWrites();
     }
 
-    /** Returns a process's memory for state. One of 0.5.0 says 0. */
+    /** Returns a process's memory for state. */
     public static long pageBytesOf(NodeConfig config, NodeList.Newcomer newcomer) throws IOException {
         return replyOf(config, newcomer.id(), newcomer.address()).pageBytes();
     }
 
-    /** Asks a node for its {@link KnownNodes#hasCurrentStore}. One of 0.5.0 says no. */
+    /** Asks a node for its {@link KnownNodes#hasCurrentStore}. */
     public static boolean hasCurrentStore(NodeConfig config, int node) throws IOException {
         return replyOf(config, node, config.known().list().addressOf(node)).currentStore();
     }

@@ -432,7 +432,7 @@ public final class InputLog implements AutoCloseable {
                 throw EngineException.unavailable(
                         "A partition keeps its links in more ledgers than it can list. Shorten --keep-links");
             }
-            orderedWindows.requireDatable(submission);
+            orderedWindows.requireKnownPresent(submission);
             admission.admit(submission, parts);
         } catch (EngineException refusal) {
             inFlight.remove(submission.key());

@@ -10,7 +10,6 @@ import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Plan;
 import dev.windlass.engine.protocol.Progress;
 import dev.windlass.engine.protocol.TimeLimits;
-import dev.windlass.engine.wire.Rpc;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -136,21 +135,13 @@ public final class InputSearch {
                     .filter(partition -> plan.owners()[partition] == member)
                     .toArray();
             FindInput request = new FindInput(plan.epoch(), partitions, covering, lastCovered, screening);
-            try {
-                return node.rpc()
-                        .transfer(
-                                member,
-                                request,
-                                TimeLimits.RESEND_MILLIS,
-                                () -> !node.view().isDown(member),
-                                _ -> {});
-            } catch (EngineException e) {
-                if (!Rpc.isForUnknownRequest(e)) {
-                    throw e;
-                }
-                throw EngineException.unavailable(
-                        "Node " + member + " runs a release whose input cannot be searched. Finish the upgrade first");
-            }
+            return node.rpc()
+                    .transfer(
+                            member,
+                            request,
+                            TimeLimits.RESEND_MILLIS,
+                            () -> !node.view().isDown(member),
+                            _ -> {});
         }
     }
 }

@@ -31,26 +31,11 @@ final class OrderedWindows {
         this.sinceOwnJump = new Timeout(node.fibers()::now);
     }
 
-    /** An owner of 0.5.0 gives every submission the first open window, so one with a later window could be overtaken. */
-    void requireDatable(Submission submission) {
-        if (!isUpgrading()) {
-            requireKnownPresent(submission);
-        } else if (Submission.isCovering(submission.key())
-                && windowFor(submission) > node.view().progress().firstOpen()) {
-            throw EngineException.unavailable(
-                    "This covers links of a later window, which needs every node upgraded. Finish the upgrade first, and start, replace or retire the nodes that are down");
-        }
-    }
-
-    private boolean isUpgrading() {
-        return node.settings().upgrading().getAsBoolean();
-    }
-
     /**
      * Refuses a submission that gets the present window while a jump of the clocks is in doubt. By the old time it might show in the
      * past, and by the new one it might hold back all later ones for years.
      */
-    private void requireKnownPresent(Submission submission) {
+    void requireKnownPresent(Submission submission) {
         if (!Submission.isOrdered(submission.key())
                 || Submission.isCovering(submission.key())
                 || node.view().progress().clock() != ClockMode.WALL) {
@@ -75,9 +60,7 @@ final class OrderedWindows {
         if (Submission.isCovering(ordered.key())) {
             return covering.isEmpty() ? earliest : Math.max(earliest, covering.getLast());
         }
-        long present = progress.clock() == ClockMode.WALL && !isUpgrading()
-                ? node.settings().windowOf(presentTime())
-                : 0;
+        long present = progress.clock() == ClockMode.WALL ? node.settings().windowOf(presentTime()) : 0;
         return Math.max(earliest, Math.max(present, lastOfOthers));
     }
 

@@ -38,15 +38,7 @@ public record NodeContext(
                 tuning.limit(Limit.LARGE_MESSAGE_BYTES));
         ClusterView view = new ClusterView(fibers, Shape.of(settings, job), settings);
         return new NodeContext(
-                id,
-                settings,
-                tuning,
-                Catalog.of(UpgradingContext.during(settings.upgrading(), job)),
-                platform,
-                fibers,
-                rpc,
-                view,
-                new Router(fibers, rpc, view));
+                id, settings, tuning, Catalog.of(job), platform, fibers, rpc, view, new Router(fibers, rpc, view));
     }
 
     public Lineup lineup() {

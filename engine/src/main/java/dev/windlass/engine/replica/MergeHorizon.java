@@ -14,7 +14,7 @@ final class MergeHorizon {
     /** Longer than any read of one window's sets, and than a backup's first word takes to reach all nodes. */
     private static final long RIPENING_MILLIS = 4_000;
 
-    /** Release 0.5.0 stores no holds. This is time enough after a start for a backup through such a node to renew its own. */
+    /** A node that restarts does not know a hold that could not be stored. This is time enough for the backup to renew it. */
     private static final long UNAWARE_MILLIS = 60_000;
 
     private final LongSupplier clock;

@@ -77,10 +77,7 @@ public record BackupParts(Backend backend) {
         Description description = new Description(
                 Description.FORMAT,
                 backend.job().name(),
-                backend.stored()
-                        .parametersToSave(backend.recentStatus().nodes().stream()
-                                .map(node -> String.valueOf(node.release()))
-                                .toList()),
+                backend.stored().parametersToSave(),
                 backend.settings().grace().toMillis(),
                 head.shape(),
                 head.commit(),

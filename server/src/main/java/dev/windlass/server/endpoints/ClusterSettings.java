@@ -26,24 +26,9 @@ public interface ClusterSettings {
         return job().parameters();
     }
 
-    /** Tells whether some node has yet to be upgraded from 0.5.0, be it up or down. */
-    default boolean isUpgrading() {
-        return false;
-    }
-
-    /** Returns the job's stored parameters with this node's options over them, but with no shorter expiry than another node wants. */
-    default SortedMap<String, String> ownParameters() {
+    /** Returns the job's parameters for a backup. */
+    default SortedMap<String, String> parametersToSave() {
         return job().parameters();
-    }
-
-    /** Returns the parameters for a backup of nodes that run these releases. */
-    default SortedMap<String, String> parametersToSave(List<String> releases) {
-        // Nodes of 0.5.0 do not tell theirs, so none are stored yet. One may also have gone back after a trial.
-        if (isUpgrading() || releases.stream().anyMatch(release -> release.startsWith("0.5."))) {
-            return ownParameters();
-        }
-        // A built-in job has the same on all nodes, while a user's job has each node's own.
-        return job().builtIn().isPresent() ? job().parameters() : parametersOfMost();
     }
 
     /** Returns a backup's {@link Description#limits}. */

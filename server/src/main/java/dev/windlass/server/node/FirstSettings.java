@@ -36,7 +36,7 @@ final class FirstSettings {
     }
 
     /**
-     * Carries into the record what nodes of 0.5.0 have changed since it was begun, as after a trial of this release on one node. They do not know the
+     * Carries into the record what nodes of 0.5.0 have stored since it was begun, as after a trial of 0.6.0 on one node. They did not know the
      * record. Returns false if another node has written first.
      */
     static boolean followEarlierRelease(Metadata metadata, SettingsOptions options)
@@ -74,10 +74,6 @@ final class FirstSettings {
         }
         return metadata.compareAndSet(UPGRADED_KEY, noted.get().version(), now.toJson())
                 .get();
-    }
-
-    static boolean areOfEarlierRelease(Metadata metadata) throws ExecutionException, InterruptedException {
-        return metadata.read(UPGRADED_KEY).get().isPresent();
     }
 
     /** Returns nothing if another node has written first. */

@@ -193,7 +193,7 @@ final class NodeSettings implements ClusterSettings {
     }
 
     EngineSettings forEngine() {
-        return inForce().forEngine(() -> inForce.allowances).upgradingWhile(this::isUpgrading);
+        return inForce().forEngine(() -> inForce.allowances);
     }
 
     /** Returns a plan whose every loop has the parameters that are in force when it begins. */
@@ -229,13 +229,13 @@ final class NodeSettings implements ClusterSettings {
     }
 
     @Override
-    public boolean isUpgrading() {
-        return record().isUpgrading();
-    }
-
-    @Override
-    public SortedMap<String, String> ownParameters() {
-        return record().relaxed(wanted()).job().parameters();
+    public SortedMap<String, String> parametersToSave() {
+        // Release 0.5.0 stored none, so after it there are none until every node has started and told its own.
+        if (record().isUpgrading()) {
+            return record().relaxed(wanted()).job().parameters();
+        }
+        // A built-in job has the same on all nodes, while a user's job has each node's own.
+        return job().builtIn().isPresent() ? job().parameters() : parametersOfMost();
     }
 
     @Override

@@ -187,8 +187,7 @@ public record Settings(
                 clock,
                 EngineSettings.DEFAULT_KEY_RETENTION,
                 MemoryBudget.accountedBytes(Runtime.getRuntime().maxMemory()),
-                allowances,
-                () -> false);
+                allowances);
     }
 
     /**

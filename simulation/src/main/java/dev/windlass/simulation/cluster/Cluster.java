@@ -111,8 +111,7 @@ public final class Cluster {
                 settings.clock(),
                 settings.keyRetention(),
                 settings.memoryBytes(),
-                allowances,
-                settings.upgrading());
+                allowances);
     }
 
     private void changeSettings(long keptWindows, long keptInputWindows, long memoryBytes) {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.windlass.api.BackedUpInput;
 import dev.windlass.api.PublishedWindow;
 import dev.windlass.api.Rows;
 import dev.windlass.components.ComponentsJob;
@@ -38,7 +37,6 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -194,34 +192,7 @@ class BackupTest {
         assertPendingRetractionsGoOn(seed, /* areLarge= */ true);
     }
 
-    /** A coordinator of 0.5.0 publishes the window after that pass, and an owner of 0.5.0 would take all of them again. */
-    @Test
-    void duringAnUpgradeTheFirstPassOfAWindowTakesAllItsRestoredRetractions() {
-        List<Integer> rowsLeft = new ArrayList<>();
-        assertPendingRetractionsGoOn(
-                1,
-                /* areLarge= */ true,
-                s -> {
-                    s.isUpgrading = true;
-                    var restored = s.workload
-                            .plan()
-                            .declared(BackedUpInput.class)
-                            .getFirst()
-                            .archive();
-                    s.probe.finish = (place, finish) -> {
-                        if (place.partition() == 0 && place.window() == LAST_WINDOW + 2) {
-                            rowsLeft.add(finish.archive(restored).size());
-                        }
-                    };
-                });
-        assertThat(rowsLeft).containsOnly(0);
-    }
-
     private void assertPendingRetractionsGoOn(int seed, boolean areLarge) {
-        assertPendingRetractionsGoOn(seed, areLarge, _ -> {});
-    }
-
-    private void assertPendingRetractionsGoOn(int seed, boolean areLarge, Consumer<Scenario> setUpRestored) {
         int large = areLarge ? 2 : 0;
         RetractedLinks workload = new RetractedLinks(20, seed % 2 * 16_384, Map.of());
         Scenario original = scenario(seed, workload);
@@ -253,7 +224,6 @@ class BackupTest {
 
         Scenario s = scenario(seed + 100, workload);
         s.memoryBytes = areLarge ? 1 << 20 : s.memoryBytes;
-        setUpRestored.accept(s);
         s.run(() -> {
             during(s, () -> restore(s, made.getFirst()));
             List<Retraction> listed =

@@ -145,27 +145,6 @@ class DatingTest {
         });
     }
 
-    /** The next owner may be of 0.5.0, which gives the next change the first open window. */
-    @Test
-    void duringAnUpgradeNothingGetsALaterWindowThanTheFirstOpenOne() {
-        prepare(1, ClockMode.WALL);
-        s.isUpgrading = true;
-        s.run(() -> {
-            long held = now();
-            s.clients.writer().hold("feed", held, Duration.ofMinutes(10));
-            s.world.sleep(20_000);
-            s.clients.writer().submit(linkOf(HUB, AccountId.of(1), now(), ""));
-
-            assertThat(tag("during")).isEqualTo(held / s.windowMillis);
-
-            s.world.after(3_000_000, () -> s.isUpgrading = false);
-            assertThat(submit(retractionOfHub()).fromTime()).isGreaterThan(held);
-            assertThat(s.isUpgrading)
-                    .as("whether the retraction came before the end")
-                    .isFalse();
-        });
-    }
-
     @Test
     void aTagGetsThePresentWindowWhileEarlierOnesAreHeld() {
         prepare(1, ClockMode.WALL);

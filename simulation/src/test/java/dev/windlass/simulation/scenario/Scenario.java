@@ -41,8 +41,6 @@ final class Scenario {
     Tuning tuning = Tuning.defaults();
     Workload workload = new Sums(40, 3, 2, true);
 
-    boolean isUpgrading;
-
     Cluster cluster;
     Clients clients;
 
@@ -74,12 +72,7 @@ final class Scenario {
                 maxSupersteps,
                 memoryBytes);
         world.run(() -> {
-            cluster = new Cluster(
-                    world,
-                    settings.upgradingWhile(() -> isUpgrading),
-                    tuning,
-                    workload,
-                    probe.attachTo(workload.plan()));
+            cluster = new Cluster(world, settings, tuning, workload, probe.attachTo(workload.plan()));
             clients = new Clients(cluster);
             script.run();
         });

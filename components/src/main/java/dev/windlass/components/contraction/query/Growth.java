@@ -68,7 +68,7 @@ record Growth(PublishedWindow window, Function<AccountIds, long[]> rootsOf, Unar
     /** Returns the rings that grew most. */
     List<Ring> rank(int limit, long maxSize) {
         int few = Math.min(RingReader.MAX_RINGS, CANDIDATES_PER_RING * limit);
-        for (int asked = limit; asked <= few || !TopRings.canListGrown(window); asked = asked < few ? few : 2 * asked) {
+        for (int asked = limit; asked <= few; asked = asked < few ? few : 2 * asked) {
             List<Ring> candidates = TopRings.read(window, Order.GROWTH, asked, maxSize);
             List<Ring> best = correct(candidates).stream()
                     .filter(ring -> ring.growth() > 0)

@@ -46,7 +46,7 @@ import org.jspecify.annotations.Nullable;
 public final class LinkPages implements LinkReader {
     /**
      * From an id to its address, whether the store is complete, and the two fields below. An unseen account gets no row. A request with a second field also
-     * finds a retracted one, as {@link #RETRACTED}. That is no query of its own, which a node of release 0.5.0 would not know.
+     * finds a retracted one, as {@link #RETRACTED}.
      */
     private static final Query FIND = new Query("link-owner", Routing.BY_KEY, LinkPages::find);
 

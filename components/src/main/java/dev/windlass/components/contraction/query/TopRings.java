@@ -27,8 +27,6 @@ import java.util.stream.IntStream;
 
 /** Finds the largest and the fastest-growing rings in the {@link SizeIndex}. Each partition offers its own first few. */
 final class TopRings {
-    /** A request of this width comes back as it is. A node of 0.5.0 answers it like any other. */
-    private static final int WIDTH_OF_PROBE = 5;
 
     /** Both go from (0, limit, largest size) to rows of (label, size, growth, bytes of the label), with the {@link RingTags}. */
     static final Query BY_SIZE = new Query(
@@ -39,9 +37,7 @@ final class TopRings {
     static final Query BY_GROWTH = new Query(
             "top-by-growth",
             Routing.BY_ADDRESS,
-            (request, state) -> request.width() == WIDTH_OF_PROBE
-                    ? request
-                    : new TopRings(state).byGrowth(request.get(0, 1), request.get(0, 2)));
+            (request, state) -> new TopRings(state).byGrowth(request.get(0, 1), request.get(0, 2)));
 
     /** From (a root's address) to the same fields. */
     static final Query OF_ROOTS =
@@ -71,13 +67,6 @@ final class TopRings {
                 answer.get(row, 1),
                 answer.get(row, 2),
                 RingTags.read(answer, row, labelBytes));
-    }
-
-    /** Tells whether all partitions are on nodes that know {@link Growth#GROWN}. */
-    static boolean canListGrown(PublishedWindow window) {
-        Rows probe = new Rows(WIDTH_OF_PROBE);
-        probe.add();
-        return window.askAll(BY_GROWTH, probe).stream().allMatch(answer -> answer.width() == WIDTH_OF_PROBE);
     }
 
     static List<Ring> read(PublishedWindow window, Order order, int limit, long maxSize) {

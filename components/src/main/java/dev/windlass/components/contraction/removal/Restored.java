@@ -80,8 +80,7 @@ final class Restored {
                         ? new Found(found.first, found.from, found.from + 1)
                         : found)
                 .toList();
-        // Release 0.5.0 would publish the window after one pass, or begin again with its first row.
-        int passesLeft = context.isUpgrading() ? 1 : LoopContext.MAX_PASSES - context.pass();
+        int passesLeft = LoopContext.MAX_PASSES - context.pass();
         if (!takeSome(phase, passesLeft, own, taker)) {
             return;
         }

@@ -16,7 +16,6 @@ import dev.windlass.components.contraction.removal.Retraction.Stage;
 import dev.windlass.components.contraction.removal.RetractionLog.Entry;
 import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.LinkStore;
-import dev.windlass.components.link.AccountIds;
 import dev.windlass.components.link.LinkRows;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -51,7 +50,7 @@ public record RetractionReader(PublishedWindow window) {
             Routing.BY_ADDRESS,
             (request, state) -> RetractionLog.namesOf(
                     state.sets(RetractionLog.SETS), request.get(0, 1), request.get(0, 2), request.get(0, 3)));
-    /** To whether a partition's store is empty, whether it is complete, and, except from a node of 0.5.0, how many with {@code seen} are pending. */
+    /** To whether a partition's store is empty, whether it is complete, and how many with {@code seen} are pending. */
     private static final Query STORE =
             new Query("link-store-gaps", Routing.BY_ADDRESS, (_, state) -> answerStore(state));
 
@@ -101,7 +100,7 @@ public record RetractionReader(PublishedWindow window) {
         return Retraction.waitingIn(ask(RESTORED, 0, 0), windowMillis);
     }
 
-    /** Hands over all {@link RetractionRows} of those, a page at a time. A node of release 0.5.0 gives only the first of each. */
+    /** Hands over all {@link RetractionRows} of those, a page at a time. */
     public void readRestored(long windowMillis, Consumer<Rows> consumer) {
         for (int from = 0, size = RESTORED_PER_PAGE; size == RESTORED_PER_PAGE; from += size) {
             Rows page = ask(RESTORED, 1, from);
@@ -156,17 +155,7 @@ public record RetractionReader(PublishedWindow window) {
 
     /** Returns how many of those up to this window that have {@code seen} have not taken effect. */
     public long pendingWithSeen() {
-        Rows store = ask(STORE, 0, 0);
-        return store.width() > 2 ? store.get(0, 2) : 0;
-    }
-
-    /** Tells whether none of some accounts is on a node of 0.5.0, which lacks later queries. */
-    public boolean areOwnersUpgraded(AccountIds accounts) {
-        Rows owners = new Rows(1, accounts.size());
-        IntStream.range(0, accounts.size())
-                .forEach(row -> owners.add(
-                        Keys.address(Keys.partitionOf(accounts.rows().get(row, 0), window.partitions()), 0)));
-        return owners.isEmpty() || window.ask(STORE, owners).stream().allMatch(store -> store.width() > 2);
+        return ask(STORE, 0, 0).get(0, 2);
     }
 
     private Rows ask(Query query, long first, long second) {

@@ -34,9 +34,4 @@ abstract class ForwardingContext implements LoopContext {
     public int partitions() {
         return context.partitions();
     }
-
-    @Override
-    public boolean isUpgrading() {
-        return context.isUpgrading();
-    }
 }
