@@ -11,6 +11,7 @@ from .pool import Cost, Ending, Job
 
 ROOT = Path(__file__).resolve().parents[2]
 LOGS = ROOT / "target/test-logs"
+REPORT = "TEST-junit-jupiter.xml"
 
 OWN_CORES_TAG = '@Tag("own-cores")'
 OWN_CORES = 4
@@ -90,10 +91,10 @@ class Outcome:
 
 
 def outcome_of(ending: Ending) -> Outcome:
-    """Counts a class's tests. A JVM that hung, crashed or ran no test counts as one failure."""
+    """Counts a class's tests. A process that hung, crashed or ran no test counts as one failure."""
     outcome = Outcome()
     try:
-        tests = list(ElementTree.parse(ending.job.log.with_name("TEST-junit-jupiter.xml")).iter("testcase"))
+        tests = list(ElementTree.parse(ending.job.log.with_name(REPORT)).iter("testcase"))
     except (OSError, ElementTree.ParseError):
         tests = []
     for test in tests:
@@ -106,12 +107,14 @@ def outcome_of(ending: Ending) -> Outcome:
     if ending.status is None:
         outcome.failures.append(f"It hung, and was killed after {ending.used.seconds:.0f} s.")
     elif not outcome.failures and (ending.status != 0 or not tests):
-        outcome.failures.append(f"Its JVM ended with status {ending.status}, and reported {len(tests)} tests.")
+        outcome.failures.append(f"Its process ended with status {ending.status}, and reported {len(tests)} tests.")
     return outcome
 
 
 def summary_of(trace: str) -> str:
     """Shortens a stack trace to the start of its message, and its first lines in our own code."""
     message, *frames = trace.strip().split("\n\tat ")
+    # Pytest puts the message last, with an E before each line.
+    message = "\n".join(re.findall(r"(?m)^E {3}(.*)", message)) or message
     ours = [f"at {frame.splitlines()[0]}" for frame in frames if frame.startswith("dev.windlass")]
     return "\n".join(f"  {line[:200]}" for line in message.splitlines()[:12] + ours[:3])

@@ -52,6 +52,14 @@
         <include>journal/**</include>
       </includes>
     </fileSet>
+    <!-- scripts/release builds the wheel first. Maven alone makes an archive without it. -->
+    <fileSet>
+      <directory>../python/target/dist</directory>
+      <outputDirectory>python</outputDirectory>
+      <includes>
+        <include>windlass-${project.version}-*.whl</include>
+      </includes>
+    </fileSet>
     <fileSet>
       <directory>../api/target/reports/apidocs</directory>
       <outputDirectory>javadoc</outputDirectory>

@@ -1,6 +1,7 @@
 package dev.windlass.release;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.windlass.ports.FreePorts;
 import java.io.IOException;
@@ -120,6 +121,14 @@ class ArchiveIT {
     void holdsTheBenchmarksAndTheChecker() throws IOException {
         assertThat(run(windlass("bench", "--help"))).contains("manual");
         assertThat(run(windlass("check", "--help"))).contains("verify");
+    }
+
+    @Test
+    void holdsThePythonPackage() {
+        Path built = Path.of(System.getProperty("windlass.root"), "python/target/dist");
+        assumeTrue(Files.exists(built), "the wheel is built only where its tools are installed");
+
+        assertThat(home.resolve("python")).isDirectoryContaining("glob:**/windlass-*-py3-none-any.whl");
     }
 
     @Test

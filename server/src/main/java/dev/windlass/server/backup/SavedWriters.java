@@ -10,9 +10,9 @@ import java.util.stream.Gatherers;
 
 /** The named writers in a backup. A restored cluster waits for each of them, even before it has called. */
 public final class SavedWriters {
-    /** The Java client makes up such a name for each run, so no program could come back under it. */
+    /** The Java and Python clients make up such a name for each run, so no program could come back under it. */
     private static final Pattern OF_ONE_RUN =
-            Pattern.compile("java-\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
+            Pattern.compile("(java|python)-\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
 
     /** Registrations that come together share their writes to the voters. */
     private static final int AT_ONCE = 256;

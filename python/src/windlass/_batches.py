@@ -1,0 +1,57 @@
+"""Encodes links as the bodies of requests."""
+
+import csv
+import io
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+from typing import TypeAlias
+
+from ._progress import Span
+from ._values import Id, Time, id_text, millis
+
+LinkTuple: TypeAlias = tuple[Id, Id, Time] | tuple[Id, Id, Time, str | None]
+
+CSV_HEADER = "src,dst,time,kind\n"
+"""Every body has it, or a first link of the accounts "src" and "dst" could be taken for one."""
+LINKS_IN_A_BATCH = 10_000
+"""With the longest ids, this many still fit the smallest node's limit on a body."""
+
+
+@dataclass(frozen=True)
+class Batch:
+    body: bytes
+    content_type: str
+    positions: Sequence[int]
+    """Of its links, among all that the caller gave."""
+    span: Span
+
+
+def span_of(times: Iterable[int]) -> Span:
+    ordered = sorted(times)
+    return Span(ordered[0], ordered[len(ordered) // 2], ordered[-1])
+
+
+def rows_of(links: Iterable[LinkTuple]) -> list[tuple[str, str, int, str]]:
+    if hasattr(links, "columns"):
+        raise TypeError("For a data frame, use send_frame")
+    return [_row_of(link) for link in links]
+
+
+def _row_of(link: LinkTuple) -> tuple[str, str, int, str]:
+    if not isinstance(link, (tuple, list)) or len(link) not in (3, 4):
+        raise TypeError(f"A link must be (src, dst, time) or (src, dst, time, kind), not {link!r}")
+    kind = link[3] if len(link) == 4 else None
+    if not isinstance(kind, str | None):
+        raise TypeError(f"A kind must be a text, not {kind!r}")
+    return id_text(link[0]), id_text(link[1]), millis(link[2]), kind or ""
+
+
+def batches_of(rows: Sequence[tuple[str, str, int, str]]) -> list[Batch]:
+    batches = []
+    for start in range(0, len(rows), LINKS_IN_A_BATCH):
+        some = rows[start : start + LINKS_IN_A_BATCH]
+        text = io.StringIO()
+        csv.writer(text, quoting=csv.QUOTE_NONNUMERIC).writerows(some)
+        body = (CSV_HEADER + text.getvalue()).encode()
+        batches.append(Batch(body, "text/csv", range(start, start + len(some)), span_of(row[2] for row in some)))
+    return batches

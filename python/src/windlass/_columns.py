@@ -1,0 +1,121 @@
+"""Reads a data frame's columns as ids and times. What could be misread is refused, with the column's name."""
+
+from typing import Any, Literal, TypeAlias
+
+import numpy as np
+import pandas as pd
+import pyarrow as pa
+import pyarrow.compute as pc
+from numpy.typing import NDArray
+
+from ._values import id_text, millis
+
+TimeUnit: TypeAlias = Literal["s", "ms", "us", "ns"]
+Array: TypeAlias = Any
+"""An array of pyarrow's, which has no types to check."""
+
+NANOSECONDS = {"s": 10**9, "ms": 10**6, "us": 10**3, "ns": 1}
+LOOKS_LIKE_SECONDS = range(10**9, 4 * 10**9)
+"""As seconds these are the years from 2001 to 2096, and as milliseconds some weeks of 1970."""
+YEAR_5000 = 95_617_584_000_000
+
+
+def column_of(frame: pd.DataFrame, name: str) -> "pd.Series[Any]":
+    if not isinstance(frame, pd.DataFrame):
+        raise TypeError(f"Give a pandas DataFrame, not a {type(frame).__name__}")
+    if list(frame.columns).count(name) != 1:
+        raise ValueError(f"The frame needs one column {name!r}. It has {list(frame.columns)}")
+    return frame[name]
+
+
+def ids_in(column: "pd.Series[Any]", prefix: str = "") -> Array:
+    """Returns 64-bit integers or texts. An id that is missing or empty is null."""
+    ids = _array_of(column)
+    if pa.types.is_floating(ids.type):
+        ids = _whole_numbers(column, ids)
+    if pa.types.is_integer(ids.type) and ids.type != pa.uint64() and not prefix:
+        return ids.cast(pa.int64())
+    if not (pa.types.is_integer(ids.type) or _is_text(ids) or ids.null_count == len(ids)):
+        raise TypeError(f"The column {column.name!r} must hold texts or integers as its ids, not {ids.type}")
+    texts = as_text(ids)
+    texts = pc.if_else(pc.equal(texts, ""), None, texts)
+    return pc.binary_join_element_wise(_large(prefix), texts, _large("")) if prefix else texts
+
+
+def kinds_in(column: "pd.Series[Any]") -> Array:
+    return as_text(ids_in(column)).fill_null("")
+
+
+def as_text(values: Array) -> Array:
+    return values.cast(pa.large_string())
+
+
+def times_in(column: "pd.Series[Any]", unit: TimeUnit | None) -> NDArray[np.int64]:
+    """Returns milliseconds since 1970. A timestamp without a zone is in UTC, as in the files that the commands read."""
+    if unit is not None and unit not in NANOSECONDS:
+        raise ValueError(f"time_unit must be one of {list(NANOSECONDS)}")
+    missing = column.isna().to_numpy()
+    if missing.any():
+        raise ValueError(f"The column {column.name!r} has no time at position {missing.argmax()}")
+    if len(column) == 0:
+        return np.empty(0, np.int64)
+    # Timestamps in several zones stay objects.
+    column = column.infer_objects()
+    is_mixed = column.dtype == object and pd.api.types.infer_dtype(column) == "datetime"
+    times = pa.array([millis(time) for time in column], pa.timestamp("ms")) if is_mixed else _array_of(column)
+    if pa.types.is_date(times.type):
+        times = times.cast(pa.timestamp("ms"))
+    if pa.types.is_timestamp(times.type):
+        return _scaled(times.cast(pa.int64()).to_numpy(), times.type.unit)
+    if not (pa.types.is_integer(times.type) or pa.types.is_floating(times.type)):
+        advice = "pandas.to_datetime reads texts"
+        raise TypeError(f"The column {column.name!r} must hold timestamps or numbers, not {times.type}. {advice}")
+    numbers = times.to_numpy()
+    if not np.isfinite(numbers).all() or numbers.dtype in (np.float16, np.float32):
+        raise ValueError(f"The column {column.name!r} has numbers that are too coarse or too large for times")
+    middle = int(np.median(numbers))
+    if unit is None and (middle in LOOKS_LIKE_SECONDS or middle > YEAR_5000):
+        raise ValueError(f"{middle} in the column {column.name!r} does not look like milliseconds. Give time_unit")
+    if np.abs(numbers.astype(np.float64)).max() * NANOSECONDS[unit or "ms"] / NANOSECONDS["ms"] >= 2**62:
+        raise ValueError(f"The column {column.name!r} has numbers that are too large for times")
+    return _scaled(numbers if numbers.dtype == np.float64 else numbers.astype(np.int64), unit or "ms")
+
+
+def _scaled(numbers: NDArray[Any], unit: str) -> NDArray[np.int64]:
+    scaled = numbers * 1_000 if unit == "s" else numbers // (NANOSECONDS["ms"] // NANOSECONDS[unit])
+    return scaled.astype(np.int64)
+
+
+def _array_of(column: "pd.Series[Any]") -> Array:
+    if isinstance(column.dtype, pd.CategoricalDtype) and column.cat.categories.dtype == object:
+        column = column.astype(object)
+    if column.dtype == object and pd.api.types.infer_dtype(column) not in ("string", "date", "empty"):
+        return _array_of_objects(column)
+    values = pa.array(column, from_pandas=True)
+    values = values.combine_chunks() if isinstance(values, pa.ChunkedArray) else values
+    return values.dictionary_decode() if pa.types.is_dictionary(values.type) else values
+
+
+def _array_of_objects(column: "pd.Series[Any]") -> Array:
+    try:
+        texts = [None if is_missing else id_text(value) for value, is_missing in zip(column, column.isna())]
+    except TypeError as error:
+        raise TypeError(f"In the column {column.name!r}: {error}") from None
+    return pa.array(texts, pa.large_string())
+
+
+def _whole_numbers(column: "pd.Series[Any]", numbers: Array) -> Array:
+    """Pandas turns integers into floats beside a missing value. That loses nothing only while they are small."""
+    values = numbers.drop_null().to_numpy()
+    exact_below = 2 ** (np.finfo(values.dtype).nmant + 1)
+    if not ((values == np.floor(values)) & (np.abs(values) < exact_below)).all():
+        raise ValueError(f"The column {column.name!r} has fractions or rounded numbers. Read its ids as text or Int64")
+    return numbers.cast(pa.int64())
+
+
+def _is_text(values: Array) -> bool:
+    return bool(values.type in (pa.string(), pa.large_string(), pa.string_view()))
+
+
+def _large(text: str) -> Any:
+    return pa.scalar(text, pa.large_string())

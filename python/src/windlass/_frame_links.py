@@ -1,0 +1,101 @@
+"""Turns a data frame's rows into batches of links, column by column."""
+
+from collections.abc import Iterable, Iterator, Mapping
+from typing import cast
+
+import numpy as np
+import pandas as pd
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.csv
+from numpy.typing import NDArray
+
+from ._batches import CSV_HEADER, LINKS_IN_A_BATCH, Batch
+from ._columns import Array, TimeUnit, as_text, column_of, ids_in, kinds_in, times_in
+from ._progress import Span
+
+INTEGER_LINKS_IN_A_BATCH = 50_000
+
+
+class FrameLinks:
+    """A frame's links, row by row or in the order of time. All columns are checked before any link is sent."""
+
+    def __init__(
+        self,
+        frame: pd.DataFrame,
+        links: Iterable[tuple[str, ...]] | None,
+        time: str,
+        prefixes: Mapping[str, str],
+        time_unit: TimeUnit | None,
+        in_order: bool,
+    ) -> None:
+        rules = _checked([("src", "dst")] if links is None else list(links), prefixes)
+        row_times = times_in(column_of(frame, time), time_unit)
+        ids = {name: ids_in(column_of(frame, name), prefixes.get(name, "")) for rule in rules for name in rule[:2]}
+        if links is None and "kind" in frame.columns:
+            kinds = [kinds_in(column_of(frame, "kind"))]
+        else:
+            kinds = [pa.repeat(pa.scalar("".join(rule[2:]), pa.large_string()), len(frame)) for rule in rules]
+        self._is_binary = all(column.type == pa.int64() for column in ids.values()) and not any(
+            pc.any(pc.not_equal(column, "")).as_py() for column in kinds
+        )
+        if not self._is_binary:
+            ids = {name: as_text(column) for name, column in ids.items()}
+
+        # Each rule's links follow those of the one before, so rule R's link of a row is at R * len(frame) + row.
+        self._src, self._dst = (pa.concat_arrays([ids[rule[end]] for rule in rules]) for end in (0, 1))
+        self._kinds = pa.concat_arrays(kinds)
+        has_link = (_is_valid(self._src) & _is_valid(self._dst)).reshape(len(rules), len(frame)).T
+        self.skipped = int((~has_link.any(axis=1)).sum())
+        rows, rule_numbers = np.nonzero(has_link)
+        order = np.argsort(row_times[rows], kind="stable") if in_order else slice(None)
+        self._rows = rows[order]
+        self._places = (rule_numbers * len(frame) + rows)[order]
+        self._times = row_times[self._rows]
+
+    def __len__(self) -> int:
+        return len(self._rows)
+
+    def span(self) -> Span:
+        return _span_of(self._times)
+
+    def newest_until(self, time: int) -> int:
+        """Returns the time of the newest link that is not after a time, or 0. The links must be in order."""
+        count = np.searchsorted(self._times, time, side="right")
+        return max(0, int(self._times[count - 1])) if count else 0
+
+    def batches(self) -> Iterator[Batch]:
+        size = INTEGER_LINKS_IN_A_BATCH if self._is_binary else LINKS_IN_A_BATCH
+        for start in range(0, len(self), size):
+            part = slice(start, start + size)
+            places, times = self._places[part], self._times[part]
+            src, dst = self._src.take(places), self._dst.take(places)
+            if self._is_binary:
+                body = np.column_stack([src.to_numpy(), dst.to_numpy(), times]).astype("<i8", copy=False).tobytes()
+            else:
+                body = _csv_of([src, dst, times, self._kinds.take(places)])
+            content_type = "application/octet-stream" if self._is_binary else "text/csv"
+            yield Batch(body, content_type, cast(list[int], self._rows[part]), _span_of(times))
+
+
+def _checked(rules: list[tuple[str, ...]], prefixes: Mapping[str, str]) -> list[tuple[str, ...]]:
+    if not rules or any(isinstance(rule, str) or len(rule) not in (2, 3) for rule in rules):
+        raise TypeError('links must be a list such as [("payer", "card", "card"), ("payer", "payee")]')
+    if unused := prefixes.keys() - {name for rule in rules for name in rule[:2]}:
+        raise ValueError(f"prefixes names {sorted(unused)}, which no link uses")
+    return rules
+
+
+def _is_valid(values: Array) -> NDArray[np.bool_]:
+    return np.asarray(values.is_valid())
+
+
+def _span_of(times: NDArray[np.int64]) -> Span:
+    middle = len(times) // 2
+    return Span(int(times.min()), int(np.partition(times, middle)[middle]), int(times.max()))
+
+
+def _csv_of(columns: list[Array]) -> bytes:
+    out = pa.BufferOutputStream()
+    pyarrow.csv.write_csv(pa.table(columns, CSV_HEADER.split(",")), out, pyarrow.csv.WriteOptions(include_header=False))
+    return CSV_HEADER.encode() + bytes(out.getvalue())

@@ -1,0 +1,115 @@
+"""Data frames as people really have them give the same links as clean ones, or an error that names the cause."""
+
+import csv
+import io
+from datetime import date, datetime, timedelta, timezone
+from decimal import Decimal
+from typing import Any
+
+import numpy as np
+import pandas as pd
+import pyarrow as pa
+import pytest
+
+from windlass._batches import rows_of
+from windlass._frame_links import FrameLinks
+
+NOON = datetime(2026, 3, 1, 12, tzinfo=timezone.utc)
+NOON_MS = 1_772_366_400_000
+
+
+def links_of(frame: pd.DataFrame, **options: Any) -> list[tuple[str, ...]]:
+    defaults: dict[str, Any] = {"links": None, "time": "time", "prefixes": {}, "time_unit": None, "in_order": False}
+    links: list[tuple[str, ...]] = []
+    for batch in FrameLinks(frame, **defaults | options).batches():
+        if batch.content_type == "text/csv":
+            links += map(tuple, list(csv.reader(io.StringIO(batch.body.decode(), newline="")))[1:])
+        else:
+            links += [(*map(str, link), "") for link in np.frombuffer(batch.body, "<i8").reshape(-1, 3)]
+    return links
+
+
+@pytest.mark.parametrize(
+    "dtype", ["Int64", "UInt64", "Int8", "float64", "float32", "Float64", "category", "object", "int64[pyarrow]"]
+)
+def test_integers_beside_a_missing_id_stay_integers(dtype: Any) -> None:
+    frame = pd.DataFrame({"src": pd.Series([7, None, 9], dtype=dtype), "dst": [1, 2, 3], "time": 5})
+    assert links_of(frame) == [("7", "1", "5", ""), ("9", "3", "5", "")]
+
+
+@pytest.mark.parametrize("dtype", [object, str, "string[python]", "category", pd.ArrowDtype(pa.string())])
+def test_texts_stay_as_they_are(dtype: Any) -> None:
+    ids = ["007", "NA", ' a,"b" ', "Zoë", "", None]
+    frame = pd.DataFrame({"src": pd.Series(ids, dtype=dtype), "dst": 1, "time": 5})
+    frame = pd.concat([frame[:2], frame[2:]])
+    assert [link[0] for link in links_of(frame)] == ids[:4]
+    assert [link[0] for link in links_of(frame, prefixes={"src": "x:"})] == [f"x:{id}" for id in ids[:4]]
+
+
+def test_large_and_mixed_ids_lose_no_digit() -> None:
+    src = pd.Series([2**53 + 1, "ann", 2**70, None], dtype=object)
+    frame = pd.DataFrame({"src": src, "dst": np.uint64(2**64 - 1), "time": 5})
+    assert [link[:2] for link in links_of(frame)] == [(str(id), str(2**64 - 1)) for id in src[:3]]
+
+
+@pytest.mark.parametrize(
+    "ids", [[1.5], [2.0**53], [np.inf], np.array([2**24], "float32"), [True], [b"7"], [["a"]], [NOON], [Decimal("1.0")]]
+)
+def test_what_is_no_id_is_refused_with_its_column(ids: Any) -> None:
+    with pytest.raises((TypeError, ValueError), match="column 'src'"):
+        links_of(pd.DataFrame({"src": ids, "dst": 1, "time": 5}))
+
+
+@pytest.mark.parametrize(
+    "times, unit",
+    [
+        ([NOON_MS], None),
+        ([float(NOON_MS)], None),
+        (pd.Series([NOON_MS], dtype=object), None),
+        ([NOON_MS // 1_000], "s"),
+        (np.array([NOON_MS // 1_000], "int32"), "s"),
+        ([NOON_MS / 1_000 + 0.0004], "s"),
+        ([NOON_MS * 10**6 + 999_999], "ns"),
+        ([NOON], None),
+        ([NOON.replace(tzinfo=None)], None),
+        ([NOON, NOON.astimezone(timezone(timedelta(hours=5)))], None),
+        (pd.Series([NOON]).dt.tz_convert("Asia/Tokyo"), None),
+        *((np.array(["2026-03-01T12:00"], f"datetime64[{unit}]"), None) for unit in ("s", "ms", "us", "ns")),
+    ],
+)
+def test_every_form_of_a_time_gives_the_same_millisecond(times: Any, unit: str | None) -> None:
+    frame = pd.DataFrame({"time": times, "src": 1, "dst": 2})
+    assert {link[2] for link in links_of(frame, time_unit=unit)} == {str(NOON_MS)}
+
+
+def test_a_date_is_its_midnight_in_utc() -> None:
+    assert links_of(pd.DataFrame({"time": [date(1970, 1, 2)], "src": 1, "dst": 2}))[0][2] == "86400000"
+
+
+@pytest.mark.parametrize(
+    "times",
+    [[NOON_MS // 1_000], [NOON_MS * 1_000], ["2026-03-01"], [NOON, None], [np.inf], np.array([NOON_MS], "float32")],
+)
+def test_a_doubtful_time_is_refused_with_its_column(times: Any) -> None:
+    with pytest.raises((TypeError, ValueError), match="column 'time'"):
+        links_of(pd.DataFrame({"time": times, "src": 1, "dst": 2}))
+
+
+def test_each_row_gives_the_links_whose_ids_it_has() -> None:
+    frame = pd.DataFrame({"payer": ["a", "b", "c"], "card": [1, None, None], "ip": ["x", "y", None], "time": [9, 8, 7]})
+    rules = [("payer", "card", "card"), ("payer", "ip")]
+    by_row = [("a", "card:1", "9", "card"), ("a", "x", "9", ""), ("b", "y", "8", "")]
+    assert links_of(frame, links=rules, prefixes={"card": "card:"}) == by_row
+    assert links_of(frame, links=rules, prefixes={"card": "card:"}, in_order=True) == [by_row[2], *by_row[:2]]
+    with pytest.raises(ValueError, match="crad"):
+        links_of(frame, links=rules, prefixes={"crad": "card:"})
+    with pytest.raises(TypeError, match="must be a list"):
+        links_of(frame, links=("payer", "ip"))
+
+
+@pytest.mark.parametrize(
+    "link", [(1.0, 2, 3), (None, 2, 3), (True, 2, 3), (1, 2, 3.5), (1, 2, datetime(2026, 1, 1)), (1, 2), "abc"]
+)
+def test_a_doubtful_tuple_is_refused(link: Any) -> None:
+    with pytest.raises((TypeError, ValueError)):
+        rows_of([link])
