@@ -70,6 +70,7 @@ class HeightRepairTest {
                 run.close(window < windows ? 1 + random.nextInt(5) : 40);
             }
             IntStream.range(0, run.window()).forEach(window -> assertExact(run, window));
+            PathsAfterRemovalsTest.assertNoneNeedsASearchOnceFloodsHaveEnded(run);
         }
     }
 

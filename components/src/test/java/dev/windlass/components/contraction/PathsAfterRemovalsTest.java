@@ -194,6 +194,18 @@ class PathsAfterRemovalsTest {
         }
     }
 
+    /** In a giant a search may pass its limit, so the need for one must not last. */
+    static void assertNoneNeedsASearchOnceFloodsHaveEnded(RetractingRun run) {
+        run.spare(1_000);
+        IntStream.range(0, 3).forEach(_ -> run.close(40));
+        CountingWindow window = latest(run);
+        SplitChecks checks = checksOf(run, window);
+
+        checks.now().rings().forEach((account, ring) -> checks.assertPath(account, ring.label()));
+
+        assertThat(window.timesAsked(SEARCH)).as("the rounds of searches").isZero();
+    }
+
     /** Gives the hubs 0 and 1 so many leaves each. It then links the hubs, and later the leaves 2 and 3. Returns the link of the hubs. */
     private static Link linkTwoStarsTwice(RetractingRun run, int leaves) {
         run.link(LongStream.range(2, 2L * leaves + 2)

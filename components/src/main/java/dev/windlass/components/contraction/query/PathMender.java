@@ -32,8 +32,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>It keeps the hooks' links that are left.
- *   <li>From both accounts of each lost link it follows the {@linkplain dev.windlass.components.contraction.heights heights} down. The removal
- *       proved that those which stayed lead down to one account, so they meet there at the latest.
+ *   <li>From each account of that path it follows the {@linkplain dev.windlass.components.contraction.heights heights} down. A removal has
+ *       proved that all accounts next to a lost link, or to an account that left the ring, lead down to one. So they meet there at the latest.
  *   <li>They may not meet if their ring has since been absorbed, and another tree is still taking it over. It then searches the link store.
  * </ol>
  *
@@ -60,8 +60,8 @@ final class PathMender implements AutoCloseable {
     /** By an account and its neighbour, one link between them. */
     private final Map<Long, Map<Long, StoredLink>> graph = new HashMap<>();
 
-    /** The path's ends and the accounts of its lost links, in its order. */
-    private final List<Long> looseEnds = new ArrayList<>();
+    /** The accounts of the path along the hooks, in its order. */
+    private final List<Long> passed = new ArrayList<>();
 
     private final Set<Long> descended = new HashSet<>();
     private long heldBytes;
@@ -80,22 +80,17 @@ final class PathMender implements AutoCloseable {
      */
     @Nullable
     List<StoredLink> mend(List<StoredLink> chain, List<Optional<StoredLink>> left) {
-        looseEnds.add(from);
-        long at = from;
-        for (int index = 0; index < chain.size(); index++) {
-            long next = chain.get(index).otherThan(at);
-            left.get(index).ifPresent(this::put);
-            if (left.get(index).isEmpty()) {
-                looseEnds.addAll(List.of(at, next));
-            }
-            at = next;
+        passed.add(from);
+        chain.forEach(link -> passed.add(link.otherThan(passed.getLast())));
+        if (chain.isEmpty()) {
+            passed.add(to);
         }
-        looseEnds.add(to);
-        looseEnds.forEach(this::neighboursOf);
+        passed.forEach(this::neighboursOf);
+        left.forEach(link -> link.ifPresent(this::put));
         account();
 
         List<StoredLink> path = checkedPath();
-        Collection<Long> lowest = new LinkedHashSet<>(looseEnds);
+        Collection<Long> lowest = new LinkedHashSet<>(passed);
         for (int round = 0; path == null && !lowest.isEmpty() && round < RingReader.MAX_PATH_LINKS; round++) {
             int accounts = graph.size();
             int links = descend(lowest);
@@ -151,7 +146,7 @@ final class PathMender implements AutoCloseable {
         }
     }
 
-    /** Searches across the gap between the last loose end that the start reaches, and the next one that reaches the end. */
+    /** Searches across the gap between the last account of the old path that the start reaches, and the next one that reaches the end. */
     private @Nullable List<StoredLink> search() {
         check(graph.values().stream()
                 .flatMap(links -> links.values().stream())
@@ -160,11 +155,9 @@ final class PathMender implements AutoCloseable {
                 .toList());
         Set<Long> ofStart = reachedFrom(from).keySet();
         Set<Long> ofEnd = reachedFrom(to).keySet();
-        long before = looseEnds.reversed().stream()
-                .filter(ofStart::contains)
-                .findFirst()
-                .orElseThrow();
-        long after = looseEnds.subList(looseEnds.lastIndexOf(before), looseEnds.size()).stream()
+        long before =
+                passed.reversed().stream().filter(ofStart::contains).findFirst().orElseThrow();
+        long after = passed.subList(passed.lastIndexOf(before), passed.size()).stream()
                 .filter(ofEnd::contains)
                 .findFirst()
                 .orElseThrow();
