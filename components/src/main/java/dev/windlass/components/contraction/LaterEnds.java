@@ -7,6 +7,8 @@ import dev.windlass.api.Rows;
 import dev.windlass.api.Sets;
 import dev.windlass.components.contraction.backlog.Deferred;
 import dev.windlass.components.contraction.store.LinkStore;
+import dev.windlass.components.contraction.store.Register;
+import dev.windlass.components.contraction.store.Staged;
 
 /** Holds back the ends of links that belong to later windows, until the {@link LinkStore} has moved on to those. */
 final class LaterEnds {
@@ -31,7 +33,7 @@ final class LaterEnds {
 
     /** Returns a store for the ends of any window, which is valid for one call of the loop. */
     Store open(LoopPhase phase) {
-        Sets links = phase.sets(LinkStore.LINKS);
+        Store links = direct(phase);
         return (key, value, first, last, kind, offset, length) -> {
             if (course.windowOf(first) == window) {
                 links.add(key, value, first, last, kind, offset, length);
@@ -51,7 +53,7 @@ final class LaterEnds {
         if (own.isEmpty()) {
             return;
         }
-        Sets links = finish.sets(LinkStore.LINKS);
+        Store links = direct(finish);
         for (int row = 0; row < own.size(); row++) {
             links.add(
                     own.get(row, 0),
@@ -62,5 +64,20 @@ final class LaterEnds {
                     own.bytesOffset(row),
                     own.bytesLength(row));
         }
+    }
+
+    /** Each link gives the owners of both its accounts an entry or a mark, so this is where a {@link Staged} account is seen to get one. */
+    private static Store direct(LoopPhase phase) {
+        Sets links = phase.sets(LinkStore.LINKS);
+        if (Register.STAGED.get(phase) == 0) {
+            return links::add;
+        }
+        Staged staged = new Staged(phase);
+        return (key, value, first, last, kind, offset, length) -> {
+            links.add(key, value, first, last, kind, offset, length);
+            if (key <= Integer.MAX_VALUE) {
+                staged.noteLink((int) key);
+            }
+        };
     }
 }

@@ -9,6 +9,7 @@ import dev.windlass.api.Superstep;
 import dev.windlass.components.contraction.removal.FiledHooks;
 import dev.windlass.components.contraction.removal.LinksLeft;
 import dev.windlass.components.contraction.split.Arrears;
+import dev.windlass.components.contraction.split.Move;
 import dev.windlass.components.contraction.split.Rebuild;
 import dev.windlass.components.contraction.stages.Stages;
 import dev.windlass.components.contraction.store.ForestPhase;
@@ -16,13 +17,16 @@ import java.util.List;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
-/** What a {@link RetractingPass} must finish: its own links, and around them the last two steps of a {@link Rebuild}. */
+/** What a {@link RetractingPass} must finish: its own links, and around them a {@link Move} or the last two steps of a {@link Rebuild}. */
 final class PassPlan implements Stages.Plan<PassPlan.Stage> {
     enum Stage {
         // The switch to a forest that was ready when the previous window ended.
         LIST_PIECES,
         FIND_OLD_ROOTS,
         NAME_HEIRS,
+
+        /** One part of it. The pass has no links then, and may end before the move does. */
+        MOVE,
 
         LINKS,
 
@@ -37,6 +41,7 @@ final class PassPlan implements Stages.Plan<PassPlan.Stage> {
     private final Strategy strategy;
     private final BiFunction<LoopContext, @Nullable Rows, ContractionLoop> contraction;
     private final Rebuild rebuild;
+    private final Move move;
 
     /** Has a row once the pass's links have left their window {@linkplain ContractionLoop#isSettled settled}. */
     private final Rows settled;
@@ -49,12 +54,16 @@ final class PassPlan implements Stages.Plan<PassPlan.Stage> {
         this.strategy = strategy;
         this.contraction = contraction;
         rebuild = new Rebuild(context, strategy.effort());
+        move = new Move(context, strategy.effort());
         settled = context.rows("window-is-settled", 1);
     }
 
     @Override
     public @Nullable Stage after(@Nullable Stage ended, long signals, Superstep step) {
         if (ended == null) {
+            if (Move.isUnderWay(step)) {
+                return goOnMoving(step);
+            }
             if (context.pass() == 0 && Rebuild.phase(step) == Rebuild.Phase.READY) {
                 FiledHooks.fileLast(step, context);
                 rebuild.beginSwitch(step);
@@ -71,6 +80,13 @@ final class PassPlan implements Stages.Plan<PassPlan.Stage> {
                 }
                 rebuild.endSwitch(step);
                 yield Stage.LINKS;
+            }
+            case MOVE -> {
+                boolean hasRoom = move.endPart(step, signals);
+                if (!Move.isUnderWay(step)) {
+                    yield Stage.LINKS;
+                }
+                yield hasRoom ? goOnMoving(step) : null;
             }
             case LINKS -> null;
             case LINKS_FIRST -> catchUp(step);
@@ -91,6 +107,7 @@ final class PassPlan implements Stages.Plan<PassPlan.Stage> {
             case LIST_PIECES -> ForestPhase.in(ForestPhase::building, rebuild.listing(/* switching= */ true));
             case FIND_OLD_ROOTS -> ForestPhase.in(this::live, rebuild.comparing(own));
             case NAME_HEIRS -> ForestPhase.in(ForestPhase::building, rebuild.inheriting());
+            case MOVE -> move.part(own, links -> new Rejoining(own, strategy, links, new Rows(1)));
             case LINKS, LINKS_FIRST -> new Links(own);
             case CATCH_UP ->
                 ForestPhase.in(ForestPhase::building, new Rejoining(own, strategy, rebuild.links(), rebuild.climbs()));
@@ -99,12 +116,20 @@ final class PassPlan implements Stages.Plan<PassPlan.Stage> {
 
     @Override
     public long signals() {
-        return rebuild.signals();
+        return rebuild.signals() | move.signals();
     }
 
     @Override
     public boolean isLast(Stage stage) {
         return stage == Stage.LINKS;
+    }
+
+    private Stage goOnMoving(Superstep step) {
+        if (!step.isBeforeInput()) {
+            throw new IllegalStateException("A pass that may have input has found accounts half moved");
+        }
+        move.beginPart(step);
+        return Stage.MOVE;
     }
 
     private Stage catchUp(Superstep step) {

@@ -188,7 +188,7 @@ final class RebuildPlan implements Stages.Plan<RebuildPlan.Stage> {
         boolean repairs = isCounted && applied > built.quick();
         Register.BUILD_IS_IN_REPAIR.set(step, repairs ? 1 : 0);
         if (repairs) {
-            repair.begin(step, built, new Cut(applied, built.slow()));
+            repair.begin(step, Repair.Task.WHOLE, built, new Cut(applied, built.slow()));
             return climb(step);
         }
         if (isCounted || Rebuild.phase(step) == Rebuild.Phase.WEIGHING) {

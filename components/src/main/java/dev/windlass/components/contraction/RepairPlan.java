@@ -7,8 +7,10 @@ import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
 import dev.windlass.components.contraction.heights.HeightKeeper;
 import dev.windlass.components.contraction.heights.Proof;
+import dev.windlass.components.contraction.removal.Cut;
 import dev.windlass.components.contraction.removal.Retractions;
-import dev.windlass.components.contraction.split.Instalments;
+import dev.windlass.components.contraction.split.Move;
+import dev.windlass.components.contraction.split.Preparation;
 import dev.windlass.components.contraction.split.Rebuild;
 import dev.windlass.components.contraction.split.Repair;
 import dev.windlass.components.contraction.stages.Background;
@@ -21,7 +23,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The stages of one {@link Repair} of the live forest. One that is given up, or that leaves the forest untidy, starts a {@link Rebuild}. */
+/** The stages of one {@link Repair} of the live forest. One that cannot be done, or that leaves the forest untidy, starts a {@link Rebuild}. */
 final class RepairPlan implements Stages.Plan<Repair.Stage> {
     static final Background.Track TRACK = new Background.Track(
             "repair", List.of(Repair.DECLARATIONS, Proof.DECLARATIONS, Rejoining.DECLARATIONS, TagPass.CHANNELS));
@@ -51,11 +53,20 @@ final class RepairPlan implements Stages.Plan<Repair.Stage> {
     }
 
     static boolean isAllowed(LoopPhase phase) {
-        return Register.LIVE_IS_STUCK.get(phase) == 0 && !Rebuild.barsRepairs(phase);
+        return Register.LIVE_IS_STUCK.get(phase) == 0 && !Rebuild.barsRepairs(phase) && !Move.isUnderWay(phase);
     }
 
     static boolean isDue(LoopPhase phase) {
-        return isAllowed(phase) && !Instalments.next(phase).equals(Retractions.applied(phase));
+        return isAllowed(phase)
+                && (Preparation.isUnderWay(phase) || !target(phase).equals(Retractions.applied(phase)));
+    }
+
+    /** Beside a rebuild or a preparation, only retractions of accounts and pairs are repaired. Any other waits until that has ended. */
+    private static Cut target(LoopPhase phase) {
+        Cut marked = Retractions.marked(phase);
+        return Rebuild.phase(phase) == Rebuild.Phase.IDLE && !Preparation.isUnderWay(phase)
+                ? marked
+                : new Cut(marked.quick(), Retractions.applied(phase).slow());
     }
 
     Repair repair() {
@@ -67,35 +78,45 @@ final class RepairPlan implements Stages.Plan<Repair.Stage> {
         ForestPhase forest = ForestPhase.repairing(step, pass.window());
         if (ended == null) {
             Register.REPAIR_WINDOW.set(step, pass.window());
+            Repair.Task task = Preparation.nextTask(step, pass.window());
             if (Rebuild.isUntidy(step, forest, strategy.effort()) && Rebuild.wouldFit(step)) {
                 untidy.add();
             }
-            return repair.begin(step, Retractions.applied(step), Instalments.next(step));
+            return repair.begin(
+                    step,
+                    task,
+                    Retractions.applied(step),
+                    task == Repair.Task.WHOLE ? target(step) : Preparation.cut(step));
         }
         Repair.Stage next = repair.after(ended, signals, forest, standsStill.getAsBoolean());
-        if (ended == Repair.Stage.GIVING_UP) {
-            Register.BUILD_IS_NEEDED.set(step, 1);
-            Register.MAY_TRY_A_PART.set(step, 1);
-        } else if (next == null) {
-            Instalments.moveOn(step, pass.windowMillis());
-        }
-        if (ended == Repair.Stage.GIVING_UP
-                && repair.from().slow() == repair.to().slow()) {
-            // If it was for both lanes, the quick one gets a try of its own.
-            Register.LIVE_IS_STUCK.set(step, 1);
-        }
-        if (next == null
-                && (signals & (Stages.ABANDON | IS_UNTIDY)) != 0
-                && Rebuild.phase(step) == Rebuild.Phase.IDLE) {
-            if (pass.partition() == 0) {
-                step.log("A rebuild begins in window " + pass.window() + ", since "
-                        + (ended == Repair.Stage.GIVING_UP
-                                ? "a repair was given up."
-                                : "repairs have moved many accounts ."));
-            }
-            Rebuild.start(step);
+        if (next == null && repair.outcome() != Repair.Outcome.DONE) {
+            leaveToRebuild(step);
+        } else if (next == null && (signals & IS_UNTIDY) != 0 && !Preparation.isUnderWay(step)) {
+            startRebuild(step, "repairs have moved many accounts");
         }
         return next;
+    }
+
+    private void leaveToRebuild(Superstep step) {
+        Preparation.end(step);
+        if (repair.outcome() == Repair.Outcome.REBUILD_NEEDED) {
+            Register.BUILD_IS_NEEDED.set(step, 1);
+        }
+        if (repair.from().slow() == repair.scope().searched().slow()) {
+            // If the slow lane had a part in it, the quick one gets a try of its own.
+            Register.LIVE_IS_STUCK.set(step, 1);
+        }
+        startRebuild(step, "repairs cannot apply a removal, or would keep a window waiting for too long");
+    }
+
+    private void startRebuild(Superstep step, String reason) {
+        if (Rebuild.phase(step) != Rebuild.Phase.IDLE) {
+            return;
+        }
+        if (pass.partition() == 0) {
+            step.log("A rebuild begins in window " + pass.window() + ", since " + reason + ".");
+        }
+        Rebuild.start(step);
     }
 
     @Override

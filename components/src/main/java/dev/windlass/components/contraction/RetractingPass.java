@@ -13,7 +13,8 @@ import dev.windlass.components.contraction.removal.Cut;
 import dev.windlass.components.contraction.removal.Marking;
 import dev.windlass.components.contraction.removal.Retractions;
 import dev.windlass.components.contraction.split.Arrears;
-import dev.windlass.components.contraction.split.Instalments;
+import dev.windlass.components.contraction.split.Move;
+import dev.windlass.components.contraction.split.Preparation;
 import dev.windlass.components.contraction.split.Rebuild;
 import dev.windlass.components.contraction.split.Removed;
 import dev.windlass.components.contraction.split.Repair;
@@ -38,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The second and the last are in the {@link Background}, and make the pass longer only by what it has to spare. The exception is a <em>hold</em>: a
  * repair can change the forest only before a window's links, so the window's first pass keeps those waiting for its last few supersteps.
+ * For a removal that had to be {@linkplain Preparation prepared} the engine keeps them waiting, until its {@link Move} has ended.
  */
 final class RetractingPass implements Loop {
     /** Has the bits below from any partition. */
@@ -49,11 +51,6 @@ final class RetractingPass implements Loop {
     private static final long LARGE_ARREARS = 8;
     private static final long REPAIR_LACKS_ROOM = 16;
     private static final long REBUILD_IN_THE_WAY = 32;
-    private static final long MAY_TRY_A_PART = 64;
-    private static final long CHOOSES_A_PART = 128;
-
-    /** The least {@link Instalments#firstWaiting}. */
-    private static final Aggregate FIRST_WAITING = new Aggregate("first-waiting", Long.MAX_VALUE, Math::min);
 
     /** With so many supersteps to spare a whole repair will probably fit, so the pass holds for it, and it shows a window sooner. */
     private static final int SUPERSTEPS_PER_REPAIR = 48;
@@ -105,7 +102,7 @@ final class RetractingPass implements Loop {
             BiFunction<LoopContext, @Nullable Rows, ContractionLoop> contraction) {
         this.context = context;
         flags = new Variables<>(context, "retracting-flags");
-        removed = new Removed(context, strategy.effort());
+        removed = new Removed(context);
         marking = new Marking(context, removed);
         heights = new HeightKeepers(context, strategy.effort().forFlood());
         repair = new Background(RepairPlan.TRACK, context);
@@ -119,9 +116,10 @@ final class RetractingPass implements Loop {
 
     static void declareIn(Dataflow flow) {
         HeightKeeper.declareIn(flow);
-        flow.declare(ALARMS, FIRST_WAITING, Finish.WORK_AT_STAKE, Stages.SIGNALS);
+        flow.declare(ALARMS, Finish.WORK_AT_STAKE, Stages.SIGNALS);
         Removed.declareIn(flow);
         Rebuild.declareIn(flow);
+        Preparation.declareIn(flow);
         RepairPlan.TRACK.declareIn(flow);
         RebuildPlan.TRACK.declareIn(flow);
     }
@@ -134,7 +132,7 @@ final class RetractingPass implements Loop {
 
     @Override
     public void entry(Superstep step) {
-        flags.set(Flag.MARKS, Marking.isDue(step, context));
+        flags.set(Flag.MARKS, Marking.isDue(step, context) && !Move.isUnderWay(step));
         flags.set(Flag.HOLDS, shouldHold(step));
         flags.set(
                 Flag.IS_IN_BACKFILL,
@@ -146,6 +144,7 @@ final class RetractingPass implements Loop {
         flags.set(
                 Flag.PUTS_REPAIR_OFF,
                 step.headroom().spareSupersteps() == 0
+                        && !Preparation.isUnderWay(step)
                         && context.window() < Register.REPAIR_WINDOW.get(step) + pause / context.windowMillis());
         if (flags.is(Flag.MARKS)) {
             marking.entry(step);
@@ -164,7 +163,7 @@ final class RetractingPass implements Loop {
         }
         resume(step, round, Register.SUSPENDED_BUILD, LOST_ROUND);
         if (Rebuild.isInTheWay(step)) {
-            step.contribute(ALARMS, Register.BUILD_IS_NEEDED.get(step) == 0 ? REBUILD_IN_THE_WAY : MAY_TRY_A_PART);
+            step.contribute(ALARMS, REBUILD_IN_THE_WAY);
             step.voteToContinue();
         }
         advance(step);
@@ -182,8 +181,9 @@ final class RetractingPass implements Loop {
             round.end();
             Register.BUILD_REPAIRS_LOST.add(step, Register.BUILD_IS_IN_REPAIR.get(step));
         }
-
-        makeWayForRepairs(step);
+        if (isRaised(step, REBUILD_IN_THE_WAY)) {
+            callOffRebuild(step);
+        }
         if (flags.is(Flag.MARKS)) {
             marking.step(step);
         }
@@ -215,24 +215,6 @@ final class RetractingPass implements Loop {
         publish(finish, later.window());
     }
 
-    /** Calls off a rebuild that lacks room, if a repair of all that waits for it or of a part is worth a try. */
-    private void makeWayForRepairs(Superstep step) {
-        if (isRaised(step, REBUILD_IN_THE_WAY)) {
-            callOffRebuild(step);
-        } else if (isRaised(step, MAY_TRY_A_PART)) {
-            step.contribute(FIRST_WAITING, Instalments.firstWaiting(step));
-            step.contribute(ALARMS, CHOOSES_A_PART);
-            step.voteToContinue();
-            Register.MAY_TRY_A_PART.set(step, 0);
-        } else if (isRaised(step, CHOOSES_A_PART)
-                // Neither has another repair been given up since, nor has the room come.
-                && Register.MAY_TRY_A_PART.get(step) == 0
-                && Rebuild.phase(step) == Rebuild.Phase.CLEARING
-                && Instalments.halve(step, step.aggregated(FIRST_WAITING), context.windowMillis())) {
-            callOffRebuild(step);
-        }
-    }
-
     private void callOffRebuild(Superstep step) {
         log(step, "The rebuild lacks room and gives way to repairs");
         round.end();
@@ -250,6 +232,11 @@ final class RetractingPass implements Loop {
                 && window > Register.REPAIR_WINDOW.get(finish) + WINDOWS_OF_YOUNG_REPAIR;
         finish.publish(Finish.WORK_AT_STAKE, isAtStake ? 1 : 0);
         Rebuild.publish(finish, window);
+        if (Move.isUnderWay(finish)) {
+            finish.passBeforeInput(window);
+        } else if (Preparation.phase(finish) == Preparation.Phase.READY && Register.REPAIR_WAITS.get(finish) != 0) {
+            finish.passBeforeInput(window + 1);
+        }
         if (RepairPlan.isAllowed(finish) && HeightKeeper.hasWork(ForestPhase.live(finish, window))) {
             finish.wakeAt(window);
         }
@@ -286,8 +273,14 @@ final class RetractingPass implements Loop {
     private boolean shouldHold(Superstep step) {
         boolean fitsWhole = step.headroom().spareSupersteps() >= SUPERSTEPS_PER_REPAIR
                 && (flags.is(Flag.MARKS) || RepairPlan.isDue(step));
-
+        boolean mayTakeEffect = switch (Preparation.phase(step)) {
+            case IDLE -> true;
+            case SEARCHING -> Register.REPAIR_WAITS.get(step) != 0;
+            case READING, MOVING -> false;
+            case READY -> step.isBeforeInput();
+        };
         return context.pass() == 0
+                && mayTakeEffect
                 && RepairPlan.isAllowed(step)
                 && !RebuildPlan.barsLiveForest(step)
                 && (fitsWhole || Register.REPAIR_WAITS.get(step) != 0);
@@ -331,14 +324,18 @@ final class RetractingPass implements Loop {
                 : HeightKeeper.Allowance.NONE;
     }
 
-    /** A flood uses spare time, and stops from a repair's check until that takes effect, unless the repair waits for it. */
+    /** A flood uses spare time, and stops from a repair's check until that takes effect, unless the repair waits for it. Slices need the spare time more. */
     private HeightKeeper.Allowance flood(Superstep step, Repair work, Repair.@Nullable Stage stage) {
         boolean isWanted = stage != null && work.waitsForHeights();
         boolean mustStandStill = stage != null
                 && stage.compareTo(Repair.Stage.CHECK) >= 0
                 && stage.compareTo(Repair.Stage.REJOINING) <= 0;
         return new HeightKeeper.Allowance(
-                isWanted || (!mustStandStill && !flags.is(Flag.IS_BUSY) && Background.hasTime(step)),
+                isWanted
+                        || (!mustStandStill
+                                && !flags.is(Flag.IS_BUSY)
+                                && Background.hasTime(step)
+                                && !Preparation.isUnderWay(step)),
                 isWanted,
                 work.joinedBefore());
     }
@@ -364,7 +361,9 @@ final class RetractingPass implements Loop {
             flags.set(Flag.HAS_BEGUN_LINKS, true);
             links.entry(step);
         }
-        advanceRound(step);
+        if (!Move.isUnderWay(step)) {
+            advanceRound(step);
+        }
     }
 
     /** No stage in which a repair is suspended is followed at once by a change. So it goes on at the entry, though another partition may have lost it. */
@@ -382,8 +381,11 @@ final class RetractingPass implements Loop {
             case null -> {
                 repair.end();
                 release(step, /* inVain= */ false);
+                if (Preparation.isUnderWay(step) && RepairPlan.isDue(step) && Background.hasTime(step)) {
+                    step.voteToContinue();
+                }
             }
-            case INHERITANCE, GIVING_UP -> {
+            case INHERITANCE, KEEPING, GIVING_UP -> {
                 step.voteToContinue();
                 release(step, /* inVain= */ false);
             }

@@ -168,6 +168,11 @@ final class Meter {
             loop.finish(new Counted(finish));
         }
 
+        @Override
+        public void finishLater(LoopContext later, Finish finish) {
+            loop.finishLater(later, new Counted(finish));
+        }
+
         private void run(Superstep step, BiConsumer<Loop, Superstep> call) {
             call.accept(loop, new Counted(step));
             heldBySuperstep

@@ -145,7 +145,7 @@ class RepairProgressTest {
     /** Each window's retractions fit a repair. They pile up behind that of a chain, and together they do not. */
     @ParameterizedTest
     @CsvSource({"true, false", "false, true", "true, true"})
-    void retractionsThatHavePiledUpAreRepairedInPartsWhereARebuildHasNoRoom(boolean byName, boolean bySeen) {
+    void retractionsThatHavePiledUpArePreparedInSlicesWhereARebuildHasNoRoom(boolean byName, boolean bySeen) {
         try (RetractingRun run = pileUp(byName, bySeen)) {
             while (run.hasPending()) {
                 assertThat(run.window()).isLessThan(300);
@@ -163,8 +163,8 @@ class RepairProgressTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 3, 4})
-    void aRebuildTakesOverFromSuchPartsOnceItHasRoom(int windowsWithoutRoom) {
+    @ValueSource(ints = {1, 2, 3})
+    void aRebuildTakesOverFromSuchSlicesOnceItHasRoom(int windowsWithoutRoom) {
         try (RetractingRun run = pileUp(/* byName= */ true, /* bySeen= */ true)) {
             IntStream.range(0, windowsWithoutRoom).forEach(_ -> run.close(1));
             assertThat(run.hasPending()).isTrue();
@@ -176,7 +176,6 @@ class RepairProgressTest {
     }
 
     @Test
-    @KnownBug(fails = "the hub is pending")
     void aHubThatIsTooLargeForOneRepairGoesWhereARebuildHasNoRoom() {
         try (RetractingRun run = new RetractingRun(new Contraction().with(new Effort(16, 600, 1_000)), OPTIONS)) {
             spare(run, 30_000, 1_000);

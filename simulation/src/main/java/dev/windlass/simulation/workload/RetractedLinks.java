@@ -3,6 +3,7 @@ package dev.windlass.simulation.workload;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.windlass.api.CoveringInput;
+import dev.windlass.api.Finish;
 import dev.windlass.api.JobPlan;
 import dev.windlass.api.PublishedWindow;
 import dev.windlass.api.Rows;
@@ -57,6 +58,7 @@ public final class RetractedLinks implements Workload {
     private final List<Link> sent = new ArrayList<>();
     private final Map<RetractionId, Long> windows = new HashMap<>();
     private final Map<RetractionId, Summary> expiries = new LinkedHashMap<>();
+    private final Set<Long> beforeMoves = new HashSet<>();
     private Effort effort = Effort.DEFAULT;
     private BindingModel.Rules rules = BindingModel.Rules.NONE;
     private long serials = 1_000;
@@ -149,6 +151,9 @@ public final class RetractedLinks implements Workload {
         if (isRestricted()) {
             facts.addAll(BindingModel.read(window, listed()));
         }
+        if (window.total(Finish.BEFORE_INPUT) < Long.MAX_VALUE) {
+            beforeMoves.add(window.window());
+        }
         RetractionReader reader = new RetractionReader(window);
         for (List<Retraction> page = reader.through(Long.MAX_VALUE, 40);
                 !page.isEmpty();
@@ -173,6 +178,11 @@ public final class RetractedLinks implements Workload {
     /** Returns how many retractions reads have shown as applied. */
     public int applied() {
         return windows.size();
+    }
+
+    /** Returns how many of the windows that were read have ended with a prepared removal that waited for the next. */
+    public int windowsBeforeMoves() {
+        return beforeMoves.size();
     }
 
     private static AccountId idOf(int number) {

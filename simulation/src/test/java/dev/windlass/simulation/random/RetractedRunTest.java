@@ -28,6 +28,23 @@ class RetractedRunTest {
         assertThat(applied).isGreaterThan(SEEDS);
     }
 
+    /** All but the smallest removals are prepared in slices, or even those. */
+    @Test
+    void preparedRemovalsAreExactUnderRandomFaults() {
+        int waited = LongStream.rangeClosed(2_001, 2_000 + SEEDS / 3)
+                .parallel()
+                .mapToInt(seed -> {
+                    var effort = new Effort(Effort.LEAST_SMALL_RING, seed % 4 < 2 ? 100 : 10_000, 60)
+                            .preparing(seed % 2 == 0 ? 0 : 4, 10_000);
+                    var workload = new RetractedLinks(200, seed % 3 == 0 ? 16_384 : 2, Map.of()).with(effort);
+                    var _ = new RandomRun(new World(seed)).run(workload);
+                    return workload.windowsBeforeMoves();
+                })
+                .sum();
+
+        assertThat(waited).isPositive();
+    }
+
     @Test
     void retractionsAreExactUnderRandomFaults() {
         int applied = LongStream.rangeClosed(1, SEEDS)

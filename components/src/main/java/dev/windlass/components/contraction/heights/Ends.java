@@ -4,20 +4,23 @@ import dev.windlass.api.Channel;
 import dev.windlass.api.KeyedRows;
 import dev.windlass.api.Keys;
 import dev.windlass.api.LoopContext;
+import dev.windlass.api.LoopPhase;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
 import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.Nodes;
+import dev.windlass.components.contraction.store.Staged;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One partition's <em>ends</em>: its accounts that lose a link, because that is removed or because the other account leaves the ring. It
  * decides whether an end is <em>firm</em>, which means that it is in a tree that counts and keeps its link down.
  */
 final class Ends {
-    /** An account, and the other account of a removed link, or the complement of a partition that has many of those. */
+    /** An account, and the other account of a removed link, or the complement of a partition that has many of those. With itself, it has lost none. */
     static final Channel REMOVED = Channel.byAddress("ends-of-removed", 2);
 
     enum State {
@@ -52,6 +55,8 @@ final class Ends {
 
     private final int partition;
     private final Rings rings;
+    private final boolean skipsStaged;
+    private @Nullable Staged staged;
 
     /** By slot. */
     private final KeyedRows ends;
@@ -64,12 +69,19 @@ final class Ends {
 
     private final byte[] slotBytes = new byte[Integer.BYTES];
 
-    Ends(LoopContext context, Rings rings) {
+    /** With {@code skipsStaged}, the {@link Staged} accounts count as leaving. */
+    Ends(LoopContext context, Rings rings, boolean skipsStaged) {
+        this.skipsStaged = skipsStaged;
         partition = context.partition();
         this.rings = rings;
         ends = context.keyedRows("ends", TIMES_PARKED + 1);
         losses = context.keyedRows("lost-links", 2);
         unsettled = context.rows("unsettled-ends", 1);
+    }
+
+    /** Comes first in each call of the loop. */
+    void open(LoopPhase phase) {
+        staged = skipsStaged ? new Staged(phase) : null;
     }
 
     /** Takes removed links, as an own account and the other one. That is negative if the own account is retracted itself. */
@@ -95,7 +107,12 @@ final class Ends {
     void receive(Superstep step) {
         for (Rows batch : step.inbox(REMOVED)) {
             for (int row = 0; row < batch.size(); row++) {
-                noteLoss(step, Keys.addressIndex(batch.get(row, 0)), batch.get(row, 1), IN_DOUBT);
+                int slot = Keys.addressIndex(batch.get(row, 0));
+                if (batch.get(row, 1) == batch.get(row, 0)) {
+                    var _ = add(step, slot);
+                } else {
+                    noteLoss(step, slot, batch.get(row, 1), IN_DOUBT);
+                }
             }
         }
         Heights heights = new Heights(step, partition);
@@ -109,8 +126,12 @@ final class Ends {
         }
     }
 
-    /** Returns an account's row, or {@link KeyedRows#ABSENT} if it is gone. */
+    /** Returns an account's row, or {@link KeyedRows#ABSENT} if it is gone or staged. */
     int add(Superstep step, int slot) {
+        return isStaged(slot) ? KeyedRows.ABSENT : addEvenIfStaged(step, slot);
+    }
+
+    int addEvenIfStaged(Superstep step, int slot) {
         int node = Nodes.of(step.table(Forest.ACCOUNTS), slot);
         if (node == KeyedRows.ABSENT) {
             return KeyedRows.ABSENT;
@@ -185,7 +206,7 @@ final class Ends {
 
     boolean isLeaving(int slot) {
         int end = ends.find(slot);
-        return end != KeyedRows.ABSENT && stateOf(end) == State.LEAVING;
+        return (end != KeyedRows.ABSENT && stateOf(end) == State.LEAVING) || isStaged(slot);
     }
 
     int slotOf(int end) {
@@ -218,6 +239,10 @@ final class Ends {
 
     int losses() {
         return losses.size();
+    }
+
+    private boolean isStaged(int slot) {
+        return staged != null && staged.has(slot);
     }
 
     private void noteLoss(Superstep step, int slot, long other, long certainty) {

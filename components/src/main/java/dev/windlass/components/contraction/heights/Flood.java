@@ -15,10 +15,12 @@ import dev.windlass.components.contraction.store.Binding;
 import dev.windlass.components.contraction.store.ForestPhase;
 import dev.windlass.components.contraction.store.Generation;
 import dev.windlass.components.contraction.store.HeightParts;
+import dev.windlass.components.contraction.store.Staged;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Spreads trees over their rings, a slice in each superstep. An account that enters a tree joins a queue, and in its turn offers the next
@@ -64,6 +66,7 @@ final class Flood {
     private final LoopContext context;
     private final Heights heights;
     private final Offers offers;
+    private final @Nullable Staged staged;
     private final List<Rows> added = List.of(new Rows(WIDTH), new Rows(WIDTH));
 
     interface Offers {
@@ -77,6 +80,7 @@ final class Flood {
         this.context = context;
         this.heights = heights;
         this.offers = offers;
+        staged = phase.isBuilding() ? null : new Staged(phase);
     }
 
     static void declareIn(Dataflow flow) {
@@ -160,7 +164,9 @@ final class Flood {
         if (!isOwn(turns, row)) {
             turns.set(row, 0, account);
             phase.outbox(channel).sendCopy(turns, row);
-        } else if (heights.treeOf(slot) == turns.get(row, TREE) && heights.levelOf(slot) < LAST_LEVEL) {
+        } else if (heights.treeOf(slot) == turns.get(row, TREE)
+                && heights.levelOf(slot) < LAST_LEVEL
+                && !isStaged(slot)) {
             long next = (heights.levelOf(slot) / Heights.GAP + 1) * Heights.GAP;
             turns.set(row, LEVEL, Math.max(turns.get(row, LEVEL), Math.max(FIRST_LEVEL, next)));
             turns.set(row, BEFORE, Math.min(joinedBefore, Binding.of(phase).fullSince(slot)));
@@ -221,6 +227,11 @@ final class Flood {
             Table taken = phase.table(HeightParts.FLOOD_TAKEN);
             taken.set(taken.insert(queue), 1, isDrained ? 0 : count);
         }
+    }
+
+    /** Nothing may come to hang on an account that will leave, since its neighbours may have been made firm already. */
+    private boolean isStaged(int slot) {
+        return staged != null && staged.has(slot);
     }
 
     private boolean isOwn(Rows turns, int row) {

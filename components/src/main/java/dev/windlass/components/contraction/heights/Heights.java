@@ -4,6 +4,7 @@ import dev.windlass.api.Keys;
 import dev.windlass.api.LoopPhase;
 import dev.windlass.api.Table;
 import dev.windlass.components.contraction.store.HeightParts;
+import java.util.stream.IntStream;
 
 /**
  * One partition's table of heights. It is valid for one call of a loop. An account's row has a {@link Tree}, a level in that tree, and the
@@ -53,6 +54,11 @@ public final class Heights {
         new Plantings(phase).dropAll();
         Flood.dropAll(phase);
         HeightKeeper.dropUnsent(phase);
+    }
+
+    /** Takes the heights of accounts that leave their rings. */
+    public static void clear(LoopPhase phase, int partition, IntStream slots) {
+        slots.forEach(new Heights(phase, partition)::clear);
     }
 
     long treeOf(int slot) {

@@ -4,6 +4,7 @@ import dev.windlass.api.Channel;
 import dev.windlass.api.KeyedRows;
 import dev.windlass.api.Keys;
 import dev.windlass.api.LoopContext;
+import dev.windlass.api.Outbox;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
 import dev.windlass.components.contraction.removal.Cut;
@@ -24,7 +25,7 @@ final class Leavers {
     /** An address in a partition that has some of a leaving account's links, the account, and the time from which those concern no neighbour. */
     static final Channel SHARES = Channel.byAddress("shares-of-cut-off", 3);
 
-    /** An account, a neighbour that leaves, and the first sighting of their link. */
+    /** An account, a neighbour that leaves, and the first sighting of their link, with its kind. The account's owner keeps the link. */
     static final Channel NEIGHBOURS = Channel.byAddress("neighbours-of-cut-off", 3);
 
     private static final int FIRST_LIMIT = 32;
@@ -55,7 +56,17 @@ final class Leavers {
     }
 
     void add(Superstep step, int slot, boolean withWholeRing) {
-        int end = ends.add(step, slot);
+        addEnd(ends.add(step, slot), withWholeRing);
+    }
+
+    /** Tells whether the account exists. */
+    boolean addStaged(Superstep step, int slot) {
+        int end = ends.addEvenIfStaged(step, slot);
+        addEnd(end, /* withWholeRing= */ false);
+        return end != KeyedRows.ABSENT;
+    }
+
+    private void addEnd(int end, boolean withWholeRing) {
         if (end != KeyedRows.ABSENT && ends.stateOf(end) != Ends.State.LEAVING) {
             ends.setState(end, Ends.State.LEAVING);
             leaving.add(end, withWholeRing ? 1 : 0);
@@ -72,7 +83,12 @@ final class Leavers {
         for (Rows batch : step.inbox(NEIGHBOURS)) {
             for (int row = 0; row < batch.size(); row++) {
                 int slot = Keys.addressIndex(batch.get(row, 0));
-                if (binding.admits(slot, batch.get(row, 2))) {
+                boolean binds = binding.admits(slot, batch.get(row, 2));
+                // If both accounts leave, both read the link, and one copy will do.
+                if (!binds || !ends.isLeaving(slot) || LinksLeft.isListedFrom(batch.get(row, 0), batch.get(row, 1))) {
+                    links.addCopy(batch, row);
+                }
+                if (binds) {
                     ends.noteLeavingNeighbour(step, slot, batch.get(row, 1));
                 }
             }
@@ -102,8 +118,11 @@ final class Leavers {
         for (int share = 0; share < shares.size(); share++) {
             pages.request(shares.get(share, 1), Pages.FIRST, FIRST_LIMIT, share);
         }
+        long[] read = {links.size()};
         pages.read((share, page) -> {
-            if (links.size() <= most) {
+            if (read[0] <= most) {
+                read[0] +=
+                        IntStream.range(page.from, page.to).filter(page::isLeft).count();
                 keep(step, shares.get(share, 1), shares.get(share, 2), page);
                 if (page.next != Pages.END) {
                     pages.request(shares.get(share, 1), page.next, page.nextLimit(), share);
@@ -132,12 +151,14 @@ final class Leavers {
         for (int entry = page.from; entry < page.to; entry++) {
             if (page.isMark(entry)) {
                 step.outbox(SHARES).send(page.placeOf(entry), account, fullSince);
+            } else if (page.mayBind(entry, Math.min(before, fullSince))) {
+                Outbox neighbour = step.outbox(NEIGHBOURS);
+                neighbour.send(page.neighbourOf(entry), account, page.timeOf(entry));
+                neighbour.appendBytes(
+                        page.entries.bytes(), page.entries.bytesOffset(entry), page.entries.bytesLength(entry));
             } else if (page.isLeft(entry) && page.timeOf(entry) < before) {
                 links.add(account, page.neighbourOf(entry), page.timeOf(entry));
                 links.appendBytesOf(page.entries, entry);
-            }
-            if (page.mayBind(entry, Math.min(before, fullSince))) {
-                step.outbox(NEIGHBOURS).send(page.neighbourOf(entry), account, page.timeOf(entry));
             }
         }
     }

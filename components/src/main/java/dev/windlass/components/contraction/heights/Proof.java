@@ -11,6 +11,7 @@ import dev.windlass.components.contraction.removal.Cut;
 import dev.windlass.components.contraction.removal.LinksLeft;
 import dev.windlass.components.contraction.stages.Variables;
 import dev.windlass.components.contraction.store.ForestPhase;
+import dev.windlass.components.contraction.store.Staged;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -69,8 +70,7 @@ public final class Proof {
 
     private final int partition;
     private final HeightKeeper keeper;
-    private final Cut cut;
-    private final long joinedBefore;
+    private final Scope scope;
     private final Rings rings;
     private final Ends ends;
     private final Searches searches;
@@ -79,27 +79,35 @@ public final class Proof {
     private final Variables<Term> terms;
 
     /**
-     * The state of {@code context} lasts through both stages.
+     * What a proof is about.
      *
      * @param cut the removals that are to show. They must be marked.
+     * @param searched those and any others whose links no way may use
      * @param joinedBefore the start of a window, before which the forest has all stored links
+     * @param isOfStaged whether the {@link Staged} accounts leave by the same removals. The links that it reads are then joined in a later window.
+     */
+    public record Scope(Cut cut, Cut searched, long joinedBefore, boolean isOfStaged) {}
+
+    /**
+     * The state of {@code context} lasts through both stages.
+     *
      * @param links takes the links that the leaving accounts have left, as rows of {@link LinksLeft} with the two accounts in any order
      */
-    public Proof(LoopContext context, HeightKeeper keeper, Reach reach, Cut cut, long joinedBefore, Rows links) {
+    public Proof(LoopContext context, HeightKeeper keeper, Reach reach, Scope scope, Rows links) {
         this.partition = context.partition();
         this.keeper = keeper;
-        this.cut = cut;
-        this.joinedBefore = joinedBefore;
+        this.scope = scope;
         rings = new Rings(context, keeper);
-        ends = new Ends(context, rings);
+        ends = new Ends(context, rings, scope.isOfStaged);
         searches = new Searches(context, reach, keeper, rings, ends);
         probes = new Probes(partition, ends);
-        leavers = new Leavers(context, ends, joinedBefore, links);
+        leavers = new Leavers(context, ends, scope.isOfStaged ? Long.MAX_VALUE : scope.joinedBefore, links);
         terms = new Variables<>(context, "proof-terms");
     }
 
     /** The entry of the first stage. Each removed link is an own account and the other one, which is negative if the own one is retracted. */
     public void beginSearching(Superstep step, Rows removed) {
+        ends.open(step);
         ends.spread(step, removed);
         step.voteToContinue();
     }
@@ -111,17 +119,18 @@ public final class Proof {
 
     /** The entry of the second stage. Roots and links may have changed since the first, so it looks at all of them again. */
     public void beginChecking(Superstep step, long mostLinks) {
+        ends.open(step);
         rings.refresh(step);
         IntStream.range(0, ends.size()).forEach(ends::unsettle);
         leavers.forgetLinks();
-        leavers.readLinks(step, cut, mostLinks);
+        leavers.readLinks(step, scope.cut, mostLinks);
         step.voteToContinue();
     }
 
-    /** It stops reading once it has more than {@code mostLinks} links, and is then {@linkplain #isStuck stuck}. */
+    /** It stops reading once it has more than {@code mostLinks} links, and then {@linkplain #lacksLinks lacks some}. */
     public void checking(Superstep step, long mostLinks) {
         receive(step, /* mayRenew= */ false);
-        leavers.readLinks(step, cut, mostLinks);
+        leavers.readLinks(step, scope.cut, mostLinks);
         advance(step);
         if (keeper.isMoving()) {
             step.voteToContinue();
@@ -133,14 +142,44 @@ public final class Proof {
         leavers.add(step, slot, /* withWholeRing= */ true);
     }
 
+    /** Makes any account an end, though it loses no link. It comes after the entry of a stage, in the same superstep. */
+    public void addEnd(Superstep step, long account) {
+        step.outbox(Ends.REMOVED).send(account, account);
+    }
+
+    /** Makes an own staged account a leaver, so that the second stage reads its links, and tells whether it exists. It comes like {@link #addEnd}. */
+    public boolean addStaged(Superstep step, int slot) {
+        return leavers.addStaged(step, slot);
+    }
+
+    /** Follows the ring of any node from now on, and returns a number for {@link #rootOf}. It comes like {@link #addEnd}. */
+    public int askAbout(Superstep step, long node) {
+        return rings.aboutAny(step, node);
+    }
+
+    /** Returns the address of the root that a ring had when it was last asked for. */
+    public long rootOf(int ring) {
+        return rings.rootOf(ring);
+    }
+
+    /** Returns the address of each anchor to which an end that it has found firm may lead down. Each is in some partition's rows. */
+    public Rows anchors() {
+        return rings.anchors();
+    }
+
     /** Comes with the removals' taking effect. */
     public void takeEffect(LoopPhase phase) {
+        Heights.clear(phase, partition, IntStream.range(0, leavers.size()).map(this::slotOfLeaver));
+        noteWear(phase);
+    }
+
+    /** Tells the trees how many ends they have had. */
+    public void noteWear(LoopPhase phase) {
         Heights heights = new Heights(phase, partition);
-        IntStream.range(0, leavers.size()).forEach(row -> heights.clear(slotOfLeaver(row)));
         KeyedRows wear = new KeyedRows(2);
         for (int end = 0; end < ends.size(); end++) {
             long tree = heights.treeOf(ends.slotOf(end));
-            if (tree != Tree.NONE) {
+            if (tree != Tree.NONE && ends.stateOf(end) != Ends.State.LEAVING) {
                 int row = wear.insert(tree);
                 wear.set(row, 1, wear.get(row, 1) + 1);
             }
@@ -180,7 +219,12 @@ public final class Proof {
 
     /** Tells whether this partition has found that the proof cannot be had within its {@link Reach}. */
     public boolean isStuck() {
-        return searches.isStuck() || leavers.lacksLinks();
+        return searches.isStuck();
+    }
+
+    /** Tells whether this partition has stopped reading links, since they were too many. */
+    public boolean lacksLinks() {
+        return leavers.lacksLinks();
     }
 
     /** Counts the rows that it keeps in the heap, other than links and what its running searches have seen. */
@@ -189,6 +233,7 @@ public final class Proof {
     }
 
     private void receive(Superstep step, boolean mayRenew) {
+        ends.open(step);
         Set<Long> changed = rings.exchange(step, mayRenew);
         for (int end = 0; !changed.isEmpty() && end < ends.size(); end++) {
             if (changed.contains(rings.rootOf(ends.ringOf(end)))) {
@@ -218,7 +263,7 @@ public final class Proof {
             state[0] |= needs;
             return needs == 0;
         });
-        probes.answer(step, searches.advance(step, heights), cut, joinedBefore);
+        probes.answer(step, searches.advance(step, heights), scope.searched, scope.joinedBefore);
         state[0] |= searches.isBusy() || rings.isWaiting() ? IS_SEARCHING : 0;
         state[0] |= searches.isHeldBack() ? IS_HELD_BACK : 0;
         step.contribute(STATE, state[0]);

@@ -57,6 +57,9 @@ final class Rings {
     /** A partition above a root's node, and that root's row before this one plus one. */
     private final KeyedRows askers;
 
+    /** The address of the anchor of each tree that an own root has named as its current one. */
+    private final KeyedRows anchors;
+
     private final Variables<Count> counts;
 
     Rings(LoopContext context, HeightKeeper keeper) {
@@ -65,17 +68,22 @@ final class Rings {
         known = context.keyedRows("rings", IS_ASKED + 1);
         answered = context.keyedRows("answering-roots", 2);
         askers = context.keyedRows("askers-of-roots", 2);
+        anchors = context.keyedRows("named-anchors", 1);
         counts = new Variables<>(context, "ring-counts");
     }
 
     /** Returns the row for the ring of an own node. */
     int about(Superstep step, int node) {
-        long above = Forest.LAYOUT.parent(step.table(Forest.ACCOUNTS), partition, node);
+        return aboutAny(step, Forest.LAYOUT.parent(step.table(Forest.ACCOUNTS), partition, node));
+    }
+
+    /** Returns the row for the ring of the node at an address. */
+    int aboutAny(Superstep step, long node) {
         int next = known.size();
-        if (known.insert(above) == next) {
+        if (known.insert(node) == next) {
             ask(step, next);
         }
-        return known.find(above);
+        return known.find(node);
     }
 
     /** Asks again about all roots. Their old answers can still be read meanwhile. */
@@ -158,6 +166,10 @@ final class Rings {
         return known.size() + answered.size() + askers.size();
     }
 
+    Rows anchors() {
+        return anchors.rows();
+    }
+
     int[] ownRoots() {
         return IntStream.range(0, answered.size())
                 .map(row -> (int) answered.get(row, 0))
@@ -209,7 +221,11 @@ final class Rings {
 
     private void answer(Superstep step, long root, long asker) {
         int node = Keys.addressIndex(root);
-        Trees trees = new Plantings(step).treesOf(node);
+        Plantings plantings = new Plantings(step);
+        Trees trees = plantings.treesOf(node);
+        if (trees.current() != Tree.NONE) {
+            anchors.insert(plantings.anchorOf(node));
+        }
         long size = Forest.size(step.table(Forest.ACCOUNTS), node);
         step.outbox(ANSWERS).send(asker, root, size, trees.current(), trees.previous());
     }

@@ -80,7 +80,7 @@ public record LinksLeft(int partition) {
     }
 
     /** Picks one end of each link at random, since the lower address would leave the first partition twice its share. */
-    private static boolean isListedFrom(long account, long neighbour) {
+    public static boolean isListedFrom(long account, long neighbour) {
         return account == neighbour || (account < neighbour) == (Keys.mix(account + neighbour) < 0);
     }
 }

@@ -1,7 +1,8 @@
 package dev.windlass.components.contraction.split;
 
-import dev.windlass.api.KeyedRows;
 import dev.windlass.api.LoopContext;
+import dev.windlass.api.LoopPhase;
+import dev.windlass.api.RowView;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
 import dev.windlass.components.contraction.store.ForestPhase;
@@ -15,6 +16,8 @@ import java.util.stream.IntStream;
 
 /** The first change that a repair makes. Each leaving account gets a new node, unless it is retracted: then only a link brings it back. */
 final class Departure {
+    private static final int PREFETCH_ROWS = 128;
+
     private final LoopContext context;
     private final Repair repair;
 
@@ -25,8 +28,25 @@ final class Departure {
 
     /** The loop that joins them anew must have its entry next, and takes in the changes of tags. */
     void carryOut(Superstep step) {
+        leave(step, repair.leaving);
         NodeTable accounts = ForestPhase.nodes(step);
-        KeyedRows leaving = repair.leaving;
+        for (int row = 0; row < repair.leaving.size(); row++) {
+            int slot = (int) repair.leaving.get(row, 0);
+            if (!Removed.isRetracted(step, slot, repair.to())) {
+                accounts.enter(slot);
+            }
+        }
+        ForestWriter forest = new ForestWriter(step, context, Long.MIN_VALUE);
+        IntStream.range(0, repair.rings.size())
+                .filter(repair::endsWhole)
+                .forEach(ring -> forest.dissolve((int) repair.rings.get(ring, 0), repair.rings.get(ring, Repair.LOST)));
+        forest.flush();
+        shrinkRings(step);
+    }
+
+    /** Takes the accounts in some rows like those of {@link Repair#leaving} out of their nodes, and sends the changes of tags to the roots. */
+    static void leave(Superstep step, RowView leaving) {
+        NodeTable accounts = ForestPhase.nodes(step);
         int[] fromRingsThatStay = IntStream.range(0, leaving.size())
                 .filter(row -> leaving.get(row, Repair.WHOLE_RING) == 0)
                 .toArray();
@@ -36,26 +56,29 @@ final class Departure {
                         .map(row -> Nodes.of(accounts, (int) leaving.get(row, 0)))
                         .toArray(),
                 index -> leaving.get(fromRingsThatStay[index], Repair.OLD_ROOT));
-
+        int[] slots = IntStream.range(0, leaving.size())
+                .map(row -> (int) leaving.get(row, 0))
+                .toArray();
         for (int row = 0; row < leaving.size(); row++) {
-            int slot = (int) leaving.get(row, 0);
-            accounts.leave(slot, leaving.get(row, Repair.WHOLE_RING) == 0);
-            if (!Removed.isRetracted(step, slot, repair.to())) {
-                accounts.enter(slot);
+            if (row % PREFETCH_ROWS == 0) {
+                accounts.prefetch(slots, row, Math.min(slots.length, row + PREFETCH_ROWS));
             }
+            accounts.leave(slots[row], leaving.get(row, Repair.WHOLE_RING) == 0);
         }
-        ForestWriter forest = new ForestWriter(step, context, Long.MIN_VALUE);
+    }
+
+    /** Gives each ring that goes on its new size and label. */
+    void shrinkRings(LoopPhase phase) {
+        ForestWriter forest = new ForestWriter(phase, context, Long.MIN_VALUE);
         for (int ring = 0; ring < repair.rings.size(); ring++) {
             int root = (int) repair.rings.get(ring, 0);
-            long lost = repair.rings.get(ring, Repair.LOST);
-            if (repair.endsWhole(ring)) {
-                forest.dissolve(root, lost);
-            } else {
-                forest.shrink(root, lost, repair.needsLabel(ring) ? newLabelOf(root) : Repair.labelOf(step, root));
+            if (!repair.endsWhole(ring)) {
+                Rows label = repair.needsLabel(ring) ? newLabelOf(root) : Repair.labelOf(phase, root);
+                forest.shrink(root, repair.rings.get(ring, Repair.LOST), label);
             }
         }
         forest.flush();
-        Register.SHRINKS.add(step, 1);
+        Register.SHRINKS.add(phase, 1);
     }
 
     private Rows newLabelOf(int root) {

@@ -12,9 +12,14 @@ import dev.windlass.components.contraction.store.HeapCosts;
  * windows and small heaps get less than the most.
  *
  * @param smallRing a ring below this size is joined anew as a whole
+ * @param mostAtOnce how many accounts may leave in a repair of the live forest that was not prepared, while a short window waits
+ * @param mostMoved how many accounts one {@link Move} may take while a short window waits. For more, a rebuild is used if it has the room.
  */
-public record Effort(int smallRing, int mostForRepair, int mostForSlice) {
-    public static final Effort DEFAULT = new Effort(16, 1 << 20, 1 << 17);
+public record Effort(int smallRing, int mostForRepair, int mostForSlice, int mostAtOnce, int mostMoved) {
+    /** Reading the links of so many accounts takes under a second, even from the disk. */
+    private static final int READ_AT_ONCE = 8_192;
+
+    public static final Effort DEFAULT = new Effort(16, 1 << 20, 1 << 17, READ_AT_ONCE, 200_000);
 
     /** What a root's children tell of its rank is right for this size, so no ring shrinks below it. */
     public static final int LEAST_SMALL_RING = 8;
@@ -41,12 +46,24 @@ public record Effort(int smallRing, int mostForRepair, int mostForSlice) {
     /** A repair that is given up costs a rebuild, so it may be worth some short windows. */
     private static final int LEAST_REPAIR_MILLIS = 4_000;
 
+    /** A window that is longer than this may wait longer in proportion, since it is still open then. */
+    private static final int SHORT_WINDOW_MILLIS = 8_000;
+
     private static final int FLOOD_SUPERSTEPS_PER_SLICE = 4;
 
     public Effort {
         if (smallRing < LEAST_SMALL_RING) {
             throw new IllegalArgumentException("A small ring has at least " + LEAST_SMALL_RING + " accounts");
         }
+    }
+
+    /** With this, a removal that is too large for one repair goes to a rebuild wherever that has the room. */
+    public Effort(int smallRing, int mostForRepair, int mostForSlice) {
+        this(smallRing, mostForRepair, mostForSlice, READ_AT_ONCE, 0);
+    }
+
+    public Effort preparing(int above, int upTo) {
+        return new Effort(smallRing, mostForRepair, mostForSlice, above, upTo);
     }
 
     /** Returns how many entries a flood of heights may read in one superstep. */
@@ -60,6 +77,28 @@ public record Effort(int smallRing, int mostForRepair, int mostForSlice) {
         long ofRebuild =
                 (long) REBUILD_ENTRIES_PER_ACCOUNT * step.table(Forest.ACCOUNTS).size();
         return within(mostForRepair, lane == Lane.QUICK ? Math.max(byTime, ofRebuild) : byTime, step);
+    }
+
+    /** The repairs of a {@link Preparation} are bounded by the heap alone. */
+    int forPreparation(Superstep step) {
+        return within(mostForRepair, Long.MAX_VALUE, step);
+    }
+
+    long leavingAtOnce(LoopContext context) {
+        return mostAtOnce * shortWindowsIn(context);
+    }
+
+    long forMove(LoopContext context) {
+        return mostMoved * shortWindowsIn(context);
+    }
+
+    /** Returns how many accounts or links a part of a {@link Move} takes. A pass may have up to twice that. */
+    int forPart(Superstep step) {
+        return Math.min(mostForSlice, Math.ceilDiv(fitting(step), 2));
+    }
+
+    private static long shortWindowsIn(LoopContext context) {
+        return Math.max(1, context.windowMillis() / SHORT_WINDOW_MILLIS);
     }
 
     /** A few partitions have the longest searches, and may use heap that the others on their node leave. */

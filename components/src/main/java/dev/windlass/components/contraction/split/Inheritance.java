@@ -10,6 +10,7 @@ import dev.windlass.api.LoopContext;
 import dev.windlass.api.LoopPhase;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
+import dev.windlass.api.Table;
 import dev.windlass.api.TableView;
 import dev.windlass.components.common.AccountLayout;
 import dev.windlass.components.contraction.store.Forest;
@@ -78,6 +79,22 @@ final class Inheritance {
     void keepClaims(LoopPhase phase, ArchiveSpec spec) {
         phase.archive(spec).append(heirs.rows());
         heirs.clear();
+    }
+
+    /** Lets the claims that it has heard compete with those in a table, and forgets them. Only the old roots that have a row there get a heir. */
+    void moveClaimsTo(Table best) {
+        for (int claim = 0; claim < heirs.size(); claim++) {
+            int row = best.find(heirs.get(claim, 0));
+            if (row != KeyedRows.ABSENT && heirs.get(claim, SIZE) > best.get(row, SIZE)) {
+                best.setPair(row, HEIR, heirs.get(claim, HEIR), heirs.get(claim, SIZE));
+            }
+        }
+        heirs.clear();
+    }
+
+    /** Takes some rows of such a table back. */
+    void takeClaims(TableView best, IntStream rows) {
+        rows.forEach(row -> claim(heirs, best.get(row, 0), best.get(row, HEIR), best.get(row, SIZE)));
     }
 
     /** Hands the early heir of an old root that has been attached on to the root above it. */

@@ -10,6 +10,7 @@ import dev.windlass.components.contraction.stages.Variables;
 import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.Nodes;
 import dev.windlass.components.link.AccountId;
+import java.util.function.IntPredicate;
 
 /**
  * Finds the labels that a {@link LabelSearch} has not. Each partition finds the roots of all its accounts, a batch at a time, and names
@@ -85,9 +86,10 @@ final class LabelScan {
     private void beginBatch(Superstep step, TableView accounts) {
         int from = (int) counts.get(Count.NEXT_SLOT);
         int to = Math.min(accounts.size(), from + Math.clamp(Effort.fitting(step), LEAST_BATCH, MOST_BATCH));
+        IntPredicate stays = repair.staying(step);
         for (int slot = from; slot < to; slot++) {
             int node = Nodes.of(accounts, slot);
-            if (node != KeyedRows.ABSENT && repair.leaving.find(slot) == KeyedRows.ABSENT) {
+            if (node != KeyedRows.ABSENT && stays.test(slot)) {
                 long parent = Forest.LAYOUT.parent(accounts, context.partition(), node);
                 if (!Forest.isRoot(accounts, node) || wanted.find(parent) != KeyedRows.ABSENT) {
                     batch.add(~parent, 0, 0, slot);

@@ -2,7 +2,6 @@ package dev.windlass.components.contraction.split;
 
 import dev.windlass.api.Channel;
 import dev.windlass.api.Finish;
-import dev.windlass.api.KeyedRows;
 import dev.windlass.api.Keys;
 import dev.windlass.api.Loop;
 import dev.windlass.api.LoopContext;
@@ -19,6 +18,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.TreeMap;
 import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 
 /**
  * Finds the next label of a large ring whose own leaves. Each partition tries its next few ids in order, and names the first that stays
@@ -76,7 +76,7 @@ final class LabelSearch implements Loop {
             return;
         }
         for (int row = 0; row < wanted.size(); row++) {
-            for (Tried next : idsAfter(AccountId.read(wanted, row, 1), step.table(Forest.ACCOUNTS))) {
+            for (Tried next : idsAfter(AccountId.read(wanted, row, 1), step)) {
                 repair.triedLabels.add(Keys.address(context.partition(), next.slot), 0, 0, wanted.get(row, 2));
             }
         }
@@ -114,14 +114,16 @@ final class LabelSearch implements Loop {
         };
     }
 
-    private List<Tried> idsAfter(AccountId label, TableView accounts) {
+    private List<Tried> idsAfter(AccountId label, Superstep step) {
+        TableView accounts = step.table(Forest.ACCOUNTS);
+        IntPredicate stays = repair.staying(step);
         Comparator<Tried> order = Comparator.comparing(Tried::id);
         PriorityQueue<Tried> smallest = new PriorityQueue<>(order.reversed());
         for (int slot = 0; slot < accounts.size(); slot++) {
             AccountId id = AccountId.read(accounts, slot, 0);
             if ((smallest.size() < IDS_TRIED || id.compareTo(smallest.element().id) < 0)
                     && id.compareTo(label) > 0
-                    && repair.leaving.find(slot) == KeyedRows.ABSENT) {
+                    && stays.test(slot)) {
                 smallest.add(new Tried(id, slot));
                 if (smallest.size() > IDS_TRIED) {
                     smallest.remove();

@@ -4,7 +4,9 @@ import dev.windlass.api.Channel;
 import dev.windlass.api.KeyedRows;
 import dev.windlass.api.Keys;
 import dev.windlass.api.LoopContext;
+import dev.windlass.api.LoopPhase;
 import dev.windlass.api.Outbox;
+import dev.windlass.api.RowView;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
 import dev.windlass.api.TableView;
@@ -18,6 +20,11 @@ import java.util.stream.IntStream;
 final class Losses {
     /** A root's address, the smallest id that leaves one partition, and how many do. */
     static final Channel CHANNEL = Channel.byAddress("losses", 3);
+
+    // The fields of a sum, after its root.
+    private static final int SMALLEST = 1;
+    private static final int COUNT = 2;
+    static final int SUM_WIDTH = 3;
 
     /** A {@link LabelSearch} seldom finds the label of a ring that is smaller than this many small rings in each partition. */
     private static final int SPARSE_RING_PER_PARTITION = 4;
@@ -60,39 +67,55 @@ final class Losses {
     /** The accounts in the repair's list from a row on have not been reported yet. */
     void advance(Superstep step, int reported) {
         if (reported < repair.leaving.size()) {
-            report(step, reported);
+            report(step, sum(step, repair.leaving, reported));
         }
         step.inbox(CHANNEL)
                 .forEach(losses -> IntStream.range(0, losses.size()).forEach(row -> count(step, losses, row)));
         for (int ring = 0; ring < repair.rings.size(); ring++) {
             int next = ended.size();
-            if (repair.endsWhole(ring) && ended.insert(ring) == next) {
+            if (repair.endsWhole(ring) && ended.insert(ring) == next && repair.hasToList(ring)) {
                 wholeRings.begin(step, (int) repair.rings.get(ring, 0), repair.rings.get(ring, Repair.STATE));
             }
         }
         wholeRings.advance(step);
     }
 
-    private void report(Superstep step, int from) {
+    /** Tells roots of some {@linkplain #sum sums}. */
+    static void report(Superstep step, KeyedRows sums) {
         TableView accounts = step.table(Forest.ACCOUNTS);
-        KeyedRows roots = new KeyedRows(3);
-        for (int row = from; row < repair.leaving.size(); row++) {
-            int slot = (int) repair.leaving.get(row, 0);
-            int root = roots.insert(repair.leaving.get(row, Repair.OLD_ROOT));
-            if (roots.get(root, 2) == 0
-                    || AccountId.read(accounts, slot, 0)
-                                    .compareTo(AccountId.read(accounts, (int) roots.get(root, 1), 0))
-                            < 0) {
-                roots.set(root, 1, slot);
-            }
-            roots.set(root, 2, roots.get(root, 2) + 1);
-        }
         Outbox outbox = step.outbox(CHANNEL);
-        for (int root = 0; root < roots.size(); root++) {
-            byte[] text = accounts.copyBytes((int) roots.get(root, 1));
-            outbox.send(roots.get(root, 0), accounts.get((int) roots.get(root, 1), 0), roots.get(root, 2));
+        for (int row = 0; row < sums.size(); row++) {
+            int smallest = (int) sums.get(row, SMALLEST);
+            byte[] text = accounts.copyBytes(smallest);
+            outbox.send(sums.get(row, 0), accounts.get(smallest, 0), sums.get(row, COUNT));
             outbox.appendBytes(text, 0, text.length);
         }
+    }
+
+    /** Adds up leaving accounts from a row on, each given as its slot and its root. A sum is a root, the slot of its smallest id, and their number. */
+    static KeyedRows sum(LoopPhase phase, RowView leaving, int from) {
+        TableView accounts = phase.table(Forest.ACCOUNTS);
+        KeyedRows sums = new KeyedRows(SUM_WIDTH);
+        for (int row = from; row < leaving.size(); row++) {
+            add(sums, accounts, leaving.get(row, Repair.OLD_ROOT), (int) leaving.get(row, 0), 1);
+        }
+        return sums;
+    }
+
+    /** Adds one sum to the one for its root. */
+    static void addTo(KeyedRows sums, LoopPhase phase, Rows more, int row) {
+        add(sums, phase.table(Forest.ACCOUNTS), more.get(row, 0), (int) more.get(row, SMALLEST), more.get(row, COUNT));
+    }
+
+    private static void add(KeyedRows sums, TableView accounts, long root, int smallest, long count) {
+        int row = sums.insert(root);
+        if (sums.get(row, COUNT) == 0
+                || AccountId.read(accounts, smallest, 0)
+                                .compareTo(AccountId.read(accounts, (int) sums.get(row, SMALLEST), 0))
+                        < 0) {
+            sums.set(row, SMALLEST, smallest);
+        }
+        sums.set(row, COUNT, sums.get(row, COUNT) + count);
     }
 
     private void count(Superstep step, Rows losses, int row) {
@@ -110,6 +133,7 @@ final class Losses {
         if (!Forest.isRoot(accounts, root)) {
             rings.set(ring, Repair.SIZE, OUTDATED);
         }
+        rings.set(ring, Repair.REPORTED, rings.get(ring, Repair.REPORTED) + losses.get(row, 2));
         long size = rings.get(ring, Repair.SIZE);
         if (size == OUTDATED || repair.endsWhole(ring)) {
             return;

@@ -207,7 +207,7 @@ public final class Rebuild {
     /** Tells whether it waits for the room to begin in this partition, and may be holding up retractions that a repair could apply. */
     public static boolean isInTheWay(LoopPhase phase) {
         return phase(phase) == Phase.CLEARING
-                && (Register.BUILD_IS_NEEDED.get(phase) == 0 || Register.MAY_TRY_A_PART.get(phase) != 0)
+                && Register.BUILD_IS_NEEDED.get(phase) == 0
                 && Register.LACKS_MEMORY.get(phase) + Register.LACKS_DISK.get(phase) > 0;
     }
 
@@ -218,8 +218,7 @@ public final class Rebuild {
     }
 
     private static void end(LoopPhase phase) {
-        Stream.of(Register.LIVE_IS_STUCK, Register.BUILD_IS_NEEDED, Register.MAY_TRY_A_PART)
-                .forEach(register -> register.set(phase, 0));
+        Stream.of(Register.LIVE_IS_STUCK, Register.BUILD_IS_NEEDED).forEach(register -> register.set(phase, 0));
         enter(phase, Phase.IDLE);
     }
 
@@ -519,8 +518,8 @@ public final class Rebuild {
         suspects.end(phase);
         stored.restart(phase);
         Retractions.apply(phase, cut(phase));
+        Preparation.end(phase);
         Removed.forgetUsed(phase);
-        Instalments.end(phase);
         Register.LIVE.set(phase, 1 - Register.LIVE.get(phase));
         Register.REBUILT_SLOTS.set(phase, phase.table(Forest.ACCOUNTS).size());
         end(phase);

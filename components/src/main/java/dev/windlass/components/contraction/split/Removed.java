@@ -26,6 +26,7 @@ public final class Removed implements RemovalListener {
     static final int OWN = 0;
     static final int OTHER = 1;
     private static final int UNTIL = 2;
+    static final int WIDTH = 3;
 
     /** In place of the other account, for one that is retracted itself. */
     static final long ITSELF = -1;
@@ -35,8 +36,8 @@ public final class Removed implements RemovalListener {
     /** Used notes stay in front of more than this, since the rest has to pass through the heap. */
     private static final int MOST_REWRITTEN = 1 << 15;
 
-    private static final ArchiveSpec QUICK = new ArchiveSpec("removed-by-name", 3);
-    private static final ArchiveSpec SLOW = new ArchiveSpec("removed-by-time", 3);
+    private static final ArchiveSpec QUICK = new ArchiveSpec("removed-by-name", WIDTH);
+    private static final ArchiveSpec SLOW = new ArchiveSpec("removed-by-time", WIDTH);
 
     /** The slot of each account that has ever been retracted, and the first {@code until} of that in each lane, or 0. */
     private static final TableSpec ACCOUNTS = new TableSpec("retracted-accounts", 3).startingEmpty();
@@ -44,7 +45,7 @@ public final class Removed implements RemovalListener {
     private final Rows quick;
     private final Rows slow;
 
-    public Removed(LoopContext context, Effort effort) {
+    public Removed(LoopContext context) {
         quick = context.rows(QUICK.name(), QUICK.width());
         slow = context.rows(SLOW.name(), SLOW.width());
     }
@@ -105,24 +106,20 @@ public final class Removed implements RemovalListener {
     static Rows between(LoopPhase phase, Cut from, Cut to, long limit) {
         Rows found = new Rows(QUICK.width());
         for (Lane lane : Lane.values()) {
-            addBetween(phase, lane, from.until(lane), to.until(lane), limit, found);
+            var _ = addSome(phase, lane, from, to, 0, limit + 1, found);
         }
         return found;
     }
 
-    /** Returns a lane's first {@code until} that removes anything here and has not taken effect, or else {@link Long#MAX_VALUE}. */
-    static long firstUnapplied(LoopPhase phase, Lane lane) {
-        long applied = Retractions.applied(phase).until(lane);
-        long first = unnoted(lane).get(phase) > applied ? unnoted(lane).get(phase) : Long.MAX_VALUE;
-        ArchiveView archive = phase.archive(archiveOf(lane));
-        for (int from = 0; from < archive.size(); from += NOTES_PER_READ) {
-            Rows notes = archive.read(from, Math.min(archive.size(), from + NOTES_PER_READ));
-            first = IntStream.range(0, notes.size())
-                    .mapToLong(row -> notes.get(row, UNTIL))
-                    .filter(until -> until > applied)
-                    .reduce(first, Math::min);
-        }
-        return first;
+    /** Goes through a lane's notes from a row on, and adds what one cut removes beyond another until {@code out} has {@code limit} rows. Returns the next row. */
+    static int addSome(LoopPhase phase, Lane lane, Cut from, Cut to, int firstRow, long limit, Rows out) {
+        return addSome(phase.archive(archiveOf(lane)), from.until(lane), to.until(lane), firstRow, limit, out);
+    }
+
+    /** Tells whether that may find more from a row on. */
+    static boolean hasMore(LoopPhase phase, Lane lane, Cut from, Cut to, int row) {
+        return from.until(lane) < to.until(lane)
+                && row < phase.archive(archiveOf(lane)).size();
     }
 
     /** Tells whether a cut has retracted an account. From then on, that exists only while it has a link. */
@@ -142,16 +139,18 @@ public final class Removed implements RemovalListener {
                 .filter(slot -> isRetracted(phase, slot, cut));
     }
 
-    /** Forgets the notes that no forest needs any more. */
+    /** Forgets the notes that no forest needs any more, unless slices count the rows of their lane. */
     static void forgetUsed(LoopPhase phase) {
         for (Lane lane : Lane.values()) {
             long used = Math.min(
                     Retractions.applied(phase).until(lane),
                     Rebuild.isFollowing(phase) ? Rebuild.cut(phase).until(lane) : Long.MAX_VALUE);
             Archive notes = phase.archive(archiveOf(lane));
-            if (notes.size() > 0 && notes.get(0, UNTIL) <= used) {
+            if (notes.size() > 0
+                    && notes.get(0, UNTIL) <= used
+                    && Preparation.notesSearched(lane).get(phase) == 0) {
                 Rows later = new Rows(QUICK.width());
-                addBetween(phase, lane, used, Long.MAX_VALUE, MOST_REWRITTEN, later);
+                var _ = addSome(notes, used, Long.MAX_VALUE, 0, MOST_REWRITTEN + 1, later);
                 if (later.size() <= MOST_REWRITTEN) {
                     notes.clear();
                     notes.append(later);
@@ -160,16 +159,17 @@ public final class Removed implements RemovalListener {
         }
     }
 
-    private static void addBetween(LoopPhase phase, Lane lane, long after, long through, long limit, Rows out) {
-        ArchiveView archive = phase.archive(archiveOf(lane));
-        for (int from = 0; after < through && from < archive.size() && out.size() <= limit; from += NOTES_PER_READ) {
-            Rows notes = archive.read(from, Math.min(archive.size(), from + NOTES_PER_READ));
-            for (int row = 0; row < notes.size(); row++) {
+    private static int addSome(ArchiveView archive, long after, long through, int firstRow, long limit, Rows out) {
+        int next = firstRow;
+        while (after < through && next < archive.size() && out.size() < limit) {
+            Rows notes = archive.read(next, Math.min(archive.size(), next + NOTES_PER_READ));
+            for (int row = 0; row < notes.size() && out.size() < limit; row++, next++) {
                 if (notes.get(row, UNTIL) > after && notes.get(row, UNTIL) <= through) {
                     out.addCopy(notes, row);
                 }
             }
         }
+        return next;
     }
 
     private Rows unstored(Lane lane) {

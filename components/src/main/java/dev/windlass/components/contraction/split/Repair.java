@@ -12,6 +12,7 @@ import dev.windlass.api.Superstep;
 import dev.windlass.api.TableView;
 import dev.windlass.components.common.AccountLayout;
 import dev.windlass.components.contraction.heights.HeightKeeper;
+import dev.windlass.components.contraction.heights.Proof;
 import dev.windlass.components.contraction.removal.Cut;
 import dev.windlass.components.contraction.removal.Lane;
 import dev.windlass.components.contraction.removal.LinksLeft;
@@ -23,7 +24,11 @@ import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.ForestPhase;
 import dev.windlass.components.contraction.store.Nodes;
 import dev.windlass.components.contraction.store.Register;
+import dev.windlass.components.contraction.store.Staged;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +46,8 @@ import org.jspecify.annotations.Nullable;
  * INHERITANCE   The pieces are stored.                        beside that window's links
  * </pre>
  *
- * <p>Before {@link Stage#REJOINING}, any partition may give the repair up, once it has spent its {@link Effort}.
+ * <p>Before {@link Stage#REJOINING}, any partition may give the repair up, once it has spent its {@link Effort}. In the live
+ * forest, one that is merely too large begins a {@link Preparation}, whose repairs each do a part of this: see {@link Task}.
  */
 public final class Repair {
     private static final Aggregate SPENT = Aggregate.sum("entries-spent");
@@ -67,8 +73,12 @@ public final class Repair {
     private static final long IS_OUTDATED = NEEDS_LABEL << 1;
     private static final long LACKS_ROOM = IS_OUTDATED << 1;
 
+    private static final long HAS_MORE_SLICES = LACKS_ROOM << 1;
+    private static final long MOVES_TOO_MANY = HAS_MORE_SLICES << 1;
+    private static final long CANNOT_REBUILD = MOVES_TOO_MANY << 1;
+
     /** The lowest bit of the signals that a repair does not use. */
-    public static final long NEXT_SIGNAL = LACKS_ROOM << 1;
+    public static final long NEXT_SIGNAL = CANNOT_REBUILD << 1;
 
     /** A search takes two or three for each link of its longest path. */
     private static final int MAX_SUPERSTEPS = 2_500;
@@ -83,6 +93,12 @@ public final class Repair {
 
     /** Two extra rows, with their index. */
     private static final int BYTES_PER_MOVE = 128;
+
+    /** The same, and a row of the {@link Move}'s own. */
+    private static final int BYTES_PER_STAGED = 160;
+
+    /** A slice aims at this part of the entries that it may take, and of those of a rebuild's slice. */
+    private static final int SHARE_OF_SLICE = 4;
 
     /** So many moves in a partition need no spare room, since a budget leaves more slack than that. */
     private static final int FREE_MOVES = 512;
@@ -108,6 +124,29 @@ public final class Repair {
     static final int VALUE = 4;
     static final int STATE = 5;
 
+    /** How many of its accounts have been reported to leave. */
+    static final int REPORTED = 6;
+
+    public enum Task {
+        /** All stages, for all links that its retractions remove. */
+        WHOLE,
+        /** Only the search, for some of those. */
+        SEARCHING,
+        /** Only the check, for some staged accounts, and beside any windows' links. */
+        READING,
+        /** The stages before any change, for what the slices have left. A {@link Move} makes the change. */
+        LAST
+    }
+
+    /** How a repair has ended. */
+    public enum Outcome {
+        /** Its retractions have taken effect, or are on their way there. */
+        DONE,
+        /** A rebuild would serve them better, but another repair may be tried if that turns out to lack room. */
+        REBUILD_PREFERRED,
+        REBUILD_NEEDED
+    }
+
     public enum Stage {
         SEARCH,
         WAITING,
@@ -116,6 +155,8 @@ public final class Repair {
         LABEL_CHOICE,
         REJOINING,
         INHERITANCE,
+        /** It ends a slice, once all partitions are known to have that still. */
+        KEEPING,
         GIVING_UP
     }
 
@@ -127,8 +168,16 @@ public final class Repair {
         TWO_LARGE_PARTS,
         LACK_OF_ROOM,
 
-        TOO_MANY_FAILURES
+        TOO_MANY_FAILURES,
+        TOO_MANY_RINGS,
+        LINKS_NOT_NOTED
     }
+
+    private static final Set<Obstacle> OF_SIZE =
+            EnumSet.of(Obstacle.TOO_MANY_LINKS, Obstacle.TOO_MANY_ENTRIES, Obstacle.TOO_MUCH_WORK);
+    private static final Set<Obstacle> PASSING = EnumSet.of(Obstacle.LACK_OF_ROOM, Obstacle.TOO_MANY_FAILURES);
+    private static final List<Task> TASKS = List.of(Task.values());
+    private static final List<Outcome> OUTCOMES = List.of(Outcome.values());
 
     private enum Term {
         FROM_QUICK,
@@ -146,7 +195,13 @@ public final class Repair {
         IS_OUTDATED,
         CHECKED_WINDOW,
         LACKING_MEMORY,
-        LACKING_DISK
+        LACKING_DISK,
+        TASK,
+        /** No way may use a link that the slow lane removes up to this. */
+        SEARCHED_SLOW,
+        /** Those that the end of a slice has raised. */
+        SIGNALS,
+        OUTCOME
     }
 
     final Effort effort;
@@ -181,7 +236,7 @@ public final class Repair {
 
         log = new RepairLog(context, this);
         leaving = context.keyedRows("leaving", WHOLE_RING + 1);
-        rings = context.keyedRows("losing-rings", STATE + 1);
+        rings = context.keyedRows("losing-rings", REPORTED + 1);
         triedLabels = context.rows("tried-labels", LabelSearch.WANTED_ROOT + 1);
         untriedLabels = context.rows("untried-labels", LabelSearch.WANTED.width());
         newLabels = context.rows("new-labels", 2);
@@ -196,14 +251,20 @@ public final class Repair {
     }
 
     /** Prepares to take a forest from one cut to a later one. */
-    public Stage begin(Superstep step, Cut from, Cut to) {
+    public Stage begin(Superstep step, Task task, Cut from, Cut to) {
+        terms.set(Term.TASK, TASKS.indexOf(task));
+        terms.set(
+                Term.SEARCHED_SLOW,
+                Math.max(to.slow(), isLive ? Preparation.cut(step).slow() : 0));
         terms.set(Term.FROM_QUICK, from.quick());
         terms.set(Term.FROM_SLOW, from.slow());
         terms.set(Term.TO_QUICK, to.quick());
         terms.set(Term.TO_SLOW, to.slow());
         terms.set(
                 Term.ENTRIES_ALLOWED,
-                effort.forRepair(step, context, from.slow() == to.slow() ? Lane.QUICK : Lane.SLOW));
+                task == Task.WHOLE
+                        ? effort.forRepair(step, context, from.slow() == to.slow() ? Lane.QUICK : Lane.SLOW)
+                        : effort.forPreparation(step));
         terms.set(
                 Term.SUPERSTEPS_LEFT,
                 Math.clamp(context.windowMillis() / MILLIS_PER_SUPERSTEP, LEAST_SUPERSTEPS, MAX_SUPERSTEPS));
@@ -212,7 +273,7 @@ public final class Repair {
         if (losses().get(step) >= MOST_LOSSES && (!isLive || Rebuild.wouldFit(step))) {
             giveUp(Obstacle.TOO_MANY_FAILURES);
         }
-        return Stage.SEARCH;
+        return task == Task.READING ? Stage.CHECK : Stage.SEARCH;
     }
 
     /**
@@ -224,7 +285,7 @@ public final class Repair {
         Stage next = choose(ended, signals, forest, standsStill);
         if (next == null) {
             losses().set(forest, 0);
-            log.end(forest, isLive ? "A repair" : "A repair of the second forest", window);
+            log.end(forest, subject(), window);
         }
         return next;
     }
@@ -238,10 +299,11 @@ public final class Repair {
             return Stage.GIVING_UP;
         }
         return switch (ended) {
-            case SEARCH, WAITING -> checkIf(standsStill);
-            case CHECK -> afterCheck(signals, forest, standsStill);
+            case SEARCH -> afterSearch(standsStill);
+            case WAITING -> checkIf(standsStill);
+            case CHECK -> task() == Task.READING ? Stage.KEEPING : afterCheck(signals, forest, standsStill);
             case LABEL_SEARCH -> Stage.LABEL_CHOICE;
-            case LABEL_CHOICE -> Stage.REJOINING;
+            case LABEL_CHOICE -> change(forest);
             case REJOINING -> {
                 forest.endEra();
                 takeEffect(forest);
@@ -251,7 +313,14 @@ public final class Repair {
                 inheritance.end(forest, root -> Forest.state(ForestPhase.nodes(forest), root) != Nodes.DEAD);
                 yield null;
             }
-            case GIVING_UP -> null;
+            case KEEPING -> {
+                end(keepSlice(forest, signals));
+                yield null;
+            }
+            case GIVING_UP -> {
+                end(recover(forest));
+                yield null;
+            }
         };
     }
 
@@ -260,6 +329,7 @@ public final class Repair {
         Loop loop = switch (stage) {
             case SEARCH -> survey().searching();
             case WAITING, GIVING_UP -> (LocalStage) _ -> {};
+            case KEEPING -> (LocalStage) this::weighMove;
             case CHECK -> survey().checking();
             case LABEL_SEARCH -> new LabelSearch(own, this);
             case LABEL_CHOICE -> LabelSearch.choice(own, this);
@@ -276,6 +346,7 @@ public final class Repair {
 
     public long signals() {
         return (terms.is(Term.IS_GIVEN_UP) ? Stages.ABANDON : 0)
+                | terms.get(Term.SIGNALS)
                 | (lacksRoom() ? LACKS_ROOM : 0)
                 | (terms.is(Term.IS_OUTDATED) ? IS_OUTDATED : 0)
                 | (leaving.size() == 0 ? 0 : HAS_LEAVERS)
@@ -300,6 +371,15 @@ public final class Repair {
         return links;
     }
 
+    public Task task() {
+        return TASKS.get((int) terms.get(Term.TASK));
+    }
+
+    /** It is known after the last stage. */
+    public Outcome outcome() {
+        return OUTCOMES.get((int) terms.get(Term.OUTCOME));
+    }
+
     public Cut from() {
         return new Cut(terms.get(Term.FROM_QUICK), terms.get(Term.FROM_SLOW));
     }
@@ -311,6 +391,21 @@ public final class Repair {
     /** Returns the time from which stored links may still be on their way into the forest. The second one is given none while it is repaired. */
     public long joinedBefore() {
         return isLive ? startOfWindow() : beganAt();
+    }
+
+    public Proof.Scope scope() {
+        return new Proof.Scope(
+                to(), new Cut(to().quick(), terms.get(Term.SEARCHED_SLOW)), joinedBefore(), task() != Task.WHOLE);
+    }
+
+    /** Returns how many accounts may leave from this partition, apart from the bound on the entries. */
+    long mostLeaving() {
+        return isLive && task() == Task.WHOLE ? effort.leavingAtOnce(context) : Integer.MAX_VALUE;
+    }
+
+    /** Returns how many entries a slice should take in the busiest partition. */
+    long entriesOfSlice() {
+        return Math.ceilDiv(Math.min(entriesAllowed(), effort.mostForSlice()), SHARE_OF_SLICE);
     }
 
     private long startOfWindow() {
@@ -381,7 +476,8 @@ public final class Repair {
 
     /** Keeps the stage from ending until there is room, or for a while if a rebuild has enough. The second forest cannot wait, since it gets no links meanwhile. */
     void requireRoom(Superstep step) {
-        long bytes = (long) Math.max(0, leaving.size() - FREE_MOVES) * BYTES_PER_MOVE;
+        long moves = leaving.size() + (task() == Task.WHOLE ? 0L : new Staged(step).size());
+        long bytes = Math.max(0, moves - FREE_MOVES) * (task() == Task.WHOLE ? BYTES_PER_MOVE : BYTES_PER_STAGED);
         terms.set(Term.LACKING_MEMORY, Math.max(0, bytes - step.headroom().memoryBytes()));
         terms.set(Term.LACKING_DISK, Math.max(0, bytes - step.headroom().diskBytes()));
         boolean hasLasted =
@@ -393,7 +489,11 @@ public final class Repair {
         }
     }
 
-    void addLeaving(int slot, long root, boolean wholeRing) {
+    /** A staged account that is listed already is in the sums of the slices. */
+    void addLeaving(LoopPhase phase, int slot, long root, boolean wholeRing) {
+        if (task() == Task.LAST && new Staged(phase).isListed(slot)) {
+            return;
+        }
         int next = leaving.size();
         int row = leaving.insert(slot);
         if (row == next || wholeRing) {
@@ -401,6 +501,17 @@ public final class Repair {
             leaving.set(row, WHOLE_RING, wholeRing ? 1 : 0);
         }
         spend(leaving.size() - next);
+    }
+
+    /** Returns a test of whether an own account stays in its ring. */
+    IntPredicate staying(LoopPhase phase) {
+        Staged staged = new Staged(phase);
+        return slot -> leaving.find(slot) == KeyedRows.ABSENT && (task() == Task.WHOLE || !staged.has(slot));
+    }
+
+    /** Tells whether the members of a ring that ends have to be gone through. A {@link Move} has no need of that if it knows them all. */
+    boolean hasToList(int ring) {
+        return task() == Task.WHOLE || rings.get(ring, REPORTED) < rings.get(ring, SIZE);
     }
 
     boolean endsWhole(int ring) {
@@ -416,6 +527,11 @@ public final class Repair {
         Rows label = new Rows(1, 1);
         Forest.LAYOUT.addLabel(phase.table(Forest.ACCOUNTS), phase.table(AccountLayout.LABEL_TEXTS), root, label);
         return label;
+    }
+
+    /** Says whether this partition has more for further slices of the same phase. */
+    void noteMoreSlices(boolean hasMore) {
+        terms.set(Term.SIGNALS, (terms.get(Term.SIGNALS) & ~HAS_MORE_SLICES) | (hasMore ? HAS_MORE_SLICES : 0));
     }
 
     /** Has the check run again, since a root is not what the leavers took it for. */
@@ -440,19 +556,103 @@ public final class Repair {
         return Stage.CHECK;
     }
 
+    /** The last repair first checks beside the windows, which finds what else has to be staged. */
+    private Stage afterSearch(boolean standsStill) {
+        if (task() == Task.SEARCHING) {
+            return Stage.KEEPING;
+        }
+        return task() == Task.LAST && !standsStill ? Stage.CHECK : checkIf(standsStill);
+    }
+
     private @Nullable Stage afterCheck(long signals, ForestPhase forest, boolean standsStill) {
+        if ((signals & HAS_MORE_SLICES) != 0 && terms.get(Term.CHECKED_WINDOW) == 0) {
+            return Stage.KEEPING;
+        }
         if ((signals & IS_OUTDATED) != 0 || !standsStill || (isLive && terms.get(Term.CHECKED_WINDOW) != window)) {
             return checkIf(standsStill);
         }
-        if ((signals & HAS_LEAVERS) == 0) {
+        if ((signals & HAS_LEAVERS) == 0 && task() == Task.WHOLE) {
             takeEffect(forest);
             return null;
         }
 
-        return (signals & NEEDS_LABEL) == 0 ? Stage.REJOINING : Stage.LABEL_SEARCH;
+        return (signals & NEEDS_LABEL) == 0 ? change(forest) : Stage.LABEL_SEARCH;
+    }
+
+    private @Nullable Stage change(ForestPhase forest) {
+        if (task() == Task.WHOLE) {
+            return Stage.REJOINING;
+        }
+        Move.begin(forest, context, this, survey().slice().attachedRoots());
+        return null;
+    }
+
+    private void weighMove(Superstep step) {
+        raise(new Staged(step).size() > effort.forMove(context) ? MOVES_TOO_MANY : 0);
+        raise(Rebuild.wouldFit(step) ? 0 : CANNOT_REBUILD);
+    }
+
+    private Outcome keepSlice(ForestPhase forest, long signals) {
+        Slice slice = survey().slice();
+        boolean hasMore = (signals & HAS_MORE_SLICES) != 0;
+        long mostSpent = forest.aggregated(RepairLog.MOST_SPENT);
+        if ((signals & (MOVES_TOO_MANY | CANNOT_REBUILD)) == MOVES_TOO_MANY) {
+            return Outcome.REBUILD_PREFERRED;
+        }
+        slice.keepFindings(forest);
+        switch (task()) {
+            case SEARCHING -> slice.endSearching(forest, hasMore, mostSpent);
+            case READING -> slice.endReading(forest, hasMore, mostSpent);
+            case LAST -> {
+                return Preparation.readMore(forest) ? Outcome.DONE : Outcome.REBUILD_NEEDED;
+            }
+            case WHOLE -> throw new IllegalStateException("A whole repair has no slice to keep");
+        }
+        return Outcome.DONE;
+    }
+
+    /** Decides what follows a repair that is given up. If it was only too large, what it has found is kept, and the next takes less. */
+    private Outcome recover(ForestPhase forest) {
+        Set<Obstacle> met = RepairLog.obstaclesIn(forest);
+        if (!isLive || !OF_SIZE.containsAll(met)) {
+            return PASSING.containsAll(met) ? Outcome.REBUILD_PREFERRED : Outcome.REBUILD_NEEDED;
+        }
+        Slice slice = survey().slice();
+        slice.keepFindings(forest);
+        boolean goesOn = switch (task()) {
+            case WHOLE -> {
+                Preparation.takeOn(forest, to(), window);
+                yield true;
+            }
+            case SEARCHING, READING -> slice.shrink(forest);
+            case LAST -> Preparation.readMore(forest);
+        };
+        return goesOn ? Outcome.DONE : Outcome.REBUILD_NEEDED;
+    }
+
+    private void end(Outcome outcome) {
+        terms.set(Term.OUTCOME, OUTCOMES.indexOf(outcome));
+    }
+
+    private void raise(long signals) {
+        terms.set(Term.SIGNALS, terms.get(Term.SIGNALS) | signals);
+    }
+
+    private String subject() {
+        return switch (task()) {
+            case WHOLE -> (isLive ? "A repair" : "A repair of the second forest") + " for " + size() + " removed links";
+            case SEARCHING -> "A slice that searches from " + size() + " removed links";
+            case READING -> "A slice that reads links";
+            case LAST -> "The last repair of a prepared removal";
+        };
     }
 
     private void takeEffect(ForestPhase forest) {
+        if (isLive && Preparation.isUnderWay(forest)) {
+            // Its leavers lose the heights by which earlier slices have found them firm.
+            survey().slice().keepFindings(forest);
+            Preparation.noteOvertaken(forest, window);
+        }
         survey().takeEffect(forest);
         if (isLive) {
             Retractions.apply(forest, to());

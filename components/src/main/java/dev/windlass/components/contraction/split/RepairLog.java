@@ -4,10 +4,13 @@ import dev.windlass.api.Aggregate;
 import dev.windlass.api.Finish;
 import dev.windlass.api.Loop;
 import dev.windlass.api.LoopContext;
+import dev.windlass.api.LoopPhase;
 import dev.windlass.api.Superstep;
 import dev.windlass.components.contraction.stages.Variables;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.Locale;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /** Has the first partition log what a repair has cost, and why if it was given up. */
@@ -42,7 +45,14 @@ final class RepairLog {
     }
 
     void note(Repair.Obstacle obstacle) {
-        figures.set(Figure.OBSTACLES, bitOf(obstacle));
+        figures.set(Figure.OBSTACLES, figures.get(Figure.OBSTACLES) | bitOf(obstacle));
+    }
+
+    /** Returns those that any partition had met by the last superstep. */
+    static Set<Repair.Obstacle> obstaclesIn(LoopPhase phase) {
+        Set<Repair.Obstacle> met = EnumSet.allOf(Repair.Obstacle.class);
+        met.removeIf(obstacle -> (phase.aggregated(OBSTACLES) & bitOf(obstacle)) == 0);
+        return met;
     }
 
     Loop counting(Repair.Stage stage, Loop loop) {
@@ -70,28 +80,29 @@ final class RepairLog {
         if (!isKeptHere()) {
             return;
         }
-        String obstacles = Arrays.stream(Repair.Obstacle.values())
-                .filter(obstacle -> (step.aggregated(OBSTACLES) & bitOf(obstacle)) != 0)
-                .map(RepairLog::inWords)
-                .collect(Collectors.joining(" and "));
+        String obstacles = obstaclesIn(step).stream().map(RepairLog::inWords).collect(Collectors.joining(" and "));
         String stages = Arrays.stream(Repair.Stage.values())
                 .filter(supersteps::is)
                 .map(stage -> inWords(stage) + " " + supersteps.get(stage))
                 .collect(Collectors.joining(", "));
         step.log(String.format(
                 Locale.ROOT,
-                "%s for %d removed links %s, after %d ms, in windows %d to %d. Its supersteps: %s. The busiest partition kept %d entries, and this one %d.",
+                "%s %s, after %d ms, in windows %d to %d. Its supersteps: %s. The busiest partition kept %d entries, and this one %d.",
                 subject,
-                repair.size(),
-                obstacles.isEmpty()
-                        ? "has moved " + step.aggregated(LEAVING) + " accounts"
-                        : "is given up for " + obstacles,
+                obstacles.isEmpty() ? result(step) : "is given up for " + obstacles,
                 step.clockMillis() - figures.get(Figure.BEGAN_AT),
                 context.window(),
                 window,
                 stages,
                 step.aggregated(MOST_SPENT),
                 repair.entriesSpent()));
+    }
+
+    private String result(Superstep step) {
+        return switch (repair.task()) {
+            case WHOLE -> "has moved " + step.aggregated(LEAVING) + " accounts";
+            case SEARCHING, READING, LAST -> "has ended";
+        };
     }
 
     private void count(Superstep step, Repair.Stage stage) {

@@ -25,6 +25,9 @@ final class Survey {
 
     private static final int ROWS_PER_ENTRY = 2;
 
+    /** A repair takes one note for so many accounts that may leave in it. With more, it would probably be given up half way. */
+    private static final int LEAVERS_PER_NOTE = 2;
+
     private enum Count {
         ENTRIES,
         /** The proof's leavers that are in the repair's list. */
@@ -33,6 +36,7 @@ final class Survey {
 
     private final Repair repair;
     private final Proof proof;
+    private final Slice slice;
     private final Losses losses;
     private final Variables<Count> counts;
 
@@ -41,7 +45,8 @@ final class Survey {
         int held = Math.toIntExact(Math.ceilDiv(repair.entriesAllowed(), SHARE_OF_SEARCHES));
         int mostVisits = Math.min(MOST_VISITS, held);
         Reach reach = new Reach(repair.effort.smallRing(), Math.min(FIRST_VISITS, mostVisits / 4), mostVisits, held);
-        proof = new Proof(context, keeper, reach, repair.to(), repair.joinedBefore(), repair.links());
+        proof = new Proof(context, keeper, reach, repair.scope(), repair.links());
+        slice = new Slice(context, repair, proof);
         losses = new Losses(context, repair);
         counts = new Variables<>(context, "height-survey");
     }
@@ -51,7 +56,9 @@ final class Survey {
     }
 
     Loop checking() {
-        return stage(this::beginChecking, this::check);
+        return repair.task() == Repair.Task.READING
+                ? stage(this::beginReading, this::read)
+                : stage(this::beginChecking, this::check);
     }
 
     /** Returns the nodes of the own roots whose rings have lost a link. */
@@ -63,23 +70,40 @@ final class Survey {
         return proof.isWaiting();
     }
 
+    Slice slice() {
+        return slice;
+    }
+
     void takeEffect(LoopPhase phase) {
         proof.takeEffect(phase);
     }
 
     private void beginSearching(Superstep step) {
-        if (!Removed.hasAllLinks(step, repair.from(), repair.to())) {
-            repair.giveUp(Repair.Obstacle.TOO_MANY_LINKS);
-            return;
-        }
-        long most = repair.entriesLeft() / Effort.ENTRIES_PER_REMOVED_LINK;
-        Rows notes = Removed.between(step, repair.from(), repair.to(), most);
-        if (notes.size() > most) {
-            repair.giveUp(Repair.Obstacle.TOO_MANY_LINKS);
-            return;
-        }
+        Rows notes = switch (repair.task()) {
+            case WHOLE -> allNotes(step);
+            case SEARCHING -> slice.nextNotes(step);
+            case READING, LAST -> new Rows(Removed.WIDTH);
+        };
         step.contribute(NOTES, notes.size());
         proof.beginSearching(step, notes);
+        if (repair.task() == Repair.Task.LAST) {
+            slice.beginLast(step);
+        }
+    }
+
+    /** Returns none if it gives the repair up. */
+    private Rows allNotes(Superstep step) {
+        long most = Math.min(
+                repair.entriesLeft() / Effort.ENTRIES_PER_REMOVED_LINK, repair.mostLeaving() / LEAVERS_PER_NOTE);
+        Rows notes = Removed.between(step, repair.from(), repair.to(), most);
+        if (!Removed.hasAllLinks(step, repair.from(), repair.to())) {
+            repair.giveUp(Repair.Obstacle.LINKS_NOT_NOTED);
+            notes.clear();
+        } else if (notes.size() > most) {
+            repair.giveUp(Repair.Obstacle.TOO_MANY_LINKS);
+            notes.clear();
+        }
+        return notes;
     }
 
     private void search(Superstep step) {
@@ -91,11 +115,27 @@ final class Survey {
         account(step);
     }
 
+    private void beginReading(Superstep step) {
+        proof.beginChecking(step, mostLinks());
+        slice.readNext(step);
+    }
+
+    private void read(Superstep step) {
+        proof.checking(step, mostLinks());
+        slice.noteLeftToRead(step);
+        repair.requireRoom(step);
+        account(step);
+    }
+
     /** It counts the leavers by the roots that they had. If any has changed since, the stage is run again. */
     private void beginChecking(Superstep step) {
         losses.startAgain();
         counts.set(Count.LEAVERS_LISTED, 0);
         proof.beginChecking(step, mostLinks());
+        if (repair.task() == Repair.Task.LAST) {
+            slice.readRest(step);
+            Losses.report(step, slice.presentSums(step));
+        }
         countLeavers(step);
     }
 
@@ -112,7 +152,7 @@ final class Survey {
         int reported = repair.leaving.size();
         int listed = (int) counts.get(Count.LEAVERS_LISTED);
         for (; listed < proof.leavers() && proof.rootOfLeaver(listed) >= 0; listed++) {
-            repair.addLeaving(proof.slotOfLeaver(listed), proof.rootOfLeaver(listed), /* wholeRing= */ false);
+            repair.addLeaving(step, proof.slotOfLeaver(listed), proof.rootOfLeaver(listed), /* wholeRing= */ false);
         }
         counts.set(Count.LEAVERS_LISTED, listed);
         int beforeWholeRings = repair.leaving.size();
@@ -120,6 +160,9 @@ final class Survey {
         for (int row = beforeWholeRings; row < repair.leaving.size(); row++) {
             proof.addWithWholeRing(step, (int) repair.leaving.get(row, 0));
             step.voteToContinue();
+        }
+        if (repair.task() == Repair.Task.LAST) {
+            slice.noteLeftToStage();
         }
         account(step);
     }
@@ -132,6 +175,9 @@ final class Survey {
         long entries = proof.rows() / ROWS_PER_ENTRY + Effort.entriesOf(repair.links());
         repair.spend(entries - counts.get(Count.ENTRIES));
         counts.set(Count.ENTRIES, entries);
+        if (proof.lacksLinks() || proof.leavers() > repair.mostLeaving()) {
+            repair.giveUp(Repair.Obstacle.TOO_MANY_ENTRIES);
+        }
         if (proof.isStuck()) {
             repair.giveUp(Repair.Obstacle.TWO_LARGE_PARTS);
         }

@@ -50,7 +50,7 @@ final class WholeRings {
     private void leave(Superstep step, int node, long state, long root) {
         TableView accounts = step.table(Forest.ACCOUNTS);
         if (!Nodes.isEmpty(accounts, node)) {
-            repair.addLeaving(Nodes.slotOf(accounts, node), root, /* wholeRing= */ true);
+            repair.addLeaving(step, Nodes.slotOf(accounts, node), root, /* wholeRing= */ true);
         }
         ArchiveView groups = step.archive(MergeLog.GROUPS);
         for (int group = Forest.reference(state);

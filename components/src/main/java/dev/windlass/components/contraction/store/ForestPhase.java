@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Shows a loop one {@link Generation}, with its accounts as {@link Nodes}, and tells a {@link ForestWriter} in which {@link Era} it writes. */
@@ -43,7 +44,12 @@ public final class ForestPhase extends ForwardingPhase {
 
     /** Returns the live forest, for a repair before those. */
     public static ForestPhase repairing(LoopPhase phase, long window) {
-        return new ForestPhase(phase, liveIn(phase), new Era(window, 1));
+        return repairing(phase, window, 1);
+    }
+
+    /** Returns the same for a repair that joins its links in several rounds, which count from 1. */
+    public static ForestPhase repairing(LoopPhase phase, long window, int round) {
+        return new ForestPhase(phase, liveIn(phase), new Era(window, round));
     }
 
     /** Returns the forest that is being built. */
@@ -89,14 +95,27 @@ public final class ForestPhase extends ForwardingPhase {
             Register.BUILD_ROUND.add(this, 1);
             return;
         }
+        showRepaired(IntStream.range(0, listingsInWindow()));
+    }
+
+    /** Returns how many entries this window has added to the {@link SizeIndex}. */
+    public int listingsInWindow() {
+        return archive(SizeIndex.ENTRIES).size()
+                - archiveBefore(SizeIndex.ENTRIES).size();
+    }
+
+    /** Does a part of {@link #endEra} in the live forest: for the roots of some of those entries, by their numbers within the window. */
+    public void showRepaired(IntStream listings) {
         Table repaired = repairedRoots();
         repaired.setPair(repaired.insert(FIRST_HOOK), 1, Joins.next(this), nodes.extraRows());
         ArchiveView entries = archive(SizeIndex.ENTRIES);
-        for (int entry = archiveBefore(SizeIndex.ENTRIES).size(); entry < entries.size(); entry++) {
-            int root = SizeIndex.rootOf(entries, entry);
-            repaired.setPair(
-                    repaired.insert(root), Forest.VALUE, nodes.get(root, Forest.VALUE), nodes.get(root, Forest.STATE));
-        }
+        int first = archiveBefore(SizeIndex.ENTRIES).size();
+        listings.map(listing -> SizeIndex.rootOf(entries, first + listing))
+                .forEach(root -> repaired.setPair(
+                        repaired.insert(root),
+                        Forest.VALUE,
+                        nodes.get(root, Forest.VALUE),
+                        nodes.get(root, Forest.STATE)));
     }
 
     @Override

@@ -83,9 +83,8 @@ public enum Register {
 
     /** 1 if this partition knows that no repair can take the place of the rebuild. */
     BUILD_IS_NEEDED,
-    /** 1 if this partition knows that no smaller part of the last repair that was given up has been looked for. */
+    /** The next five are no longer used. Releases up to 0.6.0 may have set them. */
     MAY_TRY_A_PART,
-    /** For each lane, the last {@code until} that its next repair may take in, or 0 for any, and about how much time that spans. */
     PART_END_QUICK,
     PART_END_SLOW,
     PART_SPAN_QUICK,
@@ -97,7 +96,32 @@ public enum Register {
     /** The number of an {@link Era} that all hooks which it has gone through are before. */
     HOOKS_FILED_BEFORE,
     /** The window in which the second forest began to be given the links that come. */
-    FOLLOWS_FROM;
+    FOLLOWS_FROM,
+
+    /** How far a removal that is too large for one repair has been prepared, or 0 if there is none. */
+    PREPARATION_PHASE,
+    /** With the next, its retractions. */
+    PREPARED_QUICK,
+    PREPARED_SLOW,
+    /** For each lane, how many of this partition's notes of removed links its slices have gone through. */
+    NOTES_SEARCHED_QUICK,
+    NOTES_SEARCHED_SLOW,
+    /** How many notes or accounts its next slice takes, or 0 for the first of a phase. */
+    SLICE_SIZE,
+    /** The window from which retractions by name may overtake it, and how many slices it has had since they last did. */
+    OVERTAKING_FROM,
+    SLICES_SINCE_OVERTAKEN,
+    /** How many last repairs have sent it back to reading. */
+    LAST_REPAIRS,
+    /** This partition's {@link Staged} accounts, and how many places of their queue are done. */
+    STAGED,
+    STAGED_READ,
+    /** The step of its move, this partition's place in that, and the round in which links are joined next. */
+    MOVE_STEP,
+    MOVE_CURSOR,
+    MOVE_ROUND,
+    /** This partition's first extra row that holds the new node of an account which that has moved. */
+    FIRST_MOVED_ROW;
 
     /** A register's number, which is also its slot, and its value. */
     static final TableSpec TABLE = new TableSpec("forest-registers", 2).startingEmpty();

@@ -1,0 +1,391 @@
+package dev.windlass.components.contraction.split;
+
+import dev.windlass.api.ArchiveView;
+import dev.windlass.api.Channel;
+import dev.windlass.api.Dataflow;
+import dev.windlass.api.Finish;
+import dev.windlass.api.KeyedRows;
+import dev.windlass.api.Keys;
+import dev.windlass.api.Loop;
+import dev.windlass.api.LoopContext;
+import dev.windlass.api.LoopPhase;
+import dev.windlass.api.Rows;
+import dev.windlass.api.Superstep;
+import dev.windlass.api.Table;
+import dev.windlass.components.contraction.heights.Heights;
+import dev.windlass.components.contraction.removal.Cut;
+import dev.windlass.components.contraction.removal.LinksLeft;
+import dev.windlass.components.contraction.removal.Retractions;
+import dev.windlass.components.contraction.stages.LocalStage;
+import dev.windlass.components.contraction.stages.Stages;
+import dev.windlass.components.contraction.stages.Variables;
+import dev.windlass.components.contraction.store.Forest;
+import dev.windlass.components.contraction.store.ForestPhase;
+import dev.windlass.components.contraction.store.ForestWriter;
+import dev.windlass.components.contraction.store.HeapCosts;
+import dev.windlass.components.contraction.store.NodeTable;
+import dev.windlass.components.contraction.store.Nodes;
+import dev.windlass.components.contraction.store.Register;
+import dev.windlass.components.contraction.store.Staged;
+import dev.windlass.components.contraction.tags.TagPass;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/**
+ * Makes the change that a {@link Preparation} has worked out. It does what the end of a {@link Repair} does, but from stored lists and in
+ * <em>parts</em> that fit the heap. It reads nothing from the link store.
+ *
+ * <p>It takes as many passes as it needs, all {@linkplain Finish#passBeforeInput before the input} of one window. So no reader sees the forest
+ * half way, and a failure costs one pass.
+ */
+public final class Move {
+    /** A root, and the address of the partition that asks whether all accounts leave its ring. */
+    private static final Channel QUESTIONS = Channel.byAddress("ended-ring-questions", 2);
+
+    /** That address and the root, only if they do. */
+    private static final Channel ANSWERS = Channel.byAddress("ended-ring-answers", 2);
+
+    /** In a row of the ended rings, after the fields of a {@linkplain Inheritance#CLAIMS claim}: how many accounts the ring had. */
+    private static final int RING_SIZE = 3;
+
+    private static final long HAS_MORE = Stages.ABANDON << 1;
+    private static final long HAS_FILLED_PASS = HAS_MORE << 1;
+
+    /** The changes for this many rows that are merely copied take the heap of one account or link. */
+    private static final int ROWS_PER_ITEM = 4;
+
+    /** The passes must not run out, so parts double this often in the second half of them. */
+    private static final int PASSES_PER_DOUBLING = 4;
+
+    /** The order is part of the stored format. */
+    private enum Step {
+        /** The staged accounts leave their nodes, and are gone for now. */
+        LEAVING,
+        /** The rings that all accounts have left end. */
+        DISSOLVING,
+        /** Their links bring them back, and join them anew. Each part is a round of its own. */
+        JOINING,
+        /** Those without a link come back alone, unless they are retracted. */
+        RETURNING,
+        PIECES,
+        /** The window's links are shown the new roots as if the previous window had left them. */
+        ROOTS,
+        HEIRS
+    }
+
+    private static final List<Step> STEPS = List.of(Step.values());
+
+    private enum Term {
+        STEP,
+        ROUND,
+        /** Where the next part of the step will begin. */
+        NEXT,
+        HAS_MORE,
+        /** Accounts and links, in this pass. */
+        ITEMS,
+        ITEMS_ALLOWED
+    }
+
+    private final LoopContext context;
+    private final Effort effort;
+    private final Inheritance inheritance;
+    private final Variables<Term> terms;
+    private final Rows links;
+
+    public Move(LoopContext context, Effort effort) {
+        this.context = context;
+        this.effort = effort;
+        inheritance = new Inheritance(context);
+        terms = new Variables<>(context, "move-terms");
+        links = context.rows("links-to-move-by", LinksLeft.WIDTH);
+    }
+
+    static void declareIn(Dataflow flow) {
+        flow.declare(QUESTIONS, ANSWERS);
+    }
+
+    public static boolean isUnderWay(LoopPhase phase) {
+        return Preparation.phase(phase) == Preparation.Phase.MOVING;
+    }
+
+    /** Stores what the last repair has in the heap. From here on nothing may change the forest until the move has ended. */
+    static void begin(ForestPhase forest, LoopContext context, Repair repair, Rows attachedRoots) {
+        Rows leaving = repair.leaving.rows();
+        new Staged(forest).addAll(IntStream.range(0, leaving.size()).map(row -> (int) leaving.get(row, 0)));
+        Slice.list(forest, leaving);
+        forest.archive(Preparation.LINKS).append(repair.links());
+        Table above = rootsAbove(forest);
+        for (int row = 0; row < attachedRoots.size(); row++) {
+            above.set(above.insert(attachedRoots.get(row, 0)), 1, attachedRoots.get(row, 1));
+        }
+        Table ended = endedRings(forest);
+        for (long root : Inheritance.sortedKeys(repair.rings)) {
+            int ring = repair.rings.find(root);
+            if (repair.endsWhole(ring)) {
+                int row = ended.insert(Keys.address(context.partition(), (int) root));
+                ended.set(row, RING_SIZE, repair.rings.get(ring, Repair.SIZE));
+            }
+        }
+        new Departure(context, repair).shrinkRings(forest);
+        Inheritance.begin(forest);
+        Preparation.enter(forest, Preparation.Phase.MOVING);
+        Register.MOVE_ROUND.set(forest, 1);
+        enter(forest, Step.LEAVING, 0);
+    }
+
+    /** Comes before each part. */
+    public void beginPart(Superstep step) {
+        int half = LoopContext.MAX_PASSES_BEFORE_INPUT / 2;
+        int doublings = Math.max(0, context.pass() - half) / PASSES_PER_DOUBLING;
+        terms.set(Term.STEP, Register.MOVE_STEP.get(step));
+        terms.set(Term.ROUND, Register.MOVE_ROUND.get(step));
+        terms.set(
+                Term.ITEMS_ALLOWED,
+                Math.min(Integer.MAX_VALUE / ROWS_PER_ITEM, (long) effort.forPart(step) << doublings));
+    }
+
+    /** Returns the stage for that part. {@code rejoining} makes the loop that joins some rows of {@link LinksLeft}. */
+    public Loop part(LoopContext own, Function<Rows, Loop> rejoining) {
+        Loop loop = switch (step()) {
+            case LEAVING -> new Leaving(own);
+            case DISSOLVING -> (LocalStage) this::dissolve;
+            case JOINING -> LocalStage.before(this::takeLinks, rejoining.apply(links));
+            case RETURNING -> inheritance.stage(this::bringBack);
+            case PIECES -> inheritance.stage(this::announcePieces);
+            case ROOTS -> (LocalStage) this::showRoots;
+            case HEIRS -> (LocalStage) this::storeHeirs;
+        };
+        return ForestPhase.in(
+                phase -> ForestPhase.repairing(phase, context.window(), (int) terms.get(Term.ROUND)), loop);
+    }
+
+    public long signals() {
+        boolean hasFilledPass = terms.is(Term.ITEMS) && terms.get(Term.ITEMS) >= terms.get(Term.ITEMS_ALLOWED);
+        return (terms.is(Term.HAS_MORE) ? HAS_MORE : 0) | (hasFilledPass ? HAS_FILLED_PASS : 0);
+    }
+
+    /** Comes after each part, and tells whether this pass has room for another. After the last, the retractions have taken effect. */
+    public boolean endPart(Superstep step, long signals) {
+        ForestPhase forest = ForestPhase.repairing(step, context.window());
+        Step ended = step();
+        links.clear();
+        terms.set(Term.HAS_MORE, false);
+        inheritance.moveClaimsTo(endedRings(forest));
+        Register.MOVE_CURSOR.set(step, terms.get(Term.NEXT));
+        Register.MOVE_ROUND.add(step, ended == Step.JOINING ? 1 : 0);
+        if ((signals & HAS_MORE) != 0) {
+            return (signals & HAS_FILLED_PASS) == 0;
+        }
+        switch (ended) {
+            case LEAVING -> {
+                Register.FIRST_MOVED_ROW.set(step, ForestPhase.nodes(forest).extraRows());
+                enter(step, Step.DISSOLVING, 0);
+            }
+            case DISSOLVING -> enter(step, Step.JOINING, 0);
+            case JOINING -> enter(step, Step.RETURNING, 0);
+            case RETURNING -> enter(step, Step.PIECES, Register.FIRST_MOVED_ROW.get(step));
+            case PIECES -> enter(step, Step.ROOTS, 0);
+            case ROOTS -> enter(step, Step.HEIRS, 0);
+            case HEIRS -> takeEffect(step);
+        }
+        return (signals & HAS_FILLED_PASS) == 0;
+    }
+
+    private void takeEffect(Superstep step) {
+        int moved = step.archive(Preparation.LEAVERS).size();
+        Retractions.apply(step, Preparation.cut(step));
+        Preparation.end(step);
+        Removed.forgetUsed(step);
+        terms.set(Term.ITEMS, 0);
+        if (context.partition() == 0) {
+            step.log("The prepared removal takes effect in window " + context.window() + ", after "
+                    + (context.pass() + 1) + " passes before its links. This partition has moved " + moved
+                    + " accounts.");
+        }
+    }
+
+    private void dissolve(Superstep step) {
+        Table ended = endedRings(step);
+        ForestWriter forest = new ForestWriter(step, context, Long.MIN_VALUE);
+        takeRows(step, ended.size(), ROWS_PER_ITEM)
+                .forEach(row -> forest.dissolve(Keys.addressIndex(ended.get(row, 0)), ended.get(row, RING_SIZE)));
+        forest.flush();
+        Register.SHRINKS.add(step, 1);
+    }
+
+    private void takeLinks(Superstep step) {
+        ArchiveView stored = step.archive(Preparation.LINKS);
+        int from = cursor(step);
+        Rows next = stored.read(from, from + Math.min(stored.size() - from, itemsAllowed()));
+        int count = HeapCosts.addFitting(step, next, links);
+        note(from + count, stored.size(), count < next.size() ? itemsAllowed() : count);
+    }
+
+    /** It goes by slots, since the pieces of accounts that are gone have to be stored in that order. */
+    private void bringBack(Superstep step) {
+        NodeTable nodes = ForestPhase.nodes(step);
+        Staged staged = new Staged(step);
+        Cut cut = Preparation.cut(step);
+        int slot = staged.next(cursor(step), nodes.size());
+        int count = 0;
+        for (; slot < nodes.size() && count < itemsAllowed(); slot = staged.next(slot + 1, nodes.size())) {
+            if (Nodes.of(nodes, slot) != KeyedRows.ABSENT) {
+                continue;
+            }
+            count++;
+            if (Removed.isRetracted(step, slot, cut)) {
+                announce(step, slot, slot, /* gone= */ true);
+            } else {
+                nodes.enter(slot);
+            }
+        }
+        ForestWriter forest = new ForestWriter(step, context, Long.MIN_VALUE);
+        forest.listNewAccounts();
+        forest.flush();
+        note(slot, nodes.size(), count);
+    }
+
+    /** A piece has only accounts that have moved, so one of the new nodes is its root. */
+    private void announcePieces(Superstep step) {
+        NodeTable nodes = ForestPhase.nodes(step);
+        takeRows(step, nodes.extraRows(), 2)
+                .map(nodes::nodeInExtraRow)
+                .filter(node -> Forest.isRoot(nodes, node))
+                .forEach(node -> announce(step, node, Nodes.slotOf(nodes, node), /* gone= */ false));
+    }
+
+    private void announce(Superstep step, int piece, int slot, boolean gone) {
+        Table oldRoots = oldRoots(step);
+        Inheritance.announce(
+                step, Keys.address(context.partition(), piece), gone, oldRoots.get(oldRoots.find(slot), 1));
+    }
+
+    private void showRoots(Superstep step) {
+        ForestPhase forest = (ForestPhase) step;
+        forest.showRepaired(takeRows(step, forest.listingsInWindow(), ROWS_PER_ITEM));
+    }
+
+    private void storeHeirs(Superstep step) {
+        Table ended = endedRings(step);
+        inheritance.takeClaims(ended, takeRows(step, ended.size(), ROWS_PER_ITEM));
+        inheritance.end(step, _ -> false);
+    }
+
+    /** Returns the numbers of this part's rows, among so many. */
+    private IntStream takeRows(LoopPhase phase, int size, int rowsPerItem) {
+        int from = cursor(phase);
+        int count = Math.min(size - from, itemsAllowed() * rowsPerItem);
+        note(from + count, size, Math.ceilDiv(count, rowsPerItem));
+        return IntStream.range(from, from + count);
+    }
+
+    private void note(int next, int end, int items) {
+        terms.set(Term.NEXT, next);
+        terms.set(Term.HAS_MORE, next < end);
+        terms.add(Term.ITEMS, items);
+    }
+
+    private int itemsAllowed() {
+        return (int) terms.get(Term.ITEMS_ALLOWED);
+    }
+
+    private Step step() {
+        return STEPS.get((int) terms.get(Term.STEP));
+    }
+
+    private static int cursor(LoopPhase phase) {
+        return (int) Register.MOVE_CURSOR.get(phase);
+    }
+
+    private static void enter(LoopPhase phase, Step next, long cursor) {
+        Register.MOVE_STEP.set(phase, STEPS.indexOf(next));
+        Register.MOVE_CURSOR.set(phase, cursor);
+    }
+
+    /** By the address of a root that some {@link Preparation#LEAVERS} name and that has been attached since: its root now. */
+    private static Table rootsAbove(LoopPhase phase) {
+        return phase.windowTable("roots-above", 2);
+    }
+
+    /** By the address of each own root that all accounts leave, in order: its best claim so far, and {@link #RING_SIZE}. */
+    private static Table endedRings(LoopPhase phase) {
+        return phase.windowTable("ended-rings", RING_SIZE + 1);
+    }
+
+    /** By the slot of each account that has left: the address of its root then. */
+    private static Table oldRoots(LoopPhase phase) {
+        return phase.windowTable("old-roots", 2);
+    }
+
+    /** Asks the roots of some accounts whether their rings end, and then takes those accounts out. */
+    private final class Leaving implements Loop {
+        private static final int ANSWERED = 2;
+
+        /** Rows like those of {@link Repair#leaving}. */
+        private final Rows leaving;
+
+        Leaving(LoopContext own) {
+            leaving = own.rows("leaving", Repair.WHOLE_RING + 1);
+        }
+
+        @Override
+        public void entry(Superstep step) {
+            ArchiveView stored = step.archive(Preparation.LEAVERS);
+            int from = cursor(step);
+            Rows next = stored.read(
+                    from, from + (int) takeRows(step, stored.size(), 1).count());
+            Table above = rootsAbove(step);
+            KeyedRows asked = new KeyedRows(1);
+            for (int row = 0; row < next.size(); row++) {
+                int attached = above.find(next.get(row, 1));
+                long root = attached == KeyedRows.ABSENT ? next.get(row, 1) : above.get(attached, 1);
+                leaving.add(next.get(row, 0), root);
+                if (asked.size() == asked.insert(root)) {
+                    step.outbox(QUESTIONS).send(root, Keys.address(context.partition(), 0));
+                }
+            }
+            step.voteToContinue();
+        }
+
+        @Override
+        public void step(Superstep step) {
+            if (step.number() == ANSWERED) {
+                leave(step);
+                return;
+            }
+            Table ended = endedRings(step);
+            for (Rows questions : step.inbox(QUESTIONS)) {
+                for (int row = 0; row < questions.size(); row++) {
+                    if (ended.find(questions.get(row, 0)) != KeyedRows.ABSENT) {
+                        step.outbox(ANSWERS).send(questions.get(row, 1), questions.get(row, 0));
+                    }
+                }
+            }
+            step.voteToContinue();
+        }
+
+        @Override
+        public void finish(Finish finish) {
+            TagPass.addToSurvivors(finish);
+        }
+
+        private void leave(Superstep step) {
+            KeyedRows ended = new KeyedRows(1);
+            for (Rows answers : step.inbox(ANSWERS)) {
+                IntStream.range(0, answers.size()).forEach(row -> ended.insert(answers.get(row, 1)));
+            }
+            Table oldRoots = oldRoots(step);
+            for (int row = 0; row < leaving.size(); row++) {
+                long root = leaving.get(row, Repair.OLD_ROOT);
+                leaving.set(row, Repair.WHOLE_RING, ended.find(root) == KeyedRows.ABSENT ? 0 : 1);
+                oldRoots.set(oldRoots.insert(leaving.get(row, 0)), 1, root);
+            }
+            Departure.leave(step, leaving);
+            Heights.clear(
+                    step,
+                    context.partition(),
+                    IntStream.range(0, leaving.size()).map(row -> (int) leaving.get(row, 0)));
+        }
+    }
+}

@@ -1,0 +1,154 @@
+package dev.windlass.components.contraction.split;
+
+import dev.windlass.api.ArchiveSpec;
+import dev.windlass.api.Dataflow;
+import dev.windlass.api.Finish;
+import dev.windlass.api.LoopPhase;
+import dev.windlass.components.contraction.removal.Cut;
+import dev.windlass.components.contraction.removal.Lane;
+import dev.windlass.components.contraction.removal.LinksLeft;
+import dev.windlass.components.contraction.removal.Retractions;
+import dev.windlass.components.contraction.store.Register;
+import dev.windlass.components.contraction.store.Staged;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The stored state of a removal that is too large for one {@link Repair} of the live forest. It is prepared by many, each of which takes one
+ * {@link Slice} and changes no answer. So the heap holds one slice, and a failure costs one.
+ *
+ * <pre>
+ * SEARCHING   Slices search from the removed links. What they find cut off is {@link Staged}. Retractions by name may overtake one by time.
+ * READING     Slices read and store the links that the staged accounts have left, and again for those that get new ones.
+ * READY       A last repair proves that what stays is connected, and hands over at the start of a window.
+ * MOVING      The {@link Move} makes the change, while that window's links wait.
+ * </pre>
+ *
+ * <p>The last repair need not look at the removed links again. A slice has left each of their accounts either staged, or with a way down to the
+ * anchor of some tree, and has stored those anchors. So each piece that stays has such an anchor, or a neighbour of a staged account. The
+ * last repair has the anchors as its ends, and reading has made the neighbours firm.
+ */
+public final class Preparation {
+    /** The address of the anchor of each tree that counted in a ring while a proof asked for it. */
+    static final ArchiveSpec ANCHORS = new ArchiveSpec("staged-anchors", 1);
+
+    /** The slot of each staged account that has been read, and the address of the root that it had then. */
+    static final ArchiveSpec LEAVERS = new ArchiveSpec("staged-leavers", 2);
+
+    /** The same as rows of {@link Losses#sum}, slice by slice. */
+    static final ArchiveSpec SUMS = new ArchiveSpec("staged-sums", Losses.SUM_WIDTH);
+
+    /** Their links as rows of {@link LinksLeft}, with the accounts in any order. Some are there several times. */
+    static final ArchiveSpec LINKS = new ArchiveSpec("staged-links", LinksLeft.WIDTH);
+
+    /** A last repair that is given up leaves the next one less to do. After so many, a rebuild takes over. */
+    private static final int MOST_LAST_REPAIRS = 16;
+
+    private static final long NEVER = Long.MAX_VALUE;
+
+    /** The order is part of the stored format. */
+    public enum Phase {
+        IDLE,
+        SEARCHING,
+        READING,
+        READY,
+        MOVING
+    }
+
+    private static final List<Phase> PHASES = List.of(Phase.values());
+
+    private Preparation() {}
+
+    public static void declareIn(Dataflow flow) {
+        flow.declare(ANCHORS, LEAVERS, SUMS, LINKS, Finish.BEFORE_INPUT);
+        Staged.declareIn(flow);
+        Move.declareIn(flow);
+    }
+
+    public static Phase phase(LoopPhase phase) {
+        return PHASES.get((int) Register.PREPARATION_PHASE.get(phase));
+    }
+
+    public static boolean isUnderWay(LoopPhase phase) {
+        return phase(phase) != Phase.IDLE;
+    }
+
+    /** Returns the retractions that will have taken effect with it. */
+    public static Cut cut(LoopPhase phase) {
+        Cut applied = Retractions.applied(phase);
+        return new Cut(
+                Math.max(applied.quick(), Register.PREPARED_QUICK.get(phase)),
+                Math.max(applied.slow(), Register.PREPARED_SLOW.get(phase)));
+    }
+
+    /** Returns what the live forest's next repair has to do. */
+    public static Repair.Task nextTask(LoopPhase phase, long window) {
+        return switch (phase(phase)) {
+            case IDLE -> Repair.Task.WHOLE;
+            case SEARCHING -> isToBeOvertaken(phase, window) ? Repair.Task.WHOLE : Repair.Task.SEARCHING;
+            case READING -> Repair.Task.READING;
+            case READY -> Repair.Task.LAST;
+            case MOVING -> throw new IllegalStateException("No repair may begin while accounts are being moved");
+        };
+    }
+
+    /** Forgets all that is prepared. */
+    public static void end(LoopPhase phase) {
+        if (!isUnderWay(phase)) {
+            return;
+        }
+        new Staged(phase).clear();
+        Stream.of(ANCHORS, LEAVERS, SUMS, LINKS)
+                .forEach(spec -> phase.archive(spec).clear());
+        Stream.of(
+                        Register.PREPARED_QUICK,
+                        Register.PREPARED_SLOW,
+                        Register.NOTES_SEARCHED_QUICK,
+                        Register.NOTES_SEARCHED_SLOW,
+                        Register.LAST_REPAIRS)
+                .forEach(register -> register.set(phase, 0));
+        enter(phase, Phase.IDLE);
+    }
+
+    /** Takes on the retractions of a repair that was too large. If that was to overtake others, all now take effect together. */
+    static void takeOn(LoopPhase phase, Cut cut, long window) {
+        boolean mayBeOvertaken = cut.slow() > Retractions.applied(phase).slow();
+        Register.PREPARED_QUICK.set(phase, cut.quick());
+        Register.PREPARED_SLOW.set(phase, Math.max(cut.slow(), Register.PREPARED_SLOW.get(phase)));
+        Register.NOTES_SEARCHED_QUICK.set(phase, 0);
+        Register.OVERTAKING_FROM.set(phase, mayBeOvertaken ? window + 1 : NEVER);
+        Register.SLICES_SINCE_OVERTAKEN.set(phase, 0);
+        enter(phase, Phase.SEARCHING);
+    }
+
+    /** The slices have the rest of this window to themselves. */
+    static void noteOvertaken(LoopPhase phase, long window) {
+        Register.NOTES_SEARCHED_QUICK.set(phase, 0);
+        Register.OVERTAKING_FROM.set(phase, window + 1);
+        Register.SLICES_SINCE_OVERTAKEN.set(phase, 0);
+    }
+
+    /** Goes back to reading after a last repair that has found more to stage, and tells whether another may follow. */
+    static boolean readMore(LoopPhase phase) {
+        Register.LAST_REPAIRS.add(phase, 1);
+        enter(phase, Phase.READING);
+        return Register.LAST_REPAIRS.get(phase) < MOST_LAST_REPAIRS;
+    }
+
+    /** Returns the register with how many rows of a lane's notes this partition's slices have gone through. */
+    static Register notesSearched(Lane lane) {
+        return lane == Lane.QUICK ? Register.NOTES_SEARCHED_QUICK : Register.NOTES_SEARCHED_SLOW;
+    }
+
+    static void enter(LoopPhase phase, Phase next) {
+        Register.PREPARATION_PHASE.set(phase, PHASES.indexOf(next));
+        Register.SLICE_SIZE.set(phase, 0);
+    }
+
+    private static boolean isToBeOvertaken(LoopPhase phase, long window) {
+        return window >= Register.OVERTAKING_FROM.get(phase)
+                && Register.SLICES_SINCE_OVERTAKEN.get(phase) > 0
+                && Retractions.marked(phase).quick()
+                        > Retractions.applied(phase).quick();
+    }
+}

@@ -1,0 +1,226 @@
+package dev.windlass.components.contraction.split;
+
+import dev.windlass.api.ArchiveView;
+import dev.windlass.api.KeyedRows;
+import dev.windlass.api.LoopContext;
+import dev.windlass.api.LoopPhase;
+import dev.windlass.api.Rows;
+import dev.windlass.api.Superstep;
+import dev.windlass.components.contraction.heights.Proof;
+import dev.windlass.components.contraction.removal.Lane;
+import dev.windlass.components.contraction.stages.Variables;
+import dev.windlass.components.contraction.store.Register;
+import dev.windlass.components.contraction.store.Staged;
+import java.util.stream.IntStream;
+
+/** What one {@link Repair} takes from the {@link Preparation}, and what it stores there once it has ended. */
+final class Slice {
+    /** What a first slice reckons with for each note or account. Later ones go by what the last has spent. */
+    private static final int FIRST_ENTRIES_PER_ITEM = 4;
+
+    private static final int SUMS_PER_READ = 4_096;
+    private static final int MOST_GROWTH = 8;
+    private static final int SHRINKING = 4;
+
+    /** The last repair takes over while the accounts that are left to read, or that it finds, are this part of a slice's entries. */
+    private static final int ENTRIES_PER_LEFT_OVER = 8;
+
+    /** If new links come so fast that each account has been read this often, the last repair has to catch up with them. */
+    private static final int MOST_READINGS = 4;
+
+    /** In a row of the {@link #rings}, the proof's number for that ring. */
+    private static final int RING = Losses.SUM_WIDTH;
+
+    private enum Count {
+        /** How many rows of each lane's notes will be done. */
+        QUICK_NOTES,
+        SLOW_NOTES,
+        /** How many places of the queue it has taken, and how many accounts those were. */
+        PLACES,
+        ACCOUNTS
+    }
+
+    private final Repair repair;
+    private final Proof proof;
+    private final Variables<Count> counts;
+
+    /** In the last repair, the {@link Preparation#SUMS} by the root that they name. */
+    private final KeyedRows rings;
+
+    Slice(LoopContext context, Repair repair, Proof proof) {
+        this.repair = repair;
+        this.proof = proof;
+        counts = new Variables<>(context, "slice-counts");
+        rings = context.keyedRows("rings-of-staged", RING + 1);
+    }
+
+    /** Returns the next rows of {@link Removed} to search from. */
+    Rows nextNotes(Superstep step) {
+        Rows notes = new Rows(Removed.WIDTH);
+        boolean hasMore = false;
+        for (Lane lane : Lane.values()) {
+            int from = (int) Preparation.notesSearched(lane).get(step);
+            int to = Removed.addSome(step, lane, repair.from(), repair.to(), from, size(step), notes);
+            counts.set(notesOf(lane), to);
+            hasMore |= Removed.hasMore(step, lane, repair.from(), repair.to(), to);
+        }
+        repair.noteMoreSlices(hasMore);
+        return notes;
+    }
+
+    /** Has the proof read the next accounts of the queue. One that an overtaking retraction has taken away is staged no more. */
+    void readNext(Superstep step) {
+        Staged staged = new Staged(step);
+        counts.set(Count.PLACES, Math.min(size(step), staged.queued()));
+        for (int slot : staged.peek((int) counts.get(Count.PLACES))) {
+            if (proof.addStaged(step, slot)) {
+                staged.noteReading(slot);
+            } else if (staged.has(slot)) {
+                staged.remove(slot);
+            }
+        }
+        counts.set(Count.ACCOUNTS, proof.leavers());
+    }
+
+    /** Comes after each superstep of that. */
+    void noteLeftToRead(Superstep step) {
+        Staged staged = new Staged(step);
+        long left = staged.queued() - counts.get(Count.PLACES) + proof.leavers() - counts.get(Count.ACCOUNTS);
+        repair.noteMoreSlices(left > leftOver() && staged.passed() <= (long) MOST_READINGS * staged.size());
+    }
+
+    /** Has the last repair's proof begin with the anchors, and with the rings of the accounts that have been read. */
+    void beginLast(Superstep step) {
+        ArchiveView anchors = step.archive(Preparation.ANCHORS);
+        ArchiveView sums = step.archive(Preparation.SUMS);
+        KeyedRows distinct = new KeyedRows(1);
+        for (int row = 0; row < anchors.size() && distinct.size() <= repair.entriesLeft(); row++) {
+            distinct.insert(anchors.get(row, 0));
+        }
+        for (int from = 0; from < sums.size() && rings.size() <= repair.entriesLeft(); from += SUMS_PER_READ) {
+            Rows some = sums.read(from, Math.min(sums.size(), from + SUMS_PER_READ));
+            IntStream.range(0, some.size()).forEach(row -> Losses.addTo(rings, step, some, row));
+        }
+        if (distinct.size() > repair.entriesLeft() || !repair.spend(Math.ceilDiv(rings.size(), 2))) {
+            repair.giveUp(Repair.Obstacle.TOO_MANY_RINGS);
+            return;
+        }
+        IntStream.range(0, distinct.size()).forEach(row -> proof.addEnd(step, distinct.get(row, 0)));
+        IntStream.range(0, rings.size()).forEach(row -> rings.set(row, RING, proof.askAbout(step, rings.get(row, 0))));
+    }
+
+    /** Has the last repair's check read all that is left in the queue. */
+    void readRest(Superstep step) {
+        Staged staged = new Staged(step);
+        if (staged.queued() > repair.entriesLeft() + proof.leavers()) {
+            repair.giveUp(Repair.Obstacle.TOO_MANY_ENTRIES);
+            return;
+        }
+        IntStream.of(staged.peek(staged.queued())).forEach(slot -> {
+            if (!proof.addStaged(step, slot) && staged.has(slot)) {
+                staged.remove(slot);
+            }
+        });
+    }
+
+    /** Comes after each superstep of that. */
+    void noteLeftToStage() {
+        repair.noteMoreSlices(repair.leaving.size() > 2 * leftOver() + 1);
+    }
+
+    /** Returns the {@link Preparation#SUMS} by the roots that their rings have now. */
+    KeyedRows presentSums(LoopPhase phase) {
+        Rows sums = new Rows(rings.width());
+        sums.addRange(rings.rows(), 0, rings.size());
+        KeyedRows present = new KeyedRows(Losses.SUM_WIDTH);
+        for (int row = 0; row < sums.size(); row++) {
+            sums.set(row, 0, proof.rootOf((int) sums.get(row, RING)));
+            Losses.addTo(present, phase, sums, row);
+        }
+        return present;
+    }
+
+    /** Returns each root that those name and that has been attached since, with the root that is above it now. */
+    Rows attachedRoots() {
+        Rows attached = new Rows(2);
+        for (int row = 0; row < rings.size(); row++) {
+            long present = proof.rootOf((int) rings.get(row, RING));
+            if (present != rings.get(row, 0)) {
+                attached.add(rings.get(row, 0), present);
+            }
+        }
+        return attached;
+    }
+
+    /** Stores the accounts that the proof has found cut off, and its anchors. Since any account may leave, that is safe at any point of it. */
+    void keepFindings(LoopPhase phase) {
+        new Staged(phase).addAll(IntStream.range(0, proof.leavers()).map(proof::slotOfLeaver));
+        phase.archive(Preparation.ANCHORS).append(proof.anchors());
+    }
+
+    /** {@code hasMore} is of all partitions, and {@code mostSpent} of the busiest. */
+    void endSearching(LoopPhase phase, boolean hasMore, long mostSpent) {
+        for (Lane lane : Lane.values()) {
+            Preparation.notesSearched(lane).set(phase, counts.get(notesOf(lane)));
+        }
+        Register.SLICES_SINCE_OVERTAKEN.add(phase, 1);
+        end(phase, hasMore, mostSpent, Preparation.Phase.READING);
+    }
+
+    void endReading(LoopPhase phase, boolean hasMore, long mostSpent) {
+        Rows read = new Rows(Preparation.LEAVERS.width());
+        for (int leaver = 0; leaver < counts.get(Count.ACCOUNTS); leaver++) {
+            read.add(proof.slotOfLeaver(leaver), proof.rootOfLeaver(leaver));
+        }
+        list(phase, read);
+        phase.archive(Preparation.LINKS).append(repair.links());
+        new Staged(phase).pass((int) counts.get(Count.PLACES));
+        end(phase, hasMore, mostSpent, Preparation.Phase.READY);
+    }
+
+    /** Makes the next slice smaller than this one, which was given up, and tells whether that is possible. */
+    boolean shrink(LoopPhase phase) {
+        long size = size(phase);
+        Register.SLICE_SIZE.set(phase, Math.ceilDiv(size, SHRINKING));
+        return size > 1;
+    }
+
+    /** Adds those of some staged accounts, each with its root, that are not among the {@link Preparation#LEAVERS} yet. */
+    static void list(LoopPhase phase, Rows accounts) {
+        Staged staged = new Staged(phase);
+        Rows added = new Rows(Preparation.LEAVERS.width());
+        for (int row = 0; row < accounts.size(); row++) {
+            if (!staged.isListed((int) accounts.get(row, 0))) {
+                staged.noteListed((int) accounts.get(row, 0));
+                added.add(accounts.get(row, 0), accounts.get(row, Repair.OLD_ROOT));
+            }
+        }
+        phase.archive(Preparation.LEAVERS).append(added);
+        phase.archive(Preparation.SUMS).append(Losses.sum(phase, added, 0).rows());
+    }
+
+    private void end(LoopPhase phase, boolean hasMore, long mostSpent, Preparation.Phase next) {
+        proof.noteWear(phase);
+        long size = size(phase);
+        long fitting = size * repair.entriesOfSlice() / Math.max(1, mostSpent);
+        Register.SLICE_SIZE.set(
+                phase, Math.clamp(fitting, 1, Math.min(MOST_GROWTH * size, repair.effort.mostForRepair())));
+        if (!hasMore) {
+            Preparation.enter(phase, next);
+        }
+    }
+
+    /** Returns how many notes or accounts it takes. */
+    private int size(LoopPhase phase) {
+        long stored = Register.SLICE_SIZE.get(phase);
+        return (int) (stored == 0 ? Math.ceilDiv(repair.entriesOfSlice(), FIRST_ENTRIES_PER_ITEM) : stored);
+    }
+
+    private long leftOver() {
+        return repair.entriesOfSlice() / ENTRIES_PER_LEFT_OVER;
+    }
+
+    private static Count notesOf(Lane lane) {
+        return lane == Lane.QUICK ? Count.QUICK_NOTES : Count.SLOW_NOTES;
+    }
+}
