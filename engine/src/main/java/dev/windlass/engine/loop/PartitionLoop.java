@@ -148,8 +148,12 @@ public final class PartitionLoop {
         // The loop's state makes room for its changes.
         run = newRun(stage);
         List<Outcome> outcomes = new ArrayList<>(List.of(outcome(state)));
-        for (PartitionLoop later : laterLoops.subList(0, sharing)) {
-            outcomes.add(later.finishBy(Objects.requireNonNull(shared), state, position));
+        for (int index = 0; index < sharing; index++) {
+            // A batch's last window may be run again, and all before it are committed together.
+            boolean isCommittedWithNext = index + 2 < sharing;
+            outcomes.add(laterLoops
+                    .get(index)
+                    .finishBy(Objects.requireNonNull(shared), state, position, isCommittedWithNext));
         }
         return outcomes;
     }
@@ -158,13 +162,17 @@ public final class PartitionLoop {
         return new LaterWindow(window, Collections.unmodifiableList(run.input().batches()), hasLastInput);
     }
 
-    private synchronized Outcome finishBy(Loop shared, CarriedState state, Position position) {
+    private synchronized Outcome finishBy(
+            Loop shared, CarriedState state, Position position, boolean isCommittedWithNext) {
         var turn = new Turn.FinishingLater(catalog, state, asLaterWindow(), position.aggregated(), totals);
         synchronized (state) {
             runJob("at the finish of a loop that it shared", () -> shared.finishLater(run.state(), turn));
         }
         count(turn);
-        return turn.hasEntered()
+        if (turn.hasEntered() && isCommittedWithNext) {
+            return new Outcome(state.deferredChanges(), totals, records + work, usedCache);
+        }
+        return turn.hasEntered() || (!isCommittedWithNext && state.sets().areDeferring())
                 ? outcome(state)
                 : new Outcome(new WindowChanges(window, List.of(), List.of()), totals, records, usedCache);
     }

@@ -54,9 +54,11 @@ public record StateRecord(
         return windows.stream().mapToLong(WindowChanges::runBytes).sum();
     }
 
-    /** Tells whether it has lost some of those to the journal's {@link Attachment.Sets}. A pass logs no run that is empty. */
+    /** Tells whether it has lost some of those to the journal's {@link Attachment.Sets}. */
     boolean lacksRuns() {
-        return windows.stream().flatMap(changes -> changes.sets().stream()).anyMatch(run -> run.blocks().length == 0);
+        return windows.stream()
+                .flatMap(changes -> changes.sets().stream())
+                .anyMatch(WindowChanges.SetsChanges::lacksRun);
     }
 
     /** Takes the runs up to a window out of records. It leaves no record out, so it has no use for a filler. */

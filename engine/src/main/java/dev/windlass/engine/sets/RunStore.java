@@ -88,9 +88,9 @@ public final class RunStore implements AutoCloseable {
         return blockEntries;
     }
 
-    /** Returns the blocks of a run that has these entries, which may be in any order. No fence may lie between their spans. */
-    public byte[] sortAndPack(Entries entries) {
-        return pack(entries.folded(new Folding(new long[Sets.LANES], new long[0], 0)));
+    /** Returns the blocks of a run that has these entries, which may be in any order. A value's spans stay apart only at the given times. */
+    public byte[] sortAndPack(Entries entries, long[] apartAt) {
+        return pack(entries.folded(new Folding(new long[Sets.LANES], apartAt, 0)));
     }
 
     public byte[] pack(Entries sorted) {

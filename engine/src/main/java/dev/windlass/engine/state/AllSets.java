@@ -14,7 +14,7 @@ import java.util.function.Supplier;
 
 /**
  * What is done to one partition's sets apart from loops and queries: merging them, and copying them whole. It is for compute threads.
- * But for {@link #copy} and {@link #limitUnsorted}, only the one fiber that keeps the state tidy calls it.
+ * But for {@link #copy} and what is for the loop's thread, only the one fiber that keeps the state tidy calls it.
  */
 public final class AllSets {
     /** The partition's next pass waits for a slice, which takes a millisecond or two. */
@@ -46,6 +46,11 @@ public final class AllSets {
     /** Bounds the heap in which each of the sets gathers what a loop adds. It is for that loop's thread. */
     public void limitUnsorted(long bytes) {
         all.forEach(sets -> sets.limitUnsorted(bytes));
+    }
+
+    /** Tells whether ended windows have {@linkplain CarriedState#deferredChanges deferred} values. It is for the loop's thread. */
+    public boolean areDeferring() {
+        return all.stream().anyMatch(StoredSets::isDeferring);
     }
 
     /** Bounds the heap of each merge that starts from now on. */

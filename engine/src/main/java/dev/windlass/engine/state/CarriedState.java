@@ -209,6 +209,18 @@ public final class CarriedState implements AutoCloseable {
 
     /** Returns what the current pass has changed so far. */
     public synchronized WindowChanges changes() {
+        return changesWith(StoredSets::changes);
+    }
+
+    /**
+     * Like {@link #changes}, for a window that has ended and will be committed together with the next. What it added to sets may be left
+     * to the changes of a later window, which the caller must take while {@link AllSets#areDeferring} holds.
+     */
+    public synchronized WindowChanges deferredChanges() {
+        return changesWith(StoredSets::deferredChanges);
+    }
+
+    private WindowChanges changesWith(Function<StoredSets, Stream<WindowChanges.SetsChanges>> changesOfSets) {
         requireUsable();
         // In a small window most parts have none, and streams over them would cost more than the window.
         List<WindowChanges.TableChanges> ofTables = new ArrayList<>();
@@ -217,7 +229,7 @@ public final class CarriedState implements AutoCloseable {
         tables.values().forEach(table -> table.changes().ifPresent(ofTables::add));
         windowTables.changes().forEach(ofTables::add);
         archives.values().forEach(archive -> archive.changes().ifPresent(ofArchives::add));
-        sets.values().forEach(stored -> stored.changes().forEach(ofSets::add));
+        sets.values().forEach(stored -> changesOfSets.apply(stored).forEach(ofSets::add));
         return new WindowChanges(latest.window(), ofTables, ofArchives, ofSets);
     }
 

@@ -15,6 +15,7 @@ import dev.windlass.engine.sets.RunStore;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiFunction;
@@ -29,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * {@link Sets} as {@linkplain dev.windlass.engine.sets sorted runs}. A pass's runs can be rolled back, and are merged only once their
  * window is published. A merged run may hold later windows than a reader's, whose latest time tells what to leave out.
  *
+ * <p>A backlog of small windows would leave a run of a few entries for each, and merging those costs more than all else. So windows
+ * that are committed together can {@linkplain #deferredChanges defer} their values to one run.
+ *
  * <p>A merge may fold a value's spans across a lifted fence only if it has every tombstone that was set there. So it takes all runs from
  * some age up to a window, and goes by that window's fences.
  */
@@ -42,6 +46,8 @@ final class StoredSets implements Sets, Part {
     /** Smaller runs would cost their reads more heap than they save. */
     private static final int LEAST_UNSORTED_BLOCKS = 2;
 
+    /** A run of so many blocks is worth its fixed costs, so no more is deferred. */
+    private static final int MAX_DEFERRED_BLOCKS = 4;
     /** A window of one second adds about so many to a partition. */
     private static final int SMALL_RUN_BLOCKS = 2;
 
@@ -81,14 +87,31 @@ final class StoredSets implements Sets, Part {
     private Purge lastPurge = new Purge(CarriedState.NO_WINDOW, new long[LANES]);
     private Entries unsorted = new Entries();
     private long unsortedBytes = Long.MAX_VALUE;
+    private boolean hasUnsortedRemovals;
+
+    /** The first of the ended windows whose values are in no run yet. */
+    private @Nullable Version deferredSince;
+
+    /** For each of those windows, the time after its latest. A backup of one needs its own last times, so spans stay apart there. */
+    private LongStream.Builder deferredEnds = LongStream.builder();
+
     private Version current = Version.EMPTY;
     private long latestTime = NO_TIME;
     private long latestTimeBefore = NO_TIME;
     private @Nullable Merge merge;
     private boolean foundMostlyNew;
 
-    /** {@code by} is the pass that added a run, or {@link Version#EMPTY} for one that is never rolled back. */
-    private record Added(Run run, Version by) {}
+    /**
+     * A run with its origin. Both passes are {@link Version#EMPTY} for one that is never rolled back.
+     *
+     * @param by the first pass that added to it
+     * @param loggedBy the pass whose changes hold it
+     */
+    private record Added(Run run, Version by, Version loggedBy) {
+        static Added settled(Run run) {
+            return new Added(run, Version.EMPTY, Version.EMPTY);
+        }
+    }
 
     /** A merge of all runs, with the last window that was forgotten by then, and what that had enacted. */
     private record Purge(long window, long[] enacted) {}
@@ -113,7 +136,9 @@ final class StoredSets implements Sets, Part {
 
     @Override
     public void begin(Version version) {
-        sortAdded();
+        if (!isDeferring()) {
+            sortAdded();
+        }
         Arrays.fill(checkedFences, 0);
         current = version;
         latestTimes.begin(version, latestTime);
@@ -161,6 +186,7 @@ final class StoredSets implements Sets, Part {
         }
         if (length <= MAX_VALUE_BYTES) {
             unsorted.addTombstone(lane, key, value, until, bytes, offset, length);
+            hasUnsortedRemovals = true;
             sortIfFull();
         }
     }
@@ -265,8 +291,32 @@ final class StoredSets implements Sets, Part {
     /** Returns what the pass that began last has added so far. */
     Stream<WindowChanges.SetsChanges> changes() {
         sortAdded();
+        return runsOfPass();
+    }
+
+    /**
+     * Like {@link #changes} at the end of a window, but leaves a few values for the run of a later one. No version between the two may
+     * be committed or rolled back to. Removals are never deferred, since a merge up to this window must have them all.
+     */
+    Stream<WindowChanges.SetsChanges> deferredChanges() {
+        if (hasUnsortedRemovals || hasEnoughForARun()) {
+            return changes();
+        }
+        if (unsorted.size() == 0 || latestTime == latestTimeBefore) {
+            return runsOfPass();
+        }
+        deferredSince = isDeferring() ? deferredSince : current;
+        deferredEnds.add(latestTime + 1);
+        return Stream.concat(runsOfPass(), Stream.of(WindowChanges.SetsChanges.deferred(name, latestTime)));
+    }
+
+    boolean isDeferring() {
+        return deferredSince != null;
+    }
+
+    private Stream<WindowChanges.SetsChanges> runsOfPass() {
         int first = runs.size();
-        while (first > 0 && runs.get(first - 1).by.equals(current)) {
+        while (first > 0 && runs.get(first - 1).loggedBy.equals(current)) {
             first--;
         }
         return runs.subList(first, runs.size()).stream()
@@ -275,8 +325,10 @@ final class StoredSets implements Sets, Part {
     }
 
     void apply(WindowChanges.SetsChanges changes) {
-        if (current.window() > adoptedThrough) {
-            addRun(changes.blocks());
+        if (changes.deferred()) {
+            deferredSince = isDeferring() ? deferredSince : current;
+        } else {
+            addRun(current.window() > adoptedThrough ? changes.blocks() : NO_BYTES);
         }
         latestTime = Math.max(latestTime, changes.latestTime());
     }
@@ -306,9 +358,7 @@ final class StoredSets implements Sets, Part {
         if (!hasSettledRunAfter(window)) {
             merge = null;
             runs.removeIf(added -> added.run.lastWindow() <= window);
-            runs.addAll(
-                    0,
-                    adopted.stream().map(run -> new Added(run, Version.EMPTY)).toList());
+            runs.addAll(0, adopted.stream().map(Added::settled).toList());
             adoptedThrough = window;
         }
         adopted.clear();
@@ -377,7 +427,7 @@ final class StoredSets implements Sets, Part {
             int place = allRuns().indexOf(merge.inputs().getFirst());
             runs.removeIf(added -> inputs.contains(added.run));
             if (merge.output().blocks() > 0) {
-                runs.add(place, new Added(merge.output(), Version.EMPTY));
+                runs.add(place, Added.settled(merge.output()));
             }
             store.freeMemoryExcept(allRuns());
         }
@@ -401,7 +451,11 @@ final class StoredSets implements Sets, Part {
 
     @Override
     public void rollBackTo(Version version) {
+        if (runs.stream().anyMatch(added -> !added.by.isAfter(version) && added.loggedBy.isAfter(version))) {
+            throw new IllegalStateException("The sets '" + name + "' have a run that goes on past " + version);
+        }
         unsorted = new Entries();
+        noteSorted();
         Arrays.fill(checkedFences, 0);
         runs.removeIf(added -> added.by.isAfter(version));
         store.freeMemoryExcept(allRuns());
@@ -493,9 +547,8 @@ final class StoredSets implements Sets, Part {
     }
 
     void load(Outline outline, long floor, ImageFile.Reader image) {
-        runs.addAll(store.load(outline.runs(), image).stream()
-                .map(run -> new Added(run, Version.EMPTY))
-                .toList());
+        runs.addAll(
+                store.load(outline.runs(), image).stream().map(Added::settled).toList());
         latestTimes.load(new Marks.Saved(outline.olderMarks(), outline.marks()), image);
         latestTime = outline.latestTime();
         adoptedThrough = outline.adoptedThrough();
@@ -525,7 +578,8 @@ final class StoredSets implements Sets, Part {
                                 source.blocksOf(run, from, to),
                                 firstWindow,
                                 replaced.firstWindow(),
-                                earliestReplaced)));
+                                earliestReplaced,
+                                /* deferred= */ false)));
     }
 
     private static Stream<Runnable> checksOf(RunStore source, Run run, BooleanSupplier isKept) {
@@ -552,24 +606,41 @@ final class StoredSets implements Sets, Part {
 
     private void sortIfFull() {
         if (unsorted.size() >= MAX_UNSORTED_BLOCKS * store.blockEntries()
+                || (isDeferring() && hasEnoughForARun())
                 || (unsorted.size() >= LEAST_UNSORTED_BLOCKS * store.blockEntries()
                         && unsorted.wouldOutgrow(unsortedBytes))) {
-            addRun(store.sortAndPack(unsorted));
+            addRun(packUnsorted());
             unsorted = unsorted.emptied();
         }
     }
 
     private void sortAdded() {
         if (unsorted.size() > 0) {
-            addRun(store.sortAndPack(unsorted));
+            addRun(packUnsorted());
             unsorted = unsorted.successor();
         }
     }
 
+    private boolean hasEnoughForARun() {
+        return unsorted.size() >= MAX_DEFERRED_BLOCKS * store.blockEntries();
+    }
+
+    private byte[] packUnsorted() {
+        return store.sortAndPack(unsorted, deferredEnds.build().toArray());
+    }
+
     private void addRun(byte[] blocks) {
         if (blocks.length > 0) {
-            runs.add(new Added(store.add(blocks, current.window()), current));
+            Version first = Objects.requireNonNullElse(deferredSince, current);
+            runs.add(new Added(store.add(blocks, current.window()), first, current));
         }
+        noteSorted();
+    }
+
+    private void noteSorted() {
+        hasUnsortedRemovals = false;
+        deferredSince = null;
+        deferredEnds = LongStream.builder();
     }
 
     private Fences fencesAt(long window) {

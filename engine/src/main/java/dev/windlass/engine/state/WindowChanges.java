@@ -48,6 +48,7 @@ public record WindowChanges(
      * @param firstWindow the run may lack values that were removed by this window, and that earlier ones had
      * @param replacedFrom the first window of which an attachment has all {@linkplain dev.windlass.engine.sets.ReplacedTimes replaced times}
      * @param earliestReplaced only for a run of those
+     * @param deferred whether this only stands in for values that are part of the next run, in a later window of the same batch
      */
     public record SetsChanges(
             String name,
@@ -55,9 +56,19 @@ public record WindowChanges(
             byte[] blocks,
             long firstWindow,
             long replacedFrom,
-            @Nullable Long earliestReplaced) {
+            @Nullable Long earliestReplaced,
+            boolean deferred) {
         public SetsChanges(String name, long latestTime, byte[] blocks) {
-            this(name, latestTime, blocks, 0, 0, null);
+            this(name, latestTime, blocks, 0, 0, null, /* deferred= */ false);
+        }
+
+        static SetsChanges deferred(String name, long latestTime) {
+            return new SetsChanges(name, latestTime, new byte[0], 0, 0, null, /* deferred= */ true);
+        }
+
+        /** Tells whether {@link #withoutRuns} has emptied it. A pass logs no run that is empty. */
+        public boolean lacksRun() {
+            return blocks.length == 0 && !deferred;
         }
     }
 

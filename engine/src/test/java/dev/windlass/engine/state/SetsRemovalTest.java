@@ -94,6 +94,30 @@ class SetsRemovalTest {
         }
     }
 
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void soIsEachOfTheWindowsThatShareARun(long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        CarriedState follower = newState();
+        for (int first = 0, last; first < 70; first = last + 1) {
+            last = first + random.nextInt(2 * KEPT_WINDOWS);
+            for (int window = first; window <= last; window++) {
+                state.enter(window, 0);
+                addSome(window, random.nextInt(20), random);
+                removeSome(window, random);
+                follower.apply(window < last ? state.deferredChanges() : state.changes(), 0);
+            }
+            // The last forgotten window, up to which a merge may go, is often in the middle of a run.
+            state.forgetBefore(last - KEPT_WINDOWS);
+            merge(state, first - 1, random.nextInt(12));
+            merge(follower, last, random.nextInt(3));
+            for (int window = Math.max(0, last - KEPT_WINDOWS + 1); window <= last; window++) {
+                assertExact(state, window, /* isLatest= */ window == last, random);
+                assertExact(restore(follower, window, 200), window, /* isLatest= */ true, random);
+            }
+        }
+    }
+
     @Test
     void theDiskLevelsOffWhileOldValuesAreRemoved() {
         List<Long> bytes = new ArrayList<>();

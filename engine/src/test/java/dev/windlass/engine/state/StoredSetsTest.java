@@ -125,6 +125,56 @@ class StoredSetsTest {
         assertExact(restored, 19, /* withLastTimes= */ true, random);
     }
 
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void windowsThatShareARunAreEachExact(long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        pool = new PagePool(seed % 2 == 0 ? 256 : 4_096, Long.MAX_VALUE, Arena.ofAuto());
+        state = newState(folder);
+        CarriedState follower = newState(new MemoryFolder());
+        for (long first = 0, last; first < 60; first = last + 1) {
+            last = first + random.nextInt(12);
+            if (random.nextInt(4) == 0) {
+                var _ = addSome(first, 0, random);
+                var _ = state.deferredChanges();
+                state.rollBackTo(Version.endOf(first - 1));
+            }
+            for (long window = first; window <= last; window++) {
+                state.enter(window, 0);
+                if (random.nextInt(5) > 0) {
+                    sightings.addAll(addSome(window, 0, random));
+                }
+                follower.apply(window < last ? state.deferredChanges() : state.changes(), 0);
+            }
+            for (long window = first; window <= last; window++) {
+                assertExact(state, window, /* withLastTimes= */ true, random);
+                assertExact(follower, window, /* withLastTimes= */ true, random);
+            }
+            mergeAll(random.nextLong(last + 1));
+            long backedUp = random.nextLong(last + 1);
+            CarriedState restored = newState(new MemoryFolder());
+            AllSets.Copy copy = state.sets().copy(SETS.name(), backedUp, 0, Long.MAX_VALUE, 100);
+            restored.apply(WindowChanges.of(backedUp, copy.changes()), 0);
+            assertExact(restored, backedUp, /* withLastTimes= */ true, random);
+        }
+    }
+
+    @Test
+    void manyTinyWindowsLogOneRun() {
+        pool = new PagePool(4_096, Long.MAX_VALUE, Arena.ofAuto());
+        state = newState(folder);
+        List<WindowChanges> logged = new ArrayList<>();
+        for (long window = 0; window < 100; window++) {
+            state.enter(window, 0);
+            add(new Member(window % 7, 1, ""), window * WINDOW_MILLIS, sightings);
+            logged.add(window < 99 ? state.deferredChanges() : state.changes());
+        }
+
+        assertThat(logged).filteredOn(changes -> changes.runBytes() > 0).containsExactly(logged.getLast());
+        assertThat(logged).flatMap(WindowChanges::sets).noneMatch(WindowChanges.SetsChanges::lacksRun);
+        assertThatThrownBy(() -> state.rollBackTo(Version.endOf(50))).hasMessageContaining("goes on past");
+    }
+
     @Test
     void runsThatAreAdoptedAheadShowOnlyWithTheirWindows() {
         SplittableRandom random = new SplittableRandom(1);
