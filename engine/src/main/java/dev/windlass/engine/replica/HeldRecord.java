@@ -23,7 +23,7 @@ record HeldRecord(
 
     /** For compute threads. */
     static HeldRecord of(byte[] stored, MemoryAccount account) {
-        Supplier<StateRecord> unpack = () -> StateRecord.FORMAT.decode(stored);
+        Supplier<StateRecord> unpack = () -> StateRecord.decode(stored);
         try (Turn turn = new Turn(account)) {
             StateRecord record = turn.during(unpack);
             return new HeldRecord(

@@ -151,7 +151,7 @@ public final class MemoryCopy {
 
     /** Runs leave the journal without a checkpoint, so they do not count towards one. */
     private void note(StateRecord record, Span span, long stamp, int allBytes, long runBytes) {
-        long bytes = allBytes - runBytes;
+        long bytes = Math.max(0, allBytes - runBytes);
         loggedRunBytes += runBytes;
         end = new Anchor.After(span, stamp);
         lastVersion = record.version();

@@ -5,9 +5,11 @@ import dev.windlass.engine.log.Sieve;
 import dev.windlass.engine.protocol.InputMark;
 import dev.windlass.engine.state.Version;
 import dev.windlass.engine.state.WindowChanges;
+import dev.windlass.engine.wire.Deflated;
 import dev.windlass.engine.wire.StoredFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.zip.Deflater;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,12 +28,28 @@ public record StateRecord(
         List<WindowChanges> windows,
         @Nullable InputMark taken,
         long bytesBefore) {
-    public static final StoredFormat<StateRecord> FORMAT =
+    private static final StoredFormat<StateRecord> PLAIN =
             new StoredFormat<>("state", StateRecord.class, "StateRecord");
 
     /** The format of each page of a checkpoint, which stands in for the records about the windows up to its own. */
     public static final StoredFormat<WindowChanges> CHECKPOINT_PAGE =
             new StoredFormat<>("state checkpoint", WindowChanges.class, "WindowChanges");
+
+    /** A record of so many small windows is mostly their parts' names and lengths, over and over. */
+    private static final int LEAST_WINDOWS_TO_DEFLATE = 8;
+
+    private static final int MOST_BYTES_OF_SMALL_WINDOW = 2 << 10;
+
+    static StateRecord decode(byte[] stored) {
+        return PLAIN.decode(Deflated.plainOf(stored));
+    }
+
+    public byte[] encode() {
+        byte[] plain = PLAIN.encode(this);
+        return windows.size() >= LEAST_WINDOWS_TO_DEFLATE && plain.length / windows.size() <= MOST_BYTES_OF_SMALL_WINDOW
+                ? Deflated.of(plain, Deflater.BEST_SPEED)
+                : plain;
+    }
 
     long firstWindow() {
         return windows.isEmpty() ? lastWindow() : windows.getFirst().window();
@@ -67,14 +85,14 @@ public record StateRecord(
     }
 
     private static byte[] withoutRuns(long window, byte[] stored) {
-        StateRecord record = FORMAT.decode(stored);
+        StateRecord record = decode(stored);
         if (record.runBytes() == 0) {
             return stored;
         }
         List<WindowChanges> windows = record.windows.stream()
                 .map(changes -> changes.window() <= window ? changes.withoutRuns() : changes)
                 .toList();
-        return FORMAT.encode(new StateRecord(record.after, record.pass, windows, record.taken, record.bytesBefore));
+        return new StateRecord(record.after, record.pass, windows, record.taken, record.bytesBefore).encode();
     }
 
     Version versionAfter(WindowChanges changes) {

@@ -197,7 +197,7 @@ final class StateLog {
         copy.startFromCheckpoint(window - 1);
         lastPass = Version.endOf(window);
         StateRecord empty = new StateRecord(lastPass, 0, List.of(), null, copy.journalBytes());
-        var _ = append(new Entry(empty, StateRecord.FORMAT.encode(empty)));
+        var _ = append(new Entry(empty, empty.encode()));
         node.fibers().compute(1, () -> state.forgetBefore(window - 1));
     }
 
@@ -214,8 +214,7 @@ final class StateLog {
         }
         wantsNewAnchor = false;
         StateRecord record = new StateRecord(lastPass, batch.pass(), changed, taken, copy.journalBytes());
-        return Optional.of(
-                new Entry(record, encodings.encode(batch.lastWindow(), () -> StateRecord.FORMAT.encode(record))));
+        return Optional.of(new Entry(record, encodings.encode(batch.lastWindow(), record::encode)));
     }
 
     /** Completes once the entry is durable. */

@@ -130,8 +130,9 @@ final class Bench {
         added.add(key);
         var table = new WindowChanges.TableChanges(TABLE.name(), added, new Rows(TABLE.width()));
         Version base = pass == 0 ? Version.endOf(window - 1) : Version.afterPass(window, pass - 1);
-        byte[] record = StateRecord.FORMAT.encode(
-                new StateRecord(base, pass, List.of(new WindowChanges(window, List.of(table), List.of())), null, 0));
+        byte[] record = new StateRecord(
+                        base, pass, List.of(new WindowChanges(window, List.of(table), List.of())), null, 0)
+                .encode();
         ledgers.append(record);
     }
 

@@ -38,12 +38,35 @@ class HeldRecordTest {
         assertThat(account.reservedBytes(Use.JOURNALS)).isZero();
     }
 
+    @Test
+    void aRecordOfManySmallWindowsIsStoredInLessThanTheirNamesTake() {
+        String name = "a-table-with-a-usual-name";
+        List<WindowChanges> windows = LongStream.range(0, 100)
+                .mapToObj(window -> {
+                    Rows added = new Rows(1);
+                    added.add(window);
+                    var table = new WindowChanges.TableChanges(name, added, new Rows(1));
+                    return new WindowChanges(window, List.of(table), List.of());
+                })
+                .toList();
+
+        byte[] stored = new StateRecord(Version.EMPTY, 0, windows, null, 0).encode();
+
+        assertThat(stored.length).isLessThan(windows.size() * name.length());
+        List<Long> keys = new ArrayList<>();
+        HeldRecord.of(stored, MemoryAccount.unlimited())
+                .read(record -> record.windows()
+                        .forEach(changes ->
+                                keys.add(changes.tables().getFirst().added().get(0, 0))));
+        assertThat(keys).isEqualTo(LongStream.range(0, 100).boxed().toList());
+    }
+
     private static byte[] storedRecord() {
         Rows added = new Rows(2);
         LongStream.range(0, ROWS).forEach(added::add);
         var changes =
                 new WindowChanges(0, List.of(new WindowChanges.TableChanges("table", added, new Rows(2))), List.of());
-        return StateRecord.FORMAT.encode(new StateRecord(Version.EMPTY, 0, List.of(changes), null, 0));
+        return new StateRecord(Version.EMPTY, 0, List.of(changes), null, 0).encode();
     }
 
     private final class BesideLoop implements Heap {
