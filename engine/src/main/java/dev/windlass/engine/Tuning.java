@@ -58,6 +58,11 @@ public record Tuning(
         return limits.getOrDefault(limit, limit.standard());
     }
 
+    /** Returns how many waiting windows a node tells the coordinator of. The next batch is chosen while it still lists the last one's. */
+    public int listedWindows() {
+        return 2 * limit(Limit.BATCH_WINDOWS);
+    }
+
     public Tuning withLimit(Limit limit, int size) {
         Map<Limit, Integer> changed = new EnumMap<>(Limit.class);
         changed.putAll(limits);

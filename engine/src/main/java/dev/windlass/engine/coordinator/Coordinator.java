@@ -154,9 +154,14 @@ final class Coordinator {
         rounds.spawn(failures::keepWatching);
         rounds.spawn(failures.log()::keepStored);
         try {
+            tidyHistory();
             while (!isolation.isCutOff()) {
                 hasNews = false;
+                boolean hadFullPage = pages.hasFullPage(cell.value().history());
                 decide();
+                if (hadFullPage) {
+                    tidyHistory();
+                }
                 decisions++;
                 decided.raise();
                 long apartMillis = roster.lineup().count() / NODES_PER_MILLI_APART;
@@ -440,10 +445,17 @@ final class Coordinator {
             committedAt = fibers.now();
             planner.noteCommitted();
         }
-        if (pages.hasFullPage(after.history())) {
-            write(withTidyHistory(after));
-        }
         hasNews = true;
+    }
+
+    /**
+     * Makes room in the record for a batch's commits. It comes one decision after the last batch has ended, so that the next is already
+     * running, and cannot end before this has.
+     */
+    private void tidyHistory() {
+        if (pages.hasFullPage(cell.value().history())) {
+            write(withTidyHistory(cell.value()));
+        }
     }
 
     private Control withTidyHistory(Control stored) {

@@ -1,7 +1,6 @@
 package dev.windlass.engine.ingest;
 
 import dev.windlass.engine.EngineSettings;
-import dev.windlass.engine.Limit;
 import dev.windlass.engine.memory.MemoryAccount;
 import dev.windlass.engine.page.Bisection;
 import dev.windlass.engine.protocol.InputMark;
@@ -22,7 +21,7 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 
 /**
- * One partition's accepted input that is not published yet. It answers for its first windows, as many as a batch can hold.
+ * One partition's accepted input that is not published yet. It answers for its first windows, as many as a report lists.
  * Later ones may still be in bundles.
  *
  * <p>It counts all of a window's records, but may have <em>released</em> the first ones, which are then only in the journal.
@@ -41,7 +40,7 @@ public final class Backlog {
     private final EngineSettings settings;
     private final MemoryAccount memory;
     private final InputShelf shelf;
-    private final int batchWindows;
+    private final int listedWindows;
     private final NavigableMap<Long, WindowInput> windows = new TreeMap<>();
     private final Queue<HeldPart> bundles = new PriorityQueue<>(Comparator.comparingLong(entry -> entry.firstWindow()));
     private long droppedThrough = Long.MIN_VALUE;
@@ -56,7 +55,7 @@ public final class Backlog {
 
     Backlog(NodeContext node) {
         this.settings = node.settings();
-        this.batchWindows = node.tuning().limit(Limit.BATCH_WINDOWS);
+        this.listedWindows = node.tuning().listedWindows();
         this.memory = node.memory();
         this.shelf = new InputShelf(node.platform().scratch());
     }
@@ -205,20 +204,20 @@ public final class Backlog {
         return input == null ? 0 : input.records;
     }
 
-    /** Returns the first windows before the given one, as many as a batch can hold. */
+    /** Returns the first windows before the given one, as many as a report lists. */
     public List<WindowCount> waitingBelow(long window) {
-        return counts(windows.headMap(window), batchWindows);
+        return counts(windows.headMap(window), listedWindows);
     }
 
-    /** Returns the first windows, no more than a batch can hold. */
+    /** Returns so many of the first windows. */
     public List<WindowCount> first(int count) {
         return counts(windows, count);
     }
 
-    /** Returns the first window that has more input than so many bytes, among as many as a batch can hold. */
+    /** Returns the first window that has more input than so many bytes, among as many as a report lists. */
     long firstLargerThan(long limitBytes) {
         Iterator<Map.Entry<Long, WindowInput>> all = windows.entrySet().iterator();
-        for (int seen = 0; seen < batchWindows && all.hasNext(); seen++) {
+        for (int seen = 0; seen < listedWindows && all.hasNext(); seen++) {
             Map.Entry<Long, WindowInput> window = all.next();
             if (window.getValue().rowBytes() > limitBytes - window.getValue().releasedBytes) {
                 return window.getKey();
@@ -326,7 +325,7 @@ public final class Backlog {
 
     private void unbundleFirstWindows() {
         while (!bundles.isEmpty()
-                && waitingBelow(bundles.element().firstWindow()).size() < batchWindows) {
+                && waitingBelow(bundles.element().firstWindow()).size() < listedWindows) {
             HeldPart bundle = bundles.remove();
             bytes -= WINDOW_OVERHEAD_BYTES + bytesOf(bundle);
             unbundle(bundle);

@@ -285,7 +285,7 @@ public final class InputLog implements AutoCloseable {
      */
     public long firstToEndBatch(long passBytes) {
         long beforeGap = orderedWindows.firstCovering();
-        long furthest = published() + node.tuning().limit(Limit.BATCH_WINDOWS);
+        long furthest = published() + node.tuning().listedWindows();
         while (beforeGap < furthest && backlog.records(beforeGap + 1) > 0) {
             beforeGap++;
         }
@@ -360,7 +360,7 @@ public final class InputLog implements AutoCloseable {
                     index.checkpoint(
                             journal.end(),
                             decisions.recent(),
-                            backlog.first(node.tuning().limit(Limit.BATCH_WINDOWS))),
+                            backlog.first(node.tuning().listedWindows())),
                     index.extents().expiredThrough());
             finishCheckpoint();
         }

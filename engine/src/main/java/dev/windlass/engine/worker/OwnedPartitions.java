@@ -161,12 +161,12 @@ final class OwnedPartitions {
                 ? 0
                 : logs.stream().mapToLong(InputLog::sealedBelow).reduce(firstOpen, Math::min);
         long passBytes = PassSize.bytesForPartition(node);
-        int batchWindows = node.tuning().limit(Limit.BATCH_WINDOWS);
+        int listedWindows = node.tuning().listedWindows();
         List<WindowCount> waiting = WindowCount.merge(
                 logs.stream()
                         .flatMap(log -> log.backlog().waitingBelow(sealedBelow).stream())
                         .toList(),
-                batchWindows);
+                listedWindows);
         reviewAccepting();
         return new Report.Input(
                 accepting.isRunning(),
@@ -176,7 +176,7 @@ final class OwnedPartitions {
                 admission.outstanding().report(),
                 sealedBelow,
                 waiting,
-                waiting.size() < batchWindows ? sealedBelow : waiting.getLast().window() + 1,
+                waiting.size() < listedWindows ? sealedBelow : waiting.getLast().window() + 1,
                 logs.stream().mapToLong(log -> log.firstToEndBatch(passBytes)).reduce(Long.MAX_VALUE, Math::min),
                 new WindowCount(
                         firstOpen,
