@@ -171,7 +171,7 @@ public final class WindlassClient implements AutoCloseable {
         return transport.json(Call.get("/v1/keys/" + Call.escape(key)), KeyState.class);
     }
 
-    /** Returns what decided the verdict that a key holds, unless it has no turn or the node is of release 0.5.0. */
+    /** Returns what decided the verdict that a key holds, unless it has no turn. */
     public Optional<VerdictTerms> termsOf(String key) {
         try {
             return Optional.of(

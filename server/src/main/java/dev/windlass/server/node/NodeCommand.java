@@ -259,7 +259,6 @@ public final class NodeCommand implements Callable<Integer> {
         if (config.isVoter()) {
             new WorkWithoutRoom(backend).keepLogging();
         }
-        Compiling.hastenOnceAtWork(budget, node::isServing);
         // From here on only a signal runs this. A node that fails ends its process at once.
         Runtime.getRuntime().addShutdownHook(new Thread(() -> node.announceStop(id, LONGEST_ANNOUNCEMENT)));
     }
