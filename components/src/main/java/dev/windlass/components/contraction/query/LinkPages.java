@@ -25,7 +25,6 @@ import dev.windlass.components.read.LinkReader;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Base64;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Iterator;
@@ -36,7 +35,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -229,36 +227,28 @@ public final class LinkPages implements LinkReader {
     }
 
     private String encode(Place place, LinkScan scan) {
-        byte[] bytes = new byte[Long.BYTES + place.kind().length + Integer.BYTES];
-        ByteBuffer out = ByteBuffer.wrap(bytes).putLong(place.value()).put(place.kind());
-        out.putInt(checksum(bytes, scan));
-        return Base64.getUrlEncoder().withoutPadding().encodeToString(bytes);
+        ByteBuffer out = ByteBuffer.allocate(Long.BYTES + place.kind().length);
+        return cursorsOf(scan)
+                .encode(out.putLong(place.value()).put(place.kind()).array());
     }
 
     private Place decode(String cursor, LinkScan scan) {
-        byte[] bytes;
-        try {
-            bytes = Base64.getUrlDecoder().decode(cursor);
-        } catch (IllegalArgumentException _) {
-            throw invalidCursor();
-        }
-        ByteBuffer in = ByteBuffer.wrap(bytes);
-        int end = bytes.length - Integer.BYTES;
-        if (end < Long.BYTES || in.getInt(end) != checksum(bytes, scan)) {
-            throw invalidCursor();
-        }
-        return new Place(in.getLong(), Arrays.copyOfRange(bytes, Long.BYTES, end));
+        ByteBuffer in = cursorsOf(scan)
+                .decode(cursor)
+                .filter(place -> place.remaining() >= Long.BYTES)
+                .orElseThrow(this::invalidCursor);
+        long value = in.getLong();
+        byte[] kind = new byte[in.remaining()];
+        in.get(kind);
+        return new Place(value, kind);
     }
 
-    private int checksum(byte[] cursor, LinkScan scan) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(ByteBuffer.allocate(2 * Long.BYTES + Integer.BYTES)
+    private Cursors cursorsOf(LinkScan scan) {
+        return new Cursors(ByteBuffer.allocate(2 * Long.BYTES + Integer.BYTES)
                 .putLong(window.window())
                 .putLong(scan.account())
                 .putInt(Arrays.hashCode(scan.kind()))
-                .flip());
-        checksum.update(cursor, 0, cursor.length - Integer.BYTES);
-        return (int) checksum.getValue();
+                .array());
     }
 
     private IllegalArgumentException invalidCursor() {

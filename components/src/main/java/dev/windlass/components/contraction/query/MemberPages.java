@@ -7,9 +7,7 @@ import dev.windlass.components.link.AccountIds;
 import dev.windlass.components.read.RingReader.Members;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Base64;
 import java.util.List;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,31 +61,21 @@ final class MemberPages {
     }
 
     private String encode(List<Branch> branches) {
-        byte[] bytes = new byte[branches.size() * BRANCH_BYTES + Integer.BYTES];
-        ByteBuffer out = ByteBuffer.wrap(bytes);
+        ByteBuffer out = ByteBuffer.allocate(branches.size() * BRANCH_BYTES);
         for (Branch branch : branches) {
             out.put((byte) (branch.kind() == Branch.Kind.GROUPS ? 0 : 1));
             out.putLong(branch.address()).putLong(branch.members());
         }
-        out.putInt(checksum(bytes));
-        return Base64.getUrlEncoder().withoutPadding().encodeToString(bytes);
+        return cursors().encode(out.array());
     }
 
     private List<Branch> decode(String cursor) {
-        byte[] bytes;
-        try {
-            bytes = Base64.getUrlDecoder().decode(cursor);
-        } catch (IllegalArgumentException _) {
-            throw invalidCursor();
-        }
-        ByteBuffer in = ByteBuffer.wrap(bytes);
-        if (bytes.length % BRANCH_BYTES != Integer.BYTES
-                || bytes.length / BRANCH_BYTES > MAX_BRANCHES
-                || in.getInt(bytes.length - Integer.BYTES) != checksum(bytes)) {
+        ByteBuffer in = cursors().decode(cursor).orElseThrow(this::invalidCursor);
+        if (in.remaining() % BRANCH_BYTES != 0 || in.remaining() / BRANCH_BYTES > MAX_BRANCHES) {
             throw invalidCursor();
         }
         List<Branch> branches = new ArrayList<>();
-        while (in.remaining() > Integer.BYTES) {
+        while (in.hasRemaining()) {
             Branch branch =
                     new Branch(in.get() == 0 ? Branch.Kind.GROUPS : Branch.Kind.HOOKS, in.getLong(), in.getLong());
             int partition = Keys.addressPartition(branch.address());
@@ -99,14 +87,11 @@ final class MemberPages {
         return branches;
     }
 
-    private int checksum(byte[] cursor) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(ByteBuffer.allocate(2 * Long.BYTES)
+    private Cursors cursors() {
+        return new Cursors(ByteBuffer.allocate(2 * Long.BYTES)
                 .putLong(window.window())
                 .putLong(root.address())
-                .flip());
-        checksum.update(cursor, 0, cursor.length - Integer.BYTES);
-        return (int) checksum.getValue();
+                .array());
     }
 
     private IllegalArgumentException invalidCursor() {
