@@ -1,5 +1,7 @@
 # Lukewarm code
 
+Partly superseded: nodes now [start with the low thresholds](../project/deleting-what-costs-users-nothing.md#compiling), and `JvmFlags` is gone.
+
 ## Problem
 
 Outside the loop the profile was flat: no method had 2%, and yet a request took 2.9 ms on HTTP's threads alone. [An earlier trial](../loop/compiling-less.md#what-did-not-help) with only the quick compiler had led us to
