@@ -14,7 +14,7 @@ These are lines of Java under `src/main`, with blank lines and comments.
 | One harness, and six benchmarks dropped (`8605c972`) | 3,000 | 1,510 |
 | Running beside older nodes (`6affdb69`) | 700 | 194 |
 | `JvmFlags`, with the thread that called it | 91 | 141 |
-| Logic that was written twice | | 19 were added |
+| Logic that was written twice | | 22 were added |
 
 **The estimates were twice too high,** for the reasons below.
 
