@@ -13,7 +13,7 @@ from ._columns import TimeUnit, as_text, column_of, ids_in, times_in
 from ._transport import Call, Transport, json_bytes, log, read_json
 
 CALL_SECONDS = 30.0
-CALLS_AT_ONCE = 16
+CALLS_AT_ONCE = 6
 MOST_HOPS = 100
 OK = 200
 ANY_ACCOUNT = "0"
@@ -46,7 +46,7 @@ def rings(tags: Sequence[str]) -> Question:
         Feature("size", "Int64", lambda result: result["size"]),
         Feature("full", "boolean", lambda result: result.get("full", False)),
     ]
-    return Question("/v1/lookup-each", {}, 2_048, features + [count_of(tag) for tag in tags])
+    return Question("/v1/lookup-each", {}, 4_096, features + [count_of(tag) for tag in tags])
 
 
 def surroundings(tags: Sequence[str], hops: int, kinds: Sequence[str], max_degree: int, limit: int) -> Question:

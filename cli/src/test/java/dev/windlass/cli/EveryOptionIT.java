@@ -127,6 +127,7 @@ class EveryOptionIT {
             --by=missing
             --max-size=1
             --hops=0
+            --follow-kind=card
             --max-degree=0
             --shortest
             --splits-known

@@ -35,7 +35,8 @@ class ScoringIT {
         RunningCluster original = RunningCluster.create(
                 directory, 1, "--clock", "manual", "--window", "1d", "--tag-prefix", "card=card:");
         try (original) {
-            InvestigationIT.follow("scoring.md", 9, original);
+            InvestigationIT.follow("scoring.md", 10, original);
+            assertHopsCountTagsAndNameMistakes(directory, urlOf(original));
             assertParquetHasTheSameRows(original);
             assertThat(CommandRun.of("backup", backup, "--url", urlOf(original)).exitCode())
                     .isZero();
@@ -78,6 +79,22 @@ class ScoringIT {
                             new PastLookup("cust:7733", 410, 0, 0, null, 0, Map.of(), false));
             assertReaderOfTheOriginalGetsAGap(restored.node(0));
         }
+    }
+
+    private static void assertHopsCountTagsAndNameMistakes(Path directory, String url) throws IOException {
+        String file = Files.writeString(directory.resolve("asked.csv"), "account,time\ncard:2446,2026-03-08\n")
+                .toString();
+
+        assertThat(CommandRun.of("lookup", file, "--hops=1", "--limit=5", "--url", url)
+                        .out()
+                        .lines())
+                .satisfiesExactly(
+                        header -> assertThat(header).endsWith(",account.near:fraud:0,account.near:fraud:1"),
+                        row -> assertThat(row).endsWith(",true,1,0,0,1"));
+        assertThat(CommandRun.of("lookup", file, "--limit=5", "--url", url).err())
+                .contains("need --hops");
+        assertThat(CommandRun.of("lookup", file, "--hops=101", "--url", url).err())
+                .contains("from 0 to 100");
     }
 
     private static void assertParquetHasTheSameRows(RunningCluster cluster) throws IOException {

@@ -31,7 +31,7 @@ public final class LookupFile implements AutoCloseable {
      * One row.
      *
      * @param line that of a text, or the number of a row of Parquet. The files of a folder are counted through.
-     * @param accounts one for each column. Of several, any may be empty.
+     * @param accounts one for each column. Any may be empty, if the file was read so.
      */
     public record Entry(long line, List<String> accounts, long time) {}
 
@@ -44,15 +44,17 @@ public final class LookupFile implements AutoCloseable {
      *
      * @param named the names or numbers of the accounts' columns. Without any, the file must have just one.
      * @param prefix goes before the ids of each column that has no {@code --id-prefix}
+     * @param takesEmptyIds whether a row with an empty id is an entry, and not invalid
      */
-    public static LookupFile read(String file, FileOptions options, List<String> named, String prefix, Tally tally) {
+    public static LookupFile read(
+            String file, FileOptions options, List<String> named, String prefix, boolean takesEmptyIds, Tally tally) {
         options.accounts = named;
         Selection selection = new Selection(options);
         Tables tables = new Tables(
                 new Header(options, List.of()),
                 WIDTH,
                 tally,
-                (_, layout) -> readerOf(layout, prefix, selection, tally.rowsRead()));
+                (_, layout) -> readerOf(layout, prefix, takesEmptyIds, selection, tally.rowsRead()));
         return new LookupFile(tables.inOrder(Parts.of(List.of(file), tally::say), () -> selection.finish(tally)));
     }
 
@@ -85,7 +87,8 @@ public final class LookupFile implements AutoCloseable {
         rows.close();
     }
 
-    private static Section.Reader readerOf(Layout layout, String prefix, Selection selection, long rowsBefore) {
+    private static Section.Reader readerOf(
+            Layout layout, String prefix, boolean takesEmptyIds, Selection selection, long rowsBefore) {
         Columns columns = Columns.ofAccountAndTime(layout);
         FileOptions options = layout.options();
         List<Integer> accounts = options.accounts.size() > 1 ? columns.ends() : List.of(columns.of(Role.SRC));
@@ -112,7 +115,7 @@ public final class LookupFile implements AutoCloseable {
             for (int place = 0; place < accounts.size(); place++) {
                 String id = row.text(accounts.get(place));
                 id = options.missingIds.contains(id) ? "" : id;
-                byte[] utf8 = id.isEmpty() && accounts.size() > 1
+                byte[] utf8 = id.isEmpty() && takesEmptyIds
                         ? new byte[0]
                         : checked(id, prefixes.get(place), row, accounts.get(place), options);
                 out.appendBytes(new byte[] {(byte) utf8.length}, 0, 1);

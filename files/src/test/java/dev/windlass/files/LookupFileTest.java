@@ -90,7 +90,7 @@ class LookupFileTest {
         Tally tally = new Tally(new PrintWriter(told));
 
         try (LookupFile entries =
-                LookupFile.read(directory.toString(), new FileOptions(), List.of("account"), "", tally)) {
+                LookupFile.read(directory.toString(), new FileOptions(), List.of("account"), "", false, tally)) {
             assertThat(entries.next(10))
                     .isEqualTo(IntStream.rangeClosed(1, 9)
                             .mapToObj(day ->
@@ -111,7 +111,8 @@ class LookupFileTest {
         FileOptions options = CommandLine.populateCommand(new FileOptions(), arguments);
         Path file = Files.writeString(directory.resolve("pairs"), text);
         Tally tally = new Tally(new PrintWriter(told));
-        try (LookupFile entries = LookupFile.read(file.toString(), options, columns, prefix, tally)) {
+        try (LookupFile entries =
+                LookupFile.read(file.toString(), options, columns, prefix, columns.size() > 1, tally)) {
             tally.say(tally.summary());
             return entries.next(10);
         }

@@ -1,12 +1,17 @@
 package dev.windlass.components.common;
 
-import dev.windlass.api.KeyedRows;
 import dev.windlass.api.PublishedWindow;
 import dev.windlass.api.Query;
 import dev.windlass.api.Rows;
+import org.jspecify.annotations.Nullable;
 
-/** Moves rows towards their roots, one level in each round of questions. A round asks about no address twice. */
-record Climber(PublishedWindow window, Query climb) {
+/**
+ * Moves rows towards their roots, one level in each round of questions. A round asks no question twice.
+ *
+ * @param windows if given, the window in which each row climbs, by the number in its first field
+ */
+@SuppressWarnings("ArrayRecordComponent") // It is never compared.
+record Climber(PublishedWindow window, Query climb, long @Nullable [] windows) {
     /** The field of a climbing row that holds the address it has got to. The other fields are the caller's. */
     static final int ADDRESS = 1;
 
@@ -27,19 +32,13 @@ record Climber(PublishedWindow window, Query climb) {
 
     /** Returns the rows that have further to go, with room for as many as were given. */
     Rows round(Rows rows, Arrival arrival) {
-        Rows addresses = new Rows(1, rows.size());
-        for (int row = 0; row < rows.size(); row++) {
-            addresses.add(rows.get(row, ADDRESS));
-        }
-        KeyedRows request = new KeyedRows(2);
-        request.reserve(rows.size());
-        int[] questions = request.insertKeysOf(addresses);
-        for (int question = 0; question < request.size(); question++) {
-            request.set(question, 1, question);
-        }
+        long[] past = windows;
+        DistinctAddresses distinct = DistinctAddresses.of(
+                rows.size(), row -> rows.get(row, ADDRESS), past == null ? null : row -> past[(int) rows.get(row, 0)]);
+        Rows request = distinct.request();
 
         Rows answers = new Rows(3, request.size());
-        window.ask(climb, request.rows()).forEach(share -> answers.addRange(share, 0, share.size()));
+        window.ask(climb, request).forEach(share -> answers.addRange(share, 0, share.size()));
         int[] answerTo = new int[answers.size()];
         for (int answer = 0; answer < answers.size(); answer++) {
             answerTo[(int) answers.get(answer, 1)] = answer;
@@ -47,7 +46,7 @@ record Climber(PublishedWindow window, Query climb) {
 
         Rows further = new Rows(rows.width(), rows.size());
         for (int row = 0; row < rows.size(); row++) {
-            int answer = answerTo[questions[row]];
+            int answer = answerTo[distinct.numbers()[row]];
             if (answers.get(answer, SIZE) == 0) {
                 further.set(further.addCopy(rows, row), ADDRESS, answers.get(answer, 0));
             } else {

@@ -9,6 +9,7 @@ import dev.windlass.api.Query;
 import dev.windlass.api.Routing;
 import dev.windlass.api.Rows;
 import dev.windlass.api.TableView;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
@@ -30,6 +31,9 @@ public final class LabelQueries {
     /** In place of the parent in a page, for a row that only keeps the count. */
     public static final long SKIPPED = -1;
 
+    /** A further field that a request to find, to climb or for tags may have: the earlier window in which to answer that row. */
+    static final int WINDOW = 2;
+
     public static final int PAGE_ROWS = 32_768;
 
     /** A page of text ids ends sooner, so that it takes about the memory that one of integers does. */
@@ -37,17 +41,17 @@ public final class LabelQueries {
 
     private static final int PREFETCH_ROWS = 128;
 
-    /** From (id, number) to (number, parent), for the accounts that exist, after a row of {@link #HAS_TAGS} if that is so. */
-    final Query find = new Query("find", Routing.BY_KEY, this::find);
+    /** From (id, number) to (number, parent), for the accounts that exist, after a row of {@link #HAS_TAGS} for each window of which that is so. */
+    final Query find = new Query("find", Routing.BY_KEY, inEachWindow(this::find));
 
     /** From (address, number) to (label, number, size) for a root, and to (parent, number, 0) for any other. */
-    final Query climb = new Query("climb", Routing.BY_ADDRESS, this::climb);
+    final Query climb = new Query("climb", Routing.BY_ADDRESS, inEachWindow(this::climb));
 
     /** From (partition and offset, slice, slices) to a page of (id, parent). */
     final Query page = new Query("page", Routing.BY_ADDRESS, this::page);
 
     /** From (a root's address, number) to (number), with the ring's {@link RingTags}. */
-    final Query tagsOfRoots = new Query("tags-of-roots", Routing.BY_ADDRESS, this::tagsOfRoots);
+    final Query tagsOfRoots = new Query("tags-of-roots", Routing.BY_ADDRESS, inEachWindow(this::tagsOfRoots));
 
     final RootWalk walk;
     private final RingTags tags;
@@ -73,6 +77,32 @@ public final class LabelQueries {
     /** Tells whether a page has no room for another row. One that has is the last of its slice. */
     public static boolean isFull(Rows page) {
         return page.size() >= PAGE_ROWS || page.bytesOffset(page.size()) >= PAGE_TEXT_BYTES;
+    }
+
+    /** Lets a handler take requests with a {@link #WINDOW}. Each run of rows that name the same one is answered together. */
+    private static Query.Handler inEachWindow(Query.Handler handler) {
+        return (request, newest) -> {
+            if (request.width() <= WINDOW || request.isEmpty()) {
+                return handler.answer(request, newest);
+            }
+            Rows all = null;
+            Rows run = new Rows(request.width());
+            for (int from = 0, to = 0; from < request.size(); from = to) {
+                long window = request.get(from, WINDOW);
+                while (to < request.size() && request.get(to, WINDOW) == window) {
+                    to++;
+                }
+                run.clear();
+                run.addRange(request, from, to);
+                Rows answer = handler.answer(run, newest.asOf(window));
+                if (all == null) {
+                    all = answer;
+                } else {
+                    all.addRange(answer, 0, answer.size());
+                }
+            }
+            return Objects.requireNonNull(all);
+        };
     }
 
     private Rows find(Rows request, PartitionView state) {

@@ -1,6 +1,5 @@
 package dev.windlass.components.common;
 
-import dev.windlass.api.KeyedRows;
 import dev.windlass.api.PublishedWindow;
 import dev.windlass.api.Query;
 import dev.windlass.api.Rows;
@@ -25,6 +24,7 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads labels and sizes from any job that has an {@link AccountLayout}. */
 public class LabelReader implements ComponentsReader {
@@ -49,7 +49,7 @@ public class LabelReader implements ComponentsReader {
     public LabelReader(PublishedWindow window, LabelQueries queries) {
         this.window = window;
         this.queries = queries;
-        this.climber = new Climber(window, queries.climb);
+        this.climber = new Climber(window, queries.climb, null);
     }
 
     @Override
@@ -70,12 +70,17 @@ public class LabelReader implements ComponentsReader {
 
     @Override
     public final Labels lookup(AccountIds accounts) {
-        return lookup(accounts, /* withTags= */ false).labels();
+        return lookup(accounts, null, /* withTags= */ false).labels();
     }
 
     @Override
     public final TaggedLabels lookupWithTags(AccountIds accounts) {
-        return lookup(accounts, /* withTags= */ true);
+        return lookup(accounts, null, /* withTags= */ true);
+    }
+
+    @Override
+    public final TaggedLabels lookupEach(AccountIds accounts, long[] windows) {
+        return lookup(accounts, windows, /* withTags= */ true);
     }
 
     @Override
@@ -88,8 +93,8 @@ public class LabelReader implements ComponentsReader {
         return queries.walk.lookUp(window, accounts);
     }
 
-    private TaggedLabels lookup(AccountIds accounts, boolean withTags) {
-        if (accounts.size() == 1) {
+    private TaggedLabels lookup(AccountIds accounts, long @Nullable [] windows, boolean withTags) {
+        if (accounts.size() == 1 && windows == null) {
             return queries.walk.lookUpOne(window, accounts);
         }
         // Row 0 stands for the label of an unseen account.
@@ -98,8 +103,8 @@ public class LabelReader implements ComponentsReader {
         int[] rootOf = new int[accounts.size()];
         long[] addresses = new long[accounts.size()];
         Arrays.fill(addresses, NO_ROOT);
-        Found found = find(accounts);
-        climber.climbToRoots(found.parents(), (rows, row, answers, answer) -> {
+        Found found = find(accounts, windows);
+        new Climber(window, queries.climb, windows).climbToRoots(found.parents(), (rows, row, answers, answer) -> {
             int index = (int) rows.get(row, 0);
             rootOf[index] = roots.addCopy(answers, answer);
             addresses[index] = rows.get(row, Climber.ADDRESS);
@@ -112,7 +117,7 @@ public class LabelReader implements ComponentsReader {
         return new TaggedLabels(
                 new Labels(accounts, labels, sizes),
                 withTags && found.hasTags()
-                        ? tagsOf(addresses, window::hold)
+                        ? tagsOf(addresses, windows, window::hold)
                         : Collections.nCopies(accounts.size(), Map.of()),
                 found.full());
     }
@@ -135,13 +140,16 @@ public class LabelReader implements ComponentsReader {
     }
 
     /** Returns the counts of tags for each of some roots' addresses. Each is unpacked when it is read, since maps are large. */
-    private List<Map<String, Long>> tagsOf(long[] roots, LongConsumer hold) {
-        KeyedRows request = new KeyedRows(2);
-        for (long root : roots) {
-            if (root != NO_ROOT) {
-                int number = request.insert(root);
-                request.set(number, 1, number);
-            }
+    private List<Map<String, Long>> tagsOf(long[] roots, long @Nullable [] windows, LongConsumer hold) {
+        int[] seen = IntStream.range(0, roots.length)
+                .filter(index -> roots[index] != NO_ROOT)
+                .toArray();
+        DistinctAddresses distinct = DistinctAddresses.of(
+                seen.length, place -> roots[seen[place]], windows == null ? null : place -> windows[seen[place]]);
+        Rows request = distinct.request();
+        int[] numbers = new int[roots.length];
+        for (int place = 0; place < seen.length; place++) {
+            numbers[seen[place]] = distinct.numbers()[place];
         }
         hold.accept((long) TAGS_BYTES_PER_ROOT * roots.length);
         Rows[] shares = new Rows[request.size()];
@@ -149,8 +157,8 @@ public class LabelReader implements ComponentsReader {
         int atOnce = ROOTS_PER_ROUND_OF_TAGS;
         for (int from = 0, to; from < request.size(); from = to) {
             to = (int) Math.min(request.size(), (long) from + atOnce);
-            Rows round = new Rows(2, to - from);
-            round.addRange(request.rows(), from, to);
+            Rows round = new Rows(request.width(), to - from);
+            round.addRange(request, from, to);
             long bytes = 0;
             for (Rows share : window.ask(queries.tagsOfRoots, round)) {
                 bytes += share.heapBytes(size -> size);
@@ -167,7 +175,7 @@ public class LabelReader implements ComponentsReader {
             public Map<String, Long> get(int index) {
                 return roots[index] == NO_ROOT
                         ? Map.of()
-                        : RingTags.read(shares[request.find(roots[index])], answerTo[request.find(roots[index])], 0);
+                        : RingTags.read(shares[numbers[index]], answerTo[numbers[index]], 0);
             }
 
             @Override
@@ -215,7 +223,7 @@ public class LabelReader implements ComponentsReader {
                 LongStream.Builder roots = LongStream.builder();
                 Labels page = stream.next(roots);
                 // An export has reserved the memory of its pages.
-                return new TaggedLabels(page, tagsOf(roots.build().toArray(), _ -> {}));
+                return new TaggedLabels(page, tagsOf(roots.build().toArray(), null, _ -> {}));
             }
         };
     }
@@ -259,7 +267,7 @@ public class LabelReader implements ComponentsReader {
 
     /** Returns the address of the root of each of some accounts, which must exist. */
     protected final long[] rootsOf(AccountIds accounts) {
-        return rootsOf(find(accounts).parents(), accounts.size());
+        return rootsOf(find(accounts, null).parents(), accounts.size());
     }
 
     private long[] rootsOf(Rows numbered, int count) {
@@ -286,16 +294,26 @@ public class LabelReader implements ComponentsReader {
     /** {@code parents} has (index, parent) for the accounts that exist. */
     private record Found(Rows parents, boolean hasTags, BitSet full) {}
 
-    private Found find(AccountIds accounts) {
-        Rows request = new Rows(2, accounts.size());
+    private Found find(AccountIds accounts, long @Nullable [] windows) {
+        Rows request = new Rows(windows == null ? 2 : LabelQueries.WINDOW + 1, accounts.size());
         for (int index = 0; index < accounts.size(); index++) {
             request.set(request.addCopy(accounts.rows(), index), 1, index);
+            if (windows != null) {
+                request.set(index, LabelQueries.WINDOW, windows[index]);
+            }
         }
         Rows found = new Rows(2, accounts.size());
         boolean hasTags = false;
         for (Rows share : window.ask(queries.find, request)) {
-            hasTags = !share.isEmpty() && share.get(0, 0) == LabelQueries.HAS_TAGS;
-            found.addRange(share, hasTags ? 1 : 0, share.size());
+            int from = 0;
+            for (int row = 0; row < share.size(); row++) {
+                if (share.get(row, 0) == LabelQueries.HAS_TAGS) {
+                    hasTags = true;
+                    found.addRange(share, from, row);
+                    from = row + 1;
+                }
+            }
+            found.addRange(share, from, share.size());
         }
         BitSet full = new BitSet(0);
         for (int row = 0; row < found.size(); row++) {

@@ -21,6 +21,12 @@ public interface ComponentsReader {
     /** Like {@link #lookup}, with the counts of tags. */
     TaggedLabels lookupWithTags(AccountIds accounts);
 
+    /**
+     * Like {@link #lookupWithTags}, with each account read in a window of its own, which is this one or an earlier one. All share their rounds of
+     * questions. It is fastest if the windows are in order, and fails if one is no longer kept.
+     */
+    TaggedLabels lookupEach(AccountIds accounts, long[] windows);
+
     /** Like {@link #lookupWithTags}, for a few accounts. It does not block, and what depends on the future must not. */
     CompletableFuture<TaggedLabels> lookupAsync(AccountIds accounts);
 

@@ -202,13 +202,30 @@ record Accounts(Backend backend, Components components) {
     }
 
     static TaggedLabels lookUp(AccountIds slice, ComponentsReader reader, CallRoom room) {
-        room.expect((long) slice.size() * BYTES_PER_RESULT + QUESTION_COPIES * bytesOf(slice));
+        expectAnswers(slice, room);
         boolean walks = slice.size() <= MAX_WALKING;
         TaggedLabels found = walks ? Futures.resultOf(reader.lookupAsync(slice)) : reader.lookupWithTags(slice);
         // The reader counts the tags of a larger lookup itself.
         long tagBytes = walks ? TagCounts.heapBytesOf(found.tags()) : 0;
-        room.take(BYTES_PER_ANSWER + bytesOf(found.labels().labels()) + (long) Long.BYTES * slice.size() + tagBytes);
+        room.take(bytesOf(found) + tagBytes);
         return found;
+    }
+
+    static TaggedLabels lookUpEach(AccountIds slice, long[] windows, ComponentsReader newest, CallRoom room) {
+        expectAnswers(slice, room);
+        TaggedLabels found = newest.lookupEach(slice, windows);
+        room.take(bytesOf(found));
+        return found;
+    }
+
+    private static void expectAnswers(AccountIds slice, CallRoom room) {
+        room.expect((long) slice.size() * BYTES_PER_RESULT + QUESTION_COPIES * bytesOf(slice));
+    }
+
+    private static long bytesOf(TaggedLabels found) {
+        return BYTES_PER_ANSWER
+                + bytesOf(found.labels().labels())
+                + (long) Long.BYTES * found.tags().size();
     }
 
     static long bytesOf(AccountIds ids) {

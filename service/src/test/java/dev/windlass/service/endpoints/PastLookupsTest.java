@@ -3,12 +3,15 @@ package dev.windlass.service.endpoints;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.fixtures.Caller;
+import java.util.List;
+import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 class PastLookupsTest extends ServedInMemory {
     @Test
@@ -25,6 +28,47 @@ class PastLookupsTest extends ServedInMemory {
                  {"account": "1", "status": 404},
                  {"window": 3, "as_of": 240000, "account": "2", "label": "1", "size": 2, "tags": {}},
                  {"account": "1", "status": 410}, {"account": "1", "status": 404}]}"""));
+    }
+
+    @Test
+    void windowsThatAreReadTogetherGiveWhatEachGivesAlone() {
+        Random random = new Random(1);
+        for (int window = 0; window < 5; window++) {
+            long start = window * MINUTE;
+            if (window > 0) {
+                node.post(
+                                "/v1/tags/t" + window % 2 + (window == 3 ? "/remove" : "/add"),
+                                "{\"accounts\": "
+                                        + random.ints(60, 0, 200).boxed().toList() + "}")
+                        .text();
+            }
+            publish(
+                    window,
+                    IntStream.range(0, 60)
+                            .mapToObj(_ -> random.nextInt(200) + ",x" + random.nextInt(100) + "," + start)
+                            .collect(Collectors.joining("\n")));
+        }
+        List<String> ids = IntStream.range(0, 300)
+                .mapToObj(id -> id < 200 ? "\"" + id + "\"" : "\"x" + (id - 200) + "\"")
+                .toList();
+
+        JsonNode together = ask(IntStream.range(0, 5 * ids.size())
+                        .mapToObj(query ->
+                                "{\"account\":" + ids.get(query / 5) + ",\"before\":" + (1 + query % 5) * MINUTE + "}")
+                        .collect(Collectors.joining(",")))
+                .json()
+                .get("results");
+
+        for (int window = 0; window < 5; window++) {
+            JsonNode alone = node.post("/v1/lookup?window=" + window, "{\"accounts\": " + ids + "}")
+                    .json()
+                    .get("results");
+            for (int id = 0; id < ids.size(); id++) {
+                ObjectNode result = (ObjectNode) together.get(5 * id + window);
+                assertThat(result.remove("window").asInt()).isEqualTo(window);
+                assertThat(result.without("as_of")).isEqualTo(alone.get(id));
+            }
+        }
     }
 
     @Test

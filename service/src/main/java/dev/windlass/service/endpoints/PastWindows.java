@@ -1,0 +1,48 @@
+package dev.windlass.service.endpoints;
+
+import dev.windlass.engine.EngineException;
+import dev.windlass.server.endpoints.Backend;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.function.ObjLongConsumer;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+
+/** The windows that a call of many {@link PastQuery queries} can read. */
+record PastWindows(long firstKept, long latest) {
+    static PastWindows of(Backend backend) {
+        long latest = backend.engine().latestWindow().orElse(-1);
+        return new PastWindows(Math.max(0, backend.engine().kept().firstWindow()), latest);
+    }
+
+    boolean has(long window) {
+        return window >= firstKept && window <= latest;
+    }
+
+    /** Returns the status of a query whose window was not read. */
+    int statusOf(long window) {
+        return window < 0 || window > latest ? 404 : 410;
+    }
+
+    /** Gives some queries to a reader, with the newest of their windows. Those whose windows have expired meanwhile are found by halving, and left out. */
+    static <T> void readTogether(List<T> queries, ToLongFunction<T> windowOf, ObjLongConsumer<List<T>> reader) {
+        if (queries.isEmpty()) {
+            return;
+        }
+        LongSummaryStatistics windows = queries.stream().mapToLong(windowOf).summaryStatistics();
+        try {
+            reader.accept(queries, windows.getMax());
+        } catch (EngineException e) {
+            if (e.reason() != EngineException.Reason.NO_LONGER_KEPT) {
+                throw e;
+            }
+            if (windows.getMin() < windows.getMax()) {
+                long middle = windows.getMin() + (windows.getMax() - windows.getMin()) / 2;
+                queries.stream()
+                        .collect(Collectors.partitioningBy(query -> windowOf.applyAsLong(query) > middle))
+                        .values()
+                        .forEach(half -> readTogether(half, windowOf, reader));
+            }
+        }
+    }
+}
