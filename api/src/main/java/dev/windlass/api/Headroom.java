@@ -10,6 +10,7 @@ package dev.windlass.api;
  * @param supersteps how many more the limit allows
  * @param spareSupersteps about how many more would delay no window much, by what they have lately cost. At the entry all partitions have the same.
  * @param isBehind whether the wall clock has closed a later window, which waits for this pass
+ * @param partitionsPerThread how many partitions of its node take turns on one thread, so that their times add up
  */
 public record Headroom(
         long memoryBytes,
@@ -18,4 +19,5 @@ public record Headroom(
         long nodeHeapBytes,
         int supersteps,
         int spareSupersteps,
-        boolean isBehind) {}
+        boolean isBehind,
+        int partitionsPerThread) {}

@@ -134,10 +134,12 @@ final class Meter {
     private final class Metered implements Loop {
         private final Set<Object> state = Collections.newSetFromMap(new IdentityHashMap<>());
         private final long window;
+        private final long pass;
         private final Loop loop;
 
         Metered(LoopContext context, Loop.Factory loops) {
             window = context.window();
+            pass = context.pass();
             loop = loops.create((LoopContext) Proxy.newProxyInstance(
                     LoopContext.class.getClassLoader(), new Class<?>[] {LoopContext.class}, (_, method, arguments) -> {
                         Object result = invoke(context, method, arguments);
@@ -176,7 +178,7 @@ final class Meter {
         private void run(Superstep step, BiConsumer<Loop, Superstep> call) {
             call.accept(loop, new Counted(step));
             heldBySuperstep
-                    .computeIfAbsent(List.of(window, (long) step.number()), _ -> new LongAdder())
+                    .computeIfAbsent(List.of(window, pass, (long) step.number()), _ -> new LongAdder())
                     .add(state.stream()
                             .mapToLong(part -> part instanceof KeyedRows keyed
                                     ? keyed.heapBytes(bytes -> bytes)

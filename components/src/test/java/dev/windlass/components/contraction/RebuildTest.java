@@ -260,14 +260,6 @@ class RebuildTest {
     }
 
     @Test
-    @KnownBug(fails = "messages beside a larger giant")
-    void manyLinksThatJoinedNothingCostTheSameBesideAGiantOfAnySize() {
-        assertThat(messagesToRemoveChords(20_000))
-                .as("messages beside a larger giant")
-                .isLessThan(2 * messagesToRemoveChords(200));
-    }
-
-    @Test
     void linksThatComeFasterThanTheHeapTakesThemAreJoinedInParts() {
         try (RetractingRun run = rebuilding(100, 2, /* restores= */ false)) {
             run.runner.setSpare(
@@ -342,19 +334,6 @@ class RebuildTest {
             } while (run.hasPending());
 
             SplitChecks.assertExact(run, run.window() - 1, new Random(1));
-        }
-    }
-
-    private static long messagesToRemoveChords(int giant) {
-        try (RetractingRun run = rebuilding(100_000, 2, /* restores= */ false)) {
-            LongStream.range(1, giant).forEach(account -> run.link(account, account / 2));
-            run.close(1);
-            LongStream.range(100, 199).forEach(account -> run.link(account, account + 1));
-            run.retractSeen(RetractingRun.WINDOW_MILLIS, 2 * RetractingRun.WINDOW_MILLIS);
-            run.close(1);
-            return IntStream.range(2, 20)
-                    .mapToLong(window -> run.runner.run(window, List.of()).messages())
-                    .sum();
         }
     }
 

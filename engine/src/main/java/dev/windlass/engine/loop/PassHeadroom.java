@@ -4,7 +4,18 @@ import java.util.function.IntUnaryOperator;
 
 /** The part of a {@link dev.windlass.api.Headroom} that is set for a whole pass. {@code superstepsAfter} gives the spare ones after the one that begins now. */
 public record PassHeadroom(
-        long memoryBytes, long diskBytes, long heapBytes, IntUnaryOperator superstepsAfter, boolean isBehind) {
+        long memoryBytes,
+        long diskBytes,
+        long heapBytes,
+        IntUnaryOperator superstepsAfter,
+        boolean isBehind,
+        int partitionsPerThread) {
     public static final PassHeadroom UNLIMITED = new PassHeadroom(
             Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE, _ -> Integer.MAX_VALUE, /* isBehind= */ false);
+
+    /** For partitions that each have a thread, or whose time does not matter. */
+    public PassHeadroom(
+            long memoryBytes, long diskBytes, long heapBytes, IntUnaryOperator superstepsAfter, boolean isBehind) {
+        this(memoryBytes, diskBytes, heapBytes, superstepsAfter, isBehind, 1);
+    }
 }

@@ -60,6 +60,7 @@ final class BatchRun {
     private final List<Partition> partitions;
     private final Batch batch;
     private final Lockstep loops;
+    private final int partitionsPerThread;
     private final LoopMemory memory;
     private final Encodings encodings;
     private final Mail firstInbox;
@@ -89,6 +90,7 @@ final class BatchRun {
         this.batch = batch;
         this.trace = new BatchTrace(batch, node.fibers()::now);
         this.loops = new Lockstep(threads, partitions.size());
+        this.partitionsPerThread = Math.max(1, Math.ceilDiv(partitions.size(), threads.count()));
         this.memory = new LoopMemory(node.memory());
         this.encodings = new Encodings(node, memory);
         this.firstInbox = exchange.mail(barrier(-1));
@@ -266,7 +268,8 @@ final class BatchRun {
                         batch.spareDiskBytes(),
                         spareHeapBytes(),
                         spareSupersteps(index),
-                        batch.windows()[index] < batch.lastDue()),
+                        batch.windows()[index] < batch.lastDue(),
+                        partitionsPerThread),
                 node.fibers()::now);
         WindowLoop loop = new WindowLoop(
                 node.catalog(), limits, batch.windows()[index], List.copyOf(shares.keySet()), firstInbox, index);

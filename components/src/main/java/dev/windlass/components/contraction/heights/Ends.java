@@ -90,7 +90,13 @@ final class Ends {
         for (int row = 0; row < removed.size(); row++) {
             long own = removed.get(row, 0);
             long other = removed.get(row, 1);
-            if (other < 0 || other == own) {
+            if (other < 0) {
+                // A search would need two supersteps for each page of a hub's removed links, only to find that none is
+                // left.
+                step.outbox(Leavers.ORDERS).send(own);
+                continue;
+            }
+            if (other == own) {
                 var _ = add(step, Keys.addressIndex(own));
                 continue;
             }

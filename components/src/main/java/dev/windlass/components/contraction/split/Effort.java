@@ -13,13 +13,16 @@ import dev.windlass.components.contraction.store.HeapCosts;
  *
  * @param smallRing a ring below this size is joined anew as a whole
  * @param mostAtOnce how many accounts may leave in a repair of the live forest that was not prepared, while a short window waits
- * @param mostMoved how many accounts one {@link Move} may take while a short window waits. For more, a rebuild is used if it has the room.
+ * @param mostMoved how many accounts one thread may take in a {@link Move} while a short window waits. For more, a rebuild is used if it has the room.
  */
 public record Effort(int smallRing, int mostForRepair, int mostForSlice, int mostAtOnce, int mostMoved) {
     /** Reading the links of so many accounts takes under a second, even from the disk. */
     private static final int READ_AT_ONCE = 8_192;
 
-    public static final Effort DEFAULT = new Effort(16, 1 << 20, 1 << 17, READ_AT_ONCE, 200_000);
+    /** Moving so many takes one thread up to about 2 s. */
+    private static final int MOVED_AT_ONCE = 300_000;
+
+    public static final Effort DEFAULT = new Effort(16, 1 << 20, 1 << 17, READ_AT_ONCE, MOVED_AT_ONCE);
 
     /** What a root's children tell of its rank is right for this size, so no ring shrinks below it. */
     public static final int LEAST_SMALL_RING = 8;
@@ -88,8 +91,8 @@ public record Effort(int smallRing, int mostForRepair, int mostForSlice, int mos
         return mostAtOnce * shortWindowsIn(context);
     }
 
-    long forMove(LoopContext context) {
-        return mostMoved * shortWindowsIn(context);
+    long forMove(Superstep step, LoopContext context) {
+        return mostMoved * shortWindowsIn(context) / step.headroom().partitionsPerThread();
     }
 
     /** Returns how many accounts or links a part of a {@link Move} takes. A pass may have up to twice that. */

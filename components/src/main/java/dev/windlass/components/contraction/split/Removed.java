@@ -59,11 +59,11 @@ public final class Removed implements RemovalListener {
         unstored(lane).add(own, other, until);
     }
 
-    /** No ring changes by such a link, but an account that has been retracted goes with its last. */
+    /** No ring changes by such a link, but an account that has been retracted goes with its last. A link to itself has it looked at. */
     @Override
     public void mayBeUnlinked(Superstep step, Lane lane, long until, long own) {
         if (step.table(ACCOUNTS).find(Keys.addressIndex(own)) != KeyedRows.ABSENT) {
-            unstored(lane).add(own, ITSELF, until);
+            unstored(lane).add(own, own, until);
         }
     }
 

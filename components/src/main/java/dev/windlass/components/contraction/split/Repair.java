@@ -588,7 +588,7 @@ public final class Repair {
     }
 
     private void weighMove(Superstep step) {
-        raise(new Staged(step).size() > effort.forMove(context) ? MOVES_TOO_MANY : 0);
+        raise(new Staged(step).size() > effort.forMove(step, context) ? MOVES_TOO_MANY : 0);
         raise(Rebuild.wouldFit(step) ? 0 : CANNOT_REBUILD);
     }
 

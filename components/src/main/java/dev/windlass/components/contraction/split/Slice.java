@@ -203,8 +203,7 @@ final class Slice {
         proof.noteWear(phase);
         long size = size(phase);
         long fitting = size * repair.entriesOfSlice() / Math.max(1, mostSpent);
-        Register.SLICE_SIZE.set(
-                phase, Math.clamp(fitting, 1, Math.min(MOST_GROWTH * size, repair.effort.mostForRepair())));
+        Register.SLICE_SIZE.set(phase, Math.clamp(fitting, 1, Math.min(MOST_GROWTH * size, repair.entriesAllowed())));
         if (!hasMore) {
             Preparation.enter(phase, next);
         }

@@ -1,0 +1,189 @@
+package dev.windlass.components.contraction;
+
+import static dev.windlass.components.contraction.RetractingRun.WINDOW_MILLIS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.windlass.api.Finish;
+import dev.windlass.api.JobPlan;
+import dev.windlass.components.contraction.heights.StoredHeights;
+import dev.windlass.components.contraction.removal.RetractionReader;
+import dev.windlass.components.contraction.split.Effort;
+import dev.windlass.components.link.AccountId;
+import dev.windlass.components.testing.Harness;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The cases of removals that are prepared in slices which have a name. {@link PreparedRemovalTest} mixes them at random. */
+class LargeRemovalTest {
+    private static final Effort EFFORT = new Effort(Effort.LEAST_SMALL_RING, 4_000, 200).preparing(2, 100_000);
+    private static final int HUB = 0;
+    private static final int BAND = 10_000;
+    private static final int OTHER_BAND = 50_000;
+
+    private final Meter meter = new Meter();
+
+    @Test
+    void aHubFourTimesAsLargeTakesNoMoreHeap() {
+        assertThat(heapToRetractHub(800)).isLessThan(heapToRetractHub(200) * 3 / 2);
+    }
+
+    @Test
+    void manyLinksThatJoinedNothingCostTheSameBesideAGiantOfAnySize() {
+        assertThat(messagesToRemoveChords(8_000)).isLessThan(2 * messagesToRemoveChords(400));
+    }
+
+    @Test
+    void aFailureCostsOnlyASlice() {
+        int undisturbed = windowsToRetractHub(Integer.MAX_VALUE);
+        assertThat(undisturbed).isGreaterThan(12);
+
+        assertThat(windowsToRetractHub(6)).isLessThan(2 * undisturbed);
+    }
+
+    /** The first slice finds that two accounts keep a later link. Once that has gone too, they must not hang on their earlier ones. */
+    @Test
+    void aRetractionByNameOvertakesOneByTime() {
+        try (RetractingRun run = newRun()) {
+            IntStream.of(-1, -2).forEach(account -> run.link(account, BAND + 1));
+            run.close(1);
+            linkHub(run, 400);
+            IntStream.of(-1, -2).forEach(account -> run.link(account, BAND + 2));
+            run.close(1);
+            run.retractSeen(0, 2 * WINDOW_MILLIS);
+            run.spare(20);
+            IntStream.range(0, 4).forEach(_ -> run.close(1));
+            IntStream.of(-1, -2)
+                    .forEach(account -> run.retractPair(AccountId.of(account), AccountId.of(BAND + 2), null));
+            while (new RetractionReader(run.runner.open(run.window() - 1)).appliedInAll() == 0) {
+                run.close(1);
+            }
+
+            assertThat(run.truth(run.window() - 1).links())
+                    .anyMatch(link -> link.src().equals(AccountId.of(HUB)));
+            assertExact(run);
+            finish(run, _ -> {});
+        }
+    }
+
+    /** The hub's ring is absorbed by a link of an account that is cut off. So its band, which the slices have proved whole, has to leave too. */
+    @Test
+    void aLinkFromAStagedAccountToALargerRingMayComeAtAnyTime() {
+        boolean wasPending = true;
+        for (int delay = 0; wasPending; delay++) {
+            try (RetractingRun run = newRun()) {
+                linkBand(run, OTHER_BAND, 200);
+                linkHub(run, 30);
+                run.tag(AccountId.of(4), true);
+                run.retractAccount(AccountId.of(HUB));
+                run.spare(20);
+                IntStream.rangeClosed(0, delay).forEach(_ -> run.close(1));
+                wasPending = run.hasPending();
+                run.link(1, OTHER_BAND + 100);
+
+                finish(run, _ -> {});
+            }
+        }
+    }
+
+    /** A first removal gives the band its heights. */
+    private long heapToRetractHub(int pairs) {
+        try (RetractingRun run = newRun()) {
+            linkBand(run, BAND, 2_000);
+            run.retractPair(AccountId.of(BAND + 900), AccountId.of(BAND + 300), null);
+            IntStream.range(0, 20).forEach(_ -> run.close(1));
+            linkHub(run, pairs);
+            run.retractAccount(AccountId.of(HUB));
+            run.close(1);
+            var _ = meter.takeCosts();
+            finish(run, _ -> {});
+            return meter.takeCosts().get(Meter.Cost.HEAP_KIB);
+        }
+    }
+
+    /** The first round gives the giant its heights. */
+    private long messagesToRemoveChords(int giant) {
+        try (RetractingRun run = newRun()) {
+            IntStream.range(1, giant).forEach(account -> run.link(account, account / 2));
+            run.close(1);
+            long messages = 0;
+            for (int round = 0; round < 2; round++) {
+                IntStream.range(100, 150).forEach(account -> run.link(account, account + 1));
+                run.retractSeen(run.window() * WINDOW_MILLIS, Long.MAX_VALUE);
+                run.close(1);
+                messages = 0;
+                while (run.runner.open(run.window() - 1).total(Finish.WAKE) != Long.MAX_VALUE) {
+                    messages += run.close(1).messages();
+                }
+            }
+            assertThat(run.hasPending()).isFalse();
+            assertPreparedWithoutRebuild();
+            return messages;
+        }
+    }
+
+    private int windowsToRetractHub(int windowsPerFailure) {
+        try (RetractingRun run = newRun()) {
+            linkHub(run, 300);
+            run.retractAccount(AccountId.of(HUB));
+            run.spare(8);
+            finish(run, window -> {
+                if (window % windowsPerFailure == 0) {
+                    run.loseHeap(1);
+                }
+            });
+            return run.window();
+        }
+    }
+
+    private RetractingRun newRun() {
+        meter.start();
+        return new RetractingRun(
+                meter.around(JobPlan.of(StoredHeights.around(new Contraction().with(EFFORT)), Map.of())),
+                Harness.REPEATABLE.withPartitions(2));
+    }
+
+    /** In one window the hub gets links to so many accounts, and to a band. In the next those get a partner each, and the band its own links. */
+    private static void linkHub(RetractingRun run, int pairs) {
+        IntStream.range(0, pairs).forEach(pair -> run.link(HUB, 2L * pair + 1));
+        run.link(HUB, BAND);
+        run.close(1);
+        IntStream.range(0, pairs).forEach(pair -> run.link(2L * pair + 1, 2L * pair + 2));
+        linkBand(run, BAND, 2 * pairs + 40);
+        run.close(1);
+    }
+
+    /** Links each account to two earlier ones, so that no way is long. */
+    private static void linkBand(RetractingRun run, int first, int count) {
+        for (int number = 1; number < count; number++) {
+            run.link(first + number, first + number / 2);
+            run.link(first + number, first + number / 3);
+        }
+    }
+
+    private void finish(RetractingRun run, IntConsumer beforeWindow) {
+        do {
+            assertThat(run.window()).isLessThan(300);
+            beforeWindow.accept(run.window());
+            run.close(1);
+        } while (run.hasPending());
+        assertExact(run);
+        assertPreparedWithoutRebuild();
+    }
+
+    private void assertPreparedWithoutRebuild() {
+        List<String> log = meter.takeLog();
+        assertThat(log).anyMatch(line -> line.startsWith("The prepared removal takes effect"));
+        assertThat(log).noneMatch(line -> line.startsWith("A rebuild begins"));
+    }
+
+    private static void assertExact(RetractingRun run) {
+        int window = run.window() - 1;
+        SplitChecks.assertExact(run, window, new Random(1));
+        var _ = StoredHeights.assertInvariant(
+                run.runner.open(window), run.truth(window).links());
+    }
+}
