@@ -6,6 +6,7 @@ import dev.windlass.bench.command.KafkaCommand;
 import dev.windlass.bench.command.LinksCommand;
 import dev.windlass.bench.command.LookupsCommand;
 import dev.windlass.bench.command.ManualCommand;
+import dev.windlass.bench.command.NearCommand;
 import dev.windlass.bench.command.ReadsCommand;
 import dev.windlass.bench.command.SizingCommand;
 import dev.windlass.bench.command.TimelineCommand;
@@ -40,6 +41,7 @@ import picocli.CommandLine.TypeConversionException;
             LinksCommand.class,
             ReadsCommand.class,
             LookupsCommand.class,
+            NearCommand.class,
             SizingCommand.class,
             FileCommands.Ingest.class,
             FileCommands.Replay.class,

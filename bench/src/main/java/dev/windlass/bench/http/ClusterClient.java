@@ -162,6 +162,11 @@ public record ClusterClient(Nodes nodes) implements WriterCalls {
         return nodes.untilAnswered(path, node -> ok(get(node, path, TIMEOUT)));
     }
 
+    /** Makes a read whose question is a body. */
+    public JsonNode ask(String path, Map<String, ?> fields) throws InterruptedException {
+        return JSON.readTree(postJson(path, fields));
+    }
+
     public List<Lookup> lookUp(long window, List<String> accounts) throws InterruptedException {
         JsonNode reply = JSON.readTree(postJson("/v1/lookup?window=" + window, Map.of("accounts", accounts)));
         JsonNode results = reply.required("results");

@@ -53,7 +53,7 @@ public record Target(List<URI> urls, List<Long> pids, List<Path> dataDirectories
     }
 
     /** Returns the processor time that the nodes on this machine have used. */
-    Duration cpuTime() {
+    public Duration cpuTime() {
         return pids.stream()
                 .flatMap(pid -> ProcessHandle.of(pid).stream())
                 .map(Target::cpuTime)
