@@ -148,6 +148,16 @@ final class Bits {
             return end;
         }
 
+        /** Returns where a column of flags has the one that so many others come before. It must have that. */
+        int placeOfOne(int earlier) {
+            int from = 0;
+            int left = earlier;
+            for (; Long.bitCount(flagsFrom(from)) <= left; from += Long.SIZE) {
+                left -= Long.bitCount(flagsFrom(from));
+            }
+            return from + Long.numberOfTrailingZeros(Long.expand(1L << left, flagsFrom(from)));
+        }
+
         private long flagsFrom(int wordStart) {
             return width == 0 ? -least : bitsFrom(wordStart);
         }

@@ -1,6 +1,7 @@
 package dev.windlass.engine.sets;
 
 import java.nio.ByteBuffer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Unpacks the entries of single keys from a {@linkplain BlockCodec block}, which is several times quicker than unpacking all. */
@@ -16,10 +17,11 @@ final class KeysOfBlock {
     private final int[] texts;
     private final Bits.@Nullable Column textNumbers;
 
-    // The key at hand, where its entries are, and how many keys came before it.
+    /** How many keys follow the first. */
+    private final int stepCount;
+
+    // The key at hand, and how many came before it.
     private long key;
-    private int start;
-    private int end;
     private int passed;
 
     KeysOfBlock(byte[] block, Texts known) {
@@ -35,20 +37,33 @@ final class KeysOfBlock {
         texts = BlockCodec.readDistinct(in, known);
         textNumbers = texts.length == 1 ? null : Bits.Column.next(in, count);
         key = in.getLong(BlockCodec.FIRST_KEY);
-        end = hasStep.nextOne(1, count);
+        stepCount = hasStep.countOnes(count);
+    }
+
+    /** Hands over all keys, and leaves none to be unpacked. */
+    void forEachKey(LongConsumer consumer) {
+        consumer.accept(key);
+        while (passed < stepCount) {
+            key += steps.get(passed++);
+            consumer.accept(key);
+        }
     }
 
     /** Replaces some entries with those of a key. Keys must be asked for in order. */
     void unpack(long wanted, Entries into) {
-        while (key < wanted && end < count) {
-            key += steps.get(passed++);
-            start = end;
-            end = hasStep.nextOne(start + 1, count);
+        long at = key;
+        int next = passed;
+        while (at < wanted && next < stepCount) {
+            at += steps.get(next++);
         }
+        key = at;
+        passed = next;
         into.size = 0;
         if (key != wanted) {
             return;
         }
+        int start = passed == 0 ? 0 : hasStep.placeOfOne(passed - 1);
+        int end = hasStep.nextOne(start + 1, count);
         into.reserve(end - start);
         for (int i = start, nextEnd = hasEnd.countOnes(start); i < end; i++, into.size++) {
             into.keys[into.size] = key;

@@ -52,6 +52,10 @@ public final class RangeRead {
             this.limit = limit;
         }
 
+        private boolean isOneKey() {
+            return from.key() == lastKey;
+        }
+
         private void endAt(Entries entries, int index) {
             lastKey = entries.keys[index];
             lastValue = entries.values[index];
@@ -76,10 +80,16 @@ public final class RangeRead {
     /** It is quickest with the largest run first. */
     public Entries in(List<Run> runs) {
         long tooMany = EXCESS * ranges.stream().mapToLong(range -> range.limit).sum();
+        KeyFilter.update(store, runs);
         for (Run run : runs) {
             unpacked = -1;
+            KeyFilter filter = run.filter;
             try (RunStore.Reader reader = store.new Reader(run)) {
-                ranges.forEach(range -> read(run, reader, range));
+                for (Range range : ranges) {
+                    if (filter == null || !range.isOneKey() || filter.mayHave(range.lastKey)) {
+                        read(run, reader, range);
+                    }
+                }
             }
             if (found.size > tooMany) {
                 narrow(new Folding(new long[Sets.LANES], new long[0], Long.MAX_VALUE));
@@ -100,7 +110,7 @@ public final class RangeRead {
         for (int next = run.seek(range.from.key(), range.from.value());
                 next < run.blocks() && run.compareStart(next, range.lastKey, range.lastValue) <= 0;
                 next++) {
-            unpack(reader, next, range);
+            unpack(run, reader, next, range);
             int start = Bisection.first(block.size, i -> block.compare(i, range.from) >= 0);
             for (int i = start; i < block.size && block.compare(i, range.lastKey, range.lastValue) <= 0; i++) {
                 if (take(i) && (values == 0 || !found.isSameValue(found.size - 2, found.size - 1))) {
@@ -116,8 +126,8 @@ public final class RangeRead {
         }
     }
 
-    private void unpack(RunStore.Reader reader, int number, Range range) {
-        boolean isOneKey = range.from.key() == range.lastKey;
+    private void unpack(Run run, RunStore.Reader reader, int number, Range range) {
+        boolean isOneKey = range.isOneKey();
         if (unpacked != number || (byKey != null && !isOneKey)) {
             if (texts.isCrowded()) {
                 texts.keepOnly(List.of(found));
@@ -125,7 +135,9 @@ public final class RangeRead {
             byte[] bytes = reader.read(number, number + 1);
             byKey = isOneKey ? new KeysOfBlock(bytes, texts) : null;
             block.size = 0;
-            if (!isOneKey) {
+            if (isOneKey) {
+                run.keyReads++;
+            } else {
                 codec.unpack(bytes, block);
             }
             unpacked = number;

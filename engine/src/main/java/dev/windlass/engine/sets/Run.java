@@ -3,6 +3,7 @@ package dev.windlass.engine.sets;
 import dev.windlass.api.Rows;
 import dev.windlass.engine.page.Bisection;
 import dev.windlass.engine.page.Checksums;
+import org.jspecify.annotations.Nullable;
 
 /** Sorted entries, as blocks that lie one after the other. Only an index of the blocks is in the heap. */
 public final class Run {
@@ -24,6 +25,11 @@ public final class Run {
     long file;
     long offset;
     private long largestBlockBytes;
+
+    volatile @Nullable KeyFilter filter;
+
+    /** About how many blocks have been read for single keys. Threads may lose each other's counts. */
+    int keyReads;
 
     Run(long lastWindow, long file, long offset, Rows index, long lastKey) {
         this.lastWindow = lastWindow;
@@ -50,7 +56,8 @@ public final class Run {
     }
 
     public long heapBytes() {
-        return OBJECT_BYTES + index.heapBytes(bytes -> bytes);
+        KeyFilter keys = filter;
+        return OBJECT_BYTES + index.heapBytes(bytes -> bytes) + (keys == null ? 0 : keys.heapBytes());
     }
 
     public int blocks() {

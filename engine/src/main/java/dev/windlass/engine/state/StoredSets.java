@@ -12,6 +12,7 @@ import dev.windlass.engine.sets.RangeRead;
 import dev.windlass.engine.sets.ReplacedTimes;
 import dev.windlass.engine.sets.Run;
 import dev.windlass.engine.sets.RunStore;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -671,10 +672,14 @@ final class StoredSets implements Sets, Part {
     }
 
     private List<Run> runsAt(Version version) {
-        return runs.stream()
-                .filter(added -> !added.by.isAfter(version))
-                .map(Added::run)
-                .toList();
+        // Every read comes here, and a stream would cost a small one a tenth of its time.
+        List<Run> shown = new ArrayList<>(runs.size());
+        for (Added added : runs) {
+            if (!added.by.isAfter(version)) {
+                shown.add(added.run);
+            }
+        }
+        return shown;
     }
 
     private List<Run> allRuns() {

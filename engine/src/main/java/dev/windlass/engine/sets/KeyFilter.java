@@ -1,0 +1,81 @@
+package dev.windlass.engine.sets;
+
+import dev.windlass.api.Keys;
+import java.util.List;
+import java.util.stream.LongStream;
+
+/**
+ * Tells of nearly all keys that a {@link Run} lacks them, as a Bloom filter with one word for each key. The young runs are many, and each
+ * has few of the keys, so most reads of single keys would fetch their blocks for nothing.
+ *
+ * <p>A filter is never stored. A run gets one once such reads have cost as much as making it does, so a store that nobody reads has none.
+ */
+final class KeyFilter {
+    /** What the filters of one store may take. The youngest runs get them first. */
+    private static final long MAX_STORE_BYTES = 1 << 20;
+
+    /** Reading such a run whole takes a few milliseconds. Larger ones are few. */
+    private static final int MAX_BLOCKS = 512;
+
+    /** About one key in forty then passes by mistake. */
+    private static final int KEYS_PER_WORD = 7;
+
+    private final long[] words;
+
+    private KeyFilter(long[] keys) {
+        words = new long[1 + keys.length / KEYS_PER_WORD];
+        for (long key : keys) {
+            long hash = Keys.mix(key);
+            words[wordOf(hash)] |= bitsOf(hash);
+        }
+    }
+
+    /** Makes the filters that have become worth it, and drops the oldest runs' if they take too much. Any thread may call this. */
+    static void update(RunStore store, List<Run> byAge) {
+        long bytes = 0;
+        for (Run run : byAge.reversed()) {
+            KeyFilter filter = run.filter;
+            if (filter == null
+                    && bytes < MAX_STORE_BYTES
+                    && run.blocks() <= MAX_BLOCKS
+                    && run.keyReads > run.blocks()) {
+                run.keyReads = 0;
+                filter = of(store, run);
+                run.filter = filter;
+            }
+            if (filter != null && bytes >= MAX_STORE_BYTES) {
+                run.filter = null;
+            } else if (filter != null) {
+                bytes += filter.heapBytes();
+            }
+        }
+    }
+
+    boolean mayHave(long key) {
+        long hash = Keys.mix(key);
+        return (~words[wordOf(hash)] & bitsOf(hash)) == 0;
+    }
+
+    long heapBytes() {
+        return (long) words.length * Long.BYTES;
+    }
+
+    private static KeyFilter of(RunStore store, Run run) {
+        LongStream.Builder keys = LongStream.builder();
+        try (RunStore.Reader reader = store.new Reader(run)) {
+            for (int block = 0; block < run.blocks(); block++) {
+                new KeysOfBlock(reader.read(block, block + 1), new Texts()).forEachKey(keys);
+            }
+        }
+        return new KeyFilter(keys.build().toArray());
+    }
+
+    private int wordOf(long hash) {
+        return (int) (((hash >>> Integer.SIZE) * words.length) >>> Integer.SIZE);
+    }
+
+    /** A shift takes only the low six bits of its distance. */
+    private static long bitsOf(long hash) {
+        return 1L << hash | 1L << (hash >>> 6) | 1L << (hash >>> 12) | 1L << (hash >>> 18);
+    }
+}
