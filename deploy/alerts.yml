@@ -85,6 +85,12 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "The loss of a zone would cost more than it should. 'windlass status' says why."}
 
+      - alert: WindlassGiantRing
+        expr: max(windlass_cluster_largest_ring_share) > 0.1 and max(windlass_cluster_largest_ring_accounts) >= 1000
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "One ring holds {{ $value | humanizePercentage }} of all accounts, so being in it says little. Look for ids that strangers share."}
+
       - alert: WindlassCopiesMissing
         expr: |
           max(windlass_cluster_fully_replicated) == 0

@@ -237,3 +237,14 @@ tests:
       - expr: 'count(ALERTS{alertname="WindlassPushingBack", alertstate="firing"})'
         eval_time: 20m
         exp_samples: [{labels: '{}', value: 1}]
+
+  - name: a ring with much of a new cluster's few accounts is no giant until it has grown
+    interval: 1m
+    input_series:
+      - {series: 'windlass_cluster_largest_ring_share', values: '0.5x50'}
+      - {series: 'windlass_cluster_largest_ring_accounts', values: '20x25 5000x25'}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="WindlassGiantRing", alertstate="firing"})', eval_time: 25m, exp_samples: []}
+      - expr: 'count(ALERTS{alertname="WindlassGiantRing", alertstate="firing"})'
+        eval_time: 45m
+        exp_samples: [{labels: '{}', value: 1}]

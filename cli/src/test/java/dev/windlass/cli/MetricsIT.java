@@ -34,6 +34,7 @@ class MetricsIT {
             await(cluster, "windlass_http_requests_total{route=\"none\",status=\"404\"}", 1);
             await(cluster, "windlass_http_requests_total{route=\"GET /v1/accounts/{account}\",status=\"404\"}", 1);
             await(cluster, "windlass_cluster_fully_replicated", 1);
+            await(cluster, "windlass_cluster_largest_ring_share", 1);
 
             Map<String, Double> healthy = scrape(cluster);
             assertThat(healthy)

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.windlass.client.PastLookup;
 import dev.windlass.client.PastNear;
 import dev.windlass.client.Search;
+import dev.windlass.client.Status;
 import dev.windlass.client.WindlassClient;
 import dev.windlass.fixtures.RunningCluster;
 import java.io.IOException;
@@ -35,6 +36,12 @@ class NearIT {
             assertThat(CommandRun.of("near", "ann", "--limit=2", "--url", url).err())
                     .contains("More accounts are in reach");
             try (WindlassClient client = new WindlassClient(URI.create(url))) {
+                RunningCluster.await(
+                        "the largest ring's share",
+                        () -> new Status.LargestRing(WEDNESDAY, 9, 1)
+                                .equals(client.status().largestRing()));
+                assertThat(CommandRun.of("status", "--url", url).out()).contains("9 accounts, 100.00% of all");
+
                 long end = (WEDNESDAY + 1) * DAY;
                 Search search = Search.DEFAULT.withHops(4).withKinds(List.of("card", "device"));
                 List<PastLookup.Query> queries = List.of(

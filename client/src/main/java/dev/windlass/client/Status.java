@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param settingWarnings where nodes were started with other options than the cluster has stored, in words
  * @param bindKinds the only kinds of link that bind; null if every kind does
  * @param caps how many neighbours an id may have before it is full, by prefix; {@code *} is for every other id
+ * @param largestRing null until the node has measured it, and for a job that does not rank its rings
  */
 public record Status(
         boolean ready,
@@ -54,7 +55,8 @@ public record Status(
         List<String> zoneWarnings,
         List<String> settingWarnings,
         @Nullable List<String> bindKinds,
-        Map<String, Integer> caps) {
+        Map<String, Integer> caps,
+        @Nullable LargestRing largestRing) {
 
     public Status {
         zoneWarnings = Objects.requireNonNullElse(zoneWarnings, List.of());
@@ -71,6 +73,9 @@ public record Status(
             long neededBytes,
             long limitBytes,
             @Nullable String warning) {}
+
+    /** The size of the largest ring in a window that was the latest a few seconds ago, and the part of all accounts that it holds. */
+    public record LargestRing(long window, long size, double share) {}
 
     /** One node, with what it is busy with or what is wrong, and its release if it is running. */
     public record Node(

@@ -14,11 +14,11 @@ import org.junit.jupiter.api.Test;
 class WatermarkTest {
     private static final Status CLUSTER = new Status(
             true, true, null, 0L, null, "", "manual", 10_000, 8, List.of(), List.of(), null, List.of(), null, null,
-            null, false, false, false, List.of(), List.of(), null, Map.of());
+            null, false, false, false, List.of(), List.of(), null, Map.of(), null);
 
     private static final Status WALL_CLOCK = new Status(
             true, true, null, 98L, null, "", "wall", 10_000, 8, List.of(), List.of(), null, List.of(), null, null, null,
-            false, false, false, List.of(), List.of(), null, Map.of());
+            false, false, false, List.of(), List.of(), null, Map.of(), null);
 
     private Status cluster = CLUSTER;
     private Watermark watermark = watermark(false);

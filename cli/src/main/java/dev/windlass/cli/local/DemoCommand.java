@@ -8,6 +8,7 @@ import dev.windlass.client.Window;
 import dev.windlass.client.WindowReader;
 import dev.windlass.cluster.Port;
 import dev.windlass.cluster.disk.DurableFiles;
+import dev.windlass.components.contraction.caps.BindingRules;
 import dev.windlass.server.Addresses;
 import dev.windlass.server.jobs.JobSpec;
 import dev.windlass.server.node.Settings;
@@ -16,6 +17,8 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -54,7 +57,7 @@ public final class DemoCommand implements Callable<Integer> {
         }
         ClusterDirectory directory = new ClusterDirectory(Files.createTempDirectory("windlass-demo-"));
         // Its only sender is a named writer, so the cluster need not guess.
-        Settings settings = Settings.of(NODES, WINDOW, Duration.ZERO, JobSpec.usual())
+        Settings settings = Settings.of(NODES, WINDOW, Duration.ZERO, jobWithCaps())
                 .waitingForRetries(Duration.ZERO)
                 .keeping(HISTORY.dividedBy(WINDOW));
         LocalCluster cluster = new LocalCluster(
@@ -68,7 +71,7 @@ public final class DemoCommand implements Callable<Integer> {
         URI url = cluster.urls().getFirst();
         System.out.printf("The console is at %s/%n", url);
         System.err.printf(
-                "windlass: search it for %s, whose ring of mules grows, and see %s under Hubs. Ctrl-C ends the demo.%n",
+                "windlass: search it for %s, whose ring of mules grows, and see the proxy %s under Hubs, which a cap keeps from joining strangers. Ctrl-C ends the demo.%n",
                 DemoTraffic.COLLECTOR, DemoTraffic.PROXY);
 
         long firstWindow = System.currentTimeMillis() / WINDOW.toMillis() + 1;
@@ -83,6 +86,11 @@ public final class DemoCommand implements Callable<Integer> {
             throw new CommandFailure(String.valueOf(e.getMessage()), e);
         }
         return 0;
+    }
+
+    private static JobSpec jobWithCaps() {
+        JobSpec usual = JobSpec.usual();
+        return new JobSpec(usual.name(), usual.jar(), new TreeMap<>(Map.of(BindingRules.CAPS, DemoTraffic.CAPS)));
     }
 
     private void sendUntil(WindlassClient client, long end) {

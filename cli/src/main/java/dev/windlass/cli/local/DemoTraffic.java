@@ -7,7 +7,7 @@ import java.util.SplittableRandom;
 
 /**
  * Invented payments traffic with something to find in it. Honest customers form households, which share a device and an
- * address. A ring of mules grows among them, and a proxy's address glues strangers together.
+ * address. A ring of mules grows among them, and a proxy's address would glue strangers together if it had no cap.
  */
 final class DemoTraffic {
     /** The account that all mules pay. */
@@ -15,6 +15,9 @@ final class DemoTraffic {
 
     /** An address that many unrelated customers come from. */
     static final String PROXY = "ip:10.0.0.1";
+
+    /** No household has so many members, and the proxy passes it within seconds. */
+    static final String CAPS = "ip:=5";
 
     /** The same customers come back, so the demo can run for days in little memory. */
     private static final int CUSTOMERS = 120_000;
@@ -24,7 +27,7 @@ final class DemoTraffic {
     private static final int BATCHES_PER_MULE = 10;
     private static final int MULE_DEVICES = 3;
 
-    /** So few use the proxy that its ring stays a small part of the graph. */
+    /** So many use the proxy that it is the busiest account. */
     private static final int CUSTOMERS_PER_PROXY_USER = 20;
 
     private final SplittableRandom random;

@@ -6,7 +6,9 @@ import dev.windlass.text.Durations;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Locale;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
@@ -16,6 +18,10 @@ import picocli.CommandLine.ExitCode;
 @Command(name = "status", description = "Print how a cluster is doing. Exits with 1 unless it is accepting links.")
 public final class StatusCommand extends RemoteCommand {
     private static final int LATEST_FAILURES = 5;
+
+    // The same bounds as in the alert.
+    private static final double GIANT_SHARE = 0.1;
+    private static final long GIANT_ACCOUNTS = 1_000;
 
     @Override
     int run(WindlassClient client) {
@@ -41,6 +47,7 @@ public final class StatusCommand extends RemoteCommand {
                 .filter(Duration::isPositive)
                 .ifPresent(time -> print("behind", Durations.roughly(time) + ", up to window " + status.dueWindow()));
         print("next window", status.blockedBy());
+        Optional.ofNullable(status.largestRing()).ifPresent(this::printLargest);
         status.warnings().forEach(warning -> print("warning", warning));
         status.settingWarnings().forEach(warning -> print("warning", warning));
         status.zoneWarnings().forEach(warning -> print("warning", warning));
@@ -63,6 +70,17 @@ public final class StatusCommand extends RemoteCommand {
                 .limit(LATEST_FAILURES)
                 .forEach(failure -> print("past", describe(failure)));
         return status.ready() ? ExitCode.OK : ExitCode.SOFTWARE;
+    }
+
+    private void printLargest(Status.LargestRing ring) {
+        print(
+                "largest ring",
+                String.format(Locale.ROOT, "%d accounts, %.2f%% of all", ring.size(), 100 * ring.share()));
+        if (ring.share() > GIANT_SHARE && ring.size() >= GIANT_ACCOUNTS) {
+            print(
+                    "warning",
+                    "So large a ring says little about its members. If ids that strangers share hold it together, see --bind-kinds and --cap.");
+        }
     }
 
     /** Says when a failure began, what happened, what it cost and how long it lasted. */

@@ -2,11 +2,15 @@ package dev.windlass.components.contraction;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.windlass.api.Aggregate;
 import dev.windlass.api.PublishedWindow;
+import dev.windlass.api.Query;
+import dev.windlass.api.Rows;
 import dev.windlass.components.contraction.near.Follow;
 import dev.windlass.components.contraction.near.NearSearch;
 import dev.windlass.components.contraction.near.NearSearch.Bounds;
 import dev.windlass.components.contraction.near.NearSearch.Start;
+import dev.windlass.components.contraction.near.NeighbourQuery;
 import dev.windlass.components.contraction.near.ShortestPath;
 import dev.windlass.components.contraction.near.ShortestPath.Reach;
 import dev.windlass.components.contraction.near.Surroundings;
@@ -14,6 +18,8 @@ import dev.windlass.components.link.AccountId;
 import dev.windlass.components.link.Link;
 import dev.windlass.components.testing.BindingOracle;
 import dev.windlass.components.testing.Harness;
+import dev.windlass.engine.read.PartitionRows;
+import dev.windlass.engine.read.RoutedWindow;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -254,7 +260,32 @@ class NearTest {
     }
 
     private static PublishedWindow open(RetractingRun run, int window, Random random) {
-        return new CountingWindow(run.runner.open(window), random.nextBoolean() ? TINY_SPARE_BYTES : 64 << 20);
+        PublishedWindow real = run.runner.open(window);
+        return new CountingWindow(
+                random.nextBoolean() ? inCompany(real) : real, random.nextBoolean() ? TINY_SPARE_BYTES : 64 << 20);
+    }
+
+    /** Joins each request with the one before and with a copy of itself, as if other searches were under way. */
+    private static PublishedWindow inCompany(PublishedWindow real) {
+        List<Rows> requests = new ArrayList<>();
+        return new RoutedWindow(real.window(), real.partitions()) {
+            @Override
+            protected List<Rows> answer(Query query, List<PartitionRows> shares) {
+                Rows own = new Rows(shares.getFirst().rows().width());
+                shares.forEach(
+                        share -> own.addRange(share.rows(), 0, share.rows().size()));
+                requests.add(own);
+                Rows earlier = requests.get(Math.max(0, requests.size() - 2));
+                // The first of those that ask about one account is answered first, so this one gets on.
+                return NeighbourQuery.askTogether(List.of(own, earlier, own), joined -> real.ask(query, joined))
+                        .getFirst();
+            }
+
+            @Override
+            public long total(Aggregate total) {
+                return real.total(total);
+            }
+        };
     }
 
     private static List<Object> summaryOf(Surroundings near) {

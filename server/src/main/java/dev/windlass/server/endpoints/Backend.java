@@ -83,6 +83,9 @@ public final class Backend {
                 settings,
                 node.isVoter(),
                 this::links,
+                published -> services().stream()
+                        .flatMap(service -> service.gauges(published).stream())
+                        .toList(),
                 (room, reserves) ->
                         new WorkWithoutRoom(this).warningOf(room, reserves).isPresent());
         engine = started;
@@ -144,10 +147,10 @@ public final class Backend {
     }
 
     /** Returns the fields that the job adds to the status, which are not known while the node starts. */
-    Map<String, @Nullable Object> statusOfServices() {
+    Map<String, @Nullable Object> statusOfServices(@Nullable Long published) {
         Map<String, @Nullable Object> fields = new LinkedHashMap<>();
         if (stored != null) {
-            services().forEach(service -> fields.putAll(service.status()));
+            services().forEach(service -> fields.putAll(service.status(published)));
         }
         return fields;
     }

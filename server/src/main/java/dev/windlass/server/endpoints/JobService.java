@@ -5,6 +5,7 @@ import dev.windlass.engine.budget.Resource;
 import dev.windlass.engine.budget.Spare;
 import dev.windlass.engine.host.Platform;
 import dev.windlass.server.http.Route;
+import dev.windlass.server.metrics.ClusterGauge;
 import dev.windlass.server.resp.Keyspace;
 import java.util.List;
 import java.util.Map;
@@ -35,8 +36,13 @@ public interface JobService {
     }
 
     /** Returns the fields that it adds to the status. It is not asked before the node has its cluster's settings. */
-    default Map<String, @Nullable Object> status() {
+    default Map<String, @Nullable Object> status(@Nullable Long published) {
         return Map.of();
+    }
+
+    /** Returns what it adds to the cluster's metrics. */
+    default List<ClusterGauge> gauges(long published) {
+        return List.of();
     }
 
     /** Returns how many of a published window's records it counts as links. */

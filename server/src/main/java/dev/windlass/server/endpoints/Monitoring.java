@@ -252,7 +252,7 @@ record Monitoring(Backend backend) {
                 runtime.maxMemory(),
                 cluster.nodes().stream().flatMap(this::member).toList(),
                 cluster.failures().reversed().stream().map(ShownFailure::new).toList(),
-                backend.statusOfServices()));
+                backend.statusOfServices(published)));
     }
 
     void metrics(Call call, Reply reply) throws IOException {

@@ -23,6 +23,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiPredicate;
+import java.util.function.LongFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -35,6 +36,7 @@ record ClusterMetrics(
         Engine engine,
         EngineSettings settings,
         ToLongFunction<WindowSummary> links,
+        LongFunction<List<ClusterGauge>> ofJob,
         BiPredicate<Room, ClusterStatus.Reserves> holdsUpWork)
         implements MultiCollector {
     /** Short windows come and go between two scrapes, and the worst lag among them is the one that matters. */
@@ -73,6 +75,7 @@ record ClusterMetrics(
         if (status.published() != null && status.firstOpenWindow() != null) {
             addProgress(status.published(), status.clock(), gauges);
             addLatestWindows(status.published(), gauges);
+            ofJob.apply(status.published()).forEach(gauge -> gauges.add(gauge.name(), gauge.help(), gauge.value()));
         }
         return gauges.snapshots.build();
     }

@@ -27,6 +27,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.BiPredicate;
+import java.util.function.LongFunction;
 import java.util.function.ToLongFunction;
 
 /** One node's metrics. No label ever holds a client's text, so the number of series is bounded. */
@@ -96,6 +97,7 @@ public final class Metrics {
             EngineSettings settings,
             boolean isVoter,
             ToLongFunction<WindowSummary> links,
+            LongFunction<List<ClusterGauge>> ofJob,
             BiPredicate<Room, ClusterStatus.Reserves> holdsUpWork) {
         CounterWithCallback.builder()
                 .name("windlass_loop_busy_seconds_total")
@@ -103,7 +105,7 @@ public final class Metrics {
                 .callback(counter -> counter.call(Unit.millisToSeconds(engine.loopBusyMillis())))
                 .register(registry);
         if (isVoter) {
-            registry.register(new ClusterMetrics(engine, settings, links, holdsUpWork));
+            registry.register(new ClusterMetrics(engine, settings, links, ofJob, holdsUpWork));
         }
     }
 

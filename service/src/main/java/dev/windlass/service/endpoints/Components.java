@@ -21,6 +21,7 @@ import dev.windlass.server.endpoints.JobService;
 import dev.windlass.server.endpoints.Lanes;
 import dev.windlass.server.http.Problem;
 import dev.windlass.server.http.Route;
+import dev.windlass.server.metrics.ClusterGauge;
 import dev.windlass.server.resp.Keyspace;
 import dev.windlass.service.lists.NotOwnerException;
 import dev.windlass.service.lists.WatchlistSweeper;
@@ -41,6 +42,8 @@ public final class Components implements JobService {
 
     private final Backend backend;
     private final LookupBatches lookups = new LookupBatches();
+    final SharedRounds searches = new SharedRounds(SharedRounds.USUAL_WAIT);
+    private final LargestRing largestRing = new LargestRing(this::ringReader);
     private volatile @Nullable Services services;
 
     public Components(Backend backend) {
@@ -116,12 +119,31 @@ public final class Components implements JobService {
     }
 
     @Override
-    public Map<String, @Nullable Object> status() {
+    public Map<String, @Nullable Object> status(@Nullable Long published) {
         BindingRules rules = job().isPresent() ? BindingRules.of(backend.job().parameters()) : BindingRules.NONE;
         Map<String, @Nullable Object> fields = new LinkedHashMap<>();
         fields.put("bind_kinds", rules.kinds().isEmpty() ? null : rules.kinds());
         fields.put("caps", rules.caps());
+        fields.put(
+                "largest_ring",
+                published == null ? null : largestRingBy(published).orElse(null));
         return fields;
+    }
+
+    @Override
+    public List<ClusterGauge> gauges(long published) {
+        return largestRingBy(published)
+                .map(ring -> List.of(
+                        new ClusterGauge(
+                                "largest_ring_accounts", "The size of a recent window's largest ring.", (double)
+                                        ring.size()),
+                        new ClusterGauge(
+                                "largest_ring_share", "The part of all accounts that it holds.", ring.share())))
+                .orElse(List.of());
+    }
+
+    private Optional<LargestRing.Sample> largestRingBy(long published) {
+        return job().filter(ComponentsJob.CONTRACTION::equals).flatMap(_ -> largestRing.recent(published));
     }
 
     @Override

@@ -57,6 +57,8 @@ record Searches(Backend backend, Components components) {
             boolean earliest,
             @JsonInclude(JsonInclude.Include.NON_EMPTY) List<AccountId> unseen) {}
 
+    private record Found(long window, Surroundings near) {}
+
     List<Route> routes(Lanes lanes) {
         return List.of(
                 get("/v1/accounts/{account}/near", READ, lanes.reads(), this::byPath)
@@ -70,8 +72,9 @@ record Searches(Backend backend, Components components) {
         components.requireLinkStore();
         Follow follow = SearchSettings.inQuery(call).follow();
         long window = backend.windowFor(call);
-        ShortestPath.Path path =
-                search(window, opened -> ShortestPath.between(opened, from, to, follow, ShortestPath.Reach.DEFAULT));
+        ShortestPath.Path path = search(
+                backend.engine().open(window),
+                opened -> ShortestPath.between(opened, from, to, follow, ShortestPath.Reach.DEFAULT));
         call.room().take(path.links() == null ? 0 : (long) path.links().size() * BYTES_PER_LINK);
         reply.json(new Path(window, path.connected(), path.links(), /* earliest= */ false, path.unseen()));
     }
@@ -88,8 +91,11 @@ record Searches(Backend backend, Components components) {
     private void near(AccountId account, Call call, Reply reply) {
         components.requireLinkStore();
         NearSearch.Bounds bounds = SearchSettings.inQuery(call);
-        long window = backend.windowFor(call);
-        Surroundings near = search(window, opened -> NearSearch.list(opened, account, bounds));
+        Found found = backend.read(
+                call,
+                read -> new Found(read.window(), search(read, opened -> NearSearch.list(opened, account, bounds))));
+        long window = found.window;
+        Surroundings near = found.near;
         if (near.reached() == 0) {
             throw Accounts.unseen(account, window);
         }
@@ -174,7 +180,8 @@ record Searches(Backend backend, Components components) {
         LongSummaryStatistics windows =
                 starts.stream().mapToLong(NearSearch.Start::window).summaryStatistics();
         try {
-            List<Surroundings> results = search(windows.getMax(), newest -> NearSearch.count(newest, starts, bounds));
+            List<Surroundings> results =
+                    search(backend.engine().open(windows.getMax()), newest -> NearSearch.count(newest, starts, bounds));
             for (int i = 0; i < starts.size(); i++) {
                 found.put(starts.get(i), results.get(i));
             }
@@ -192,9 +199,9 @@ record Searches(Backend backend, Components components) {
         }
     }
 
-    private <T> T search(long window, Function<PublishedWindow, T> search) {
+    private <T> T search(PublishedWindow window, Function<PublishedWindow, T> search) {
         try {
-            return search.apply(backend.engine().open(window));
+            return components.searches.run(window, search);
         } catch (MissingLinksException e) {
             throw new Problem(409, Objects.requireNonNull(e.getMessage()));
         }

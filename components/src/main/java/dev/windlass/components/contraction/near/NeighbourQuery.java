@@ -3,7 +3,11 @@ package dev.windlass.components.contraction.near;
 import dev.windlass.api.Dataflow;
 import dev.windlass.api.Query;
 import dev.windlass.api.Routing;
+import dev.windlass.api.Rows;
 import dev.windlass.components.contraction.store.ForestView;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
 
 /**
  * The layout of the one query that searches put to partitions. A request has a {@link #RULE} row, and then the questions that it holds for.
@@ -102,5 +106,29 @@ public final class NeighbourQuery {
 
     public static void declareIn(Dataflow flow) {
         ForestView.declare(flow, QUERY);
+    }
+
+    /** Joins the requests of several searches into one, has that asked, and returns the answers of each. */
+    public static List<List<Rows>> askTogether(List<Rows> requests, Function<Rows, List<Rows>> ask) {
+        if (requests.size() == 1) {
+            return List.of(ask.apply(requests.getFirst()));
+        }
+        Rows joined =
+                new Rows(REQUEST_WIDTH, requests.stream().mapToInt(Rows::size).sum());
+        List<Rows> answers = new ArrayList<>();
+        for (Rows request : requests) {
+            for (int row = 0; row < request.size(); row++) {
+                long number = (long) answers.size() << Integer.SIZE | request.get(row, NUMBER);
+                joined.set(joined.addCopy(request, row), NUMBER, number);
+            }
+            answers.add(new Rows(ANSWER_WIDTH));
+        }
+        for (Rows answer : ask.apply(joined)) {
+            for (int row = 0; row < answer.size(); row++) {
+                Rows own = answers.get((int) (answer.get(row, NUMBER) >>> Integer.SIZE));
+                own.set(own.addCopy(answer, row), NUMBER, answer.get(row, NUMBER) & 0xffff_ffffL);
+            }
+        }
+        return answers.stream().map(List::of).toList();
     }
 }
