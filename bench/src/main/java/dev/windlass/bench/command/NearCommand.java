@@ -20,19 +20,28 @@ import picocli.CommandLine.Option;
 /** {@code windlass bench near}. */
 @Command(
         name = "near",
-        description = "Times near and near-each on synthetic payments, while more arrive. A running cluster must be new,"
-                + " with --clock manual and --window 1s.")
+        description =
+                "Times near and near-each on synthetic payments, while more arrive. A running cluster must be new,"
+                        + " with --clock manual and --window 1s.")
 public final class NearCommand extends TargetCommand {
     @Mixin
     NewClusterOptions newCluster = new NewClusterOptions(3);
 
-    @Option(names = "--customers", paramLabel = "N", description = "Each has 3.5 past payments on average, of five links.")
+    @Option(
+            names = "--customers",
+            paramLabel = "N",
+            description = "Each has 3.5 past payments on average, of five links.")
     int customers = 1_000_000;
 
     @Option(names = "--links", paramLabel = "N", description = "Links a second beside the searches.")
     int links = 50_000;
 
-    @Option(names = "--rates", paramLabel = "N", split = ",", defaultValue = "2000", description = "Calls of near a second, in one step after another.")
+    @Option(
+            names = "--rates",
+            paramLabel = "N",
+            split = ",",
+            defaultValue = "2000",
+            description = "Calls of near a second, in one step after another.")
     List<Integer> rates = List.of();
 
     @Option(names = "--queries", paramLabel = "N", description = "Queries in each call of near-each.")
@@ -41,7 +50,12 @@ public final class NearCommand extends TargetCommand {
     @Option(names = "--hops", paramLabel = "N", description = "As for near.")
     int hops = 4;
 
-    @Option(names = "--kinds", paramLabel = "K", split = ",", defaultValue = "card,device,email", description = "Those to follow. There are also ip and merchant.")
+    @Option(
+            names = "--kinds",
+            paramLabel = "K",
+            split = ",",
+            defaultValue = "card,device,email",
+            description = "Those to follow. There are also ip and merchant.")
     List<String> kinds = List.of();
 
     @Option(names = "--max-degree", paramLabel = "N", description = "As for near.")

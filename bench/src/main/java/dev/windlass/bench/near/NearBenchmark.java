@@ -55,10 +55,17 @@ public final class NearBenchmark {
      * @param queries how many each call of {@code near-each} has
      * @param stacks a folder for each step's samples of the nodes' stacks
      */
-    public record Steps(Duration warmUp, Duration length, List<Integer> rates, int queries, @Nullable Path stacks) {
+    public record Steps(
+            Duration warmUp,
+            Duration length,
+            List<Integer> rates,
+            int queries,
+            @Nullable Path stacks) {
         int windows() {
             // A step that overloads the cluster takes longer.
-            return (int) warmUp.plus(length.multipliedBy(2L * (rates.size() + 3))).toSeconds() + SPARE_WINDOWS;
+            return (int) warmUp.plus(length.multipliedBy(2L * (rates.size() + 3)))
+                            .toSeconds()
+                    + SPARE_WINDOWS;
         }
     }
 
@@ -76,7 +83,13 @@ public final class NearBenchmark {
     }
 
     public NearBenchmark(
-            Target target, ClusterClient cluster, int customers, int links, Search search, Steps steps, PrintWriter progress) {
+            Target target,
+            ClusterClient cluster,
+            int customers,
+            int links,
+            Search search,
+            Steps steps,
+            PrintWriter progress) {
         this.target = target;
         this.cluster = cluster;
         this.search = search;
@@ -252,7 +265,17 @@ public final class NearBenchmark {
         long startNanos = System.nanoTime();
         JsonNode results = cluster.ask(
                         "/v1/near-each",
-                        Map.of("queries", queries, "hops", search.hops, "kinds", search.kinds, "max_degree", search.maxDegree, "limit", search.limit))
+                        Map.of(
+                                "queries",
+                                queries,
+                                "hops",
+                                search.hops,
+                                "kinds",
+                                search.kinds,
+                                "max_degree",
+                                search.maxDegree,
+                                "limit",
+                                search.limit))
                 .required("results");
         tally.calls.recordSince(startNanos);
         for (int i = 0; i < payments.length; i++) {

@@ -12,6 +12,7 @@ public enum ReadKind {
     MEMBERS,
     TOP,
     PATH,
+    SEARCH,
     HISTORY,
     MERGES,
     BUSIEST,

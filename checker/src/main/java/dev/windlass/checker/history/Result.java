@@ -75,6 +75,42 @@ public sealed interface Result {
             int from, int to, boolean connected, @Nullable List<Hop> links, boolean earliest, List<Integer> unseen)
             implements Result {}
 
+    /** What a search was asked to follow. No kinds means all. A path has no use for the hops and the limit. */
+    record Search(List<String> kinds, int maxDegree, int hops, int limit) {}
+
+    /** What is near some accounts: one of {@code near}, or several of {@code near-each}. */
+    record Near(Search search, List<Surroundings> found) implements Result {}
+
+    /**
+     * What is near one account.
+     *
+     * @param tagged how many have the checker's tag at each distance, or nothing if none has
+     * @param accounts null if they were only counted
+     */
+    record Surroundings(
+            int start,
+            int reached,
+            boolean complete,
+            List<Integer> tagged,
+            @Nullable List<Nearby> accounts) {}
+
+    record Nearby(
+            int account,
+            int hops,
+            boolean busy,
+            boolean tagged,
+            @Nullable Hop via) {}
+
+    /** {@code connected} and {@code links} are null if the search gave up. */
+    record ShortestPath(
+            Search search,
+            int from,
+            int to,
+            @Nullable Boolean connected,
+            @Nullable List<Hop> links,
+            List<Integer> unseen)
+            implements Result {}
+
     /** How an account's ring came to be, newest merge first. */
     record RingHistory(
             int account,

@@ -27,6 +27,7 @@ final class Readers {
             ReadKind.MEMBERS,
             ReadKind.TOP,
             ReadKind.PATH,
+            ReadKind.SEARCH,
             ReadKind.HISTORY,
             ReadKind.TAGS);
     static final Set<ReadKind> EXPORTS =

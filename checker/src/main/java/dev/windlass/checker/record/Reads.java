@@ -18,6 +18,7 @@ import java.net.URLEncoder;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -25,7 +26,9 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -79,6 +82,7 @@ final class Reads {
             case OWN_LINKS -> ownLinks(at);
             case TOP -> top(at);
             case PATH -> path(at);
+            case SEARCH -> search(at, window);
             case HISTORY -> ringHistory(at);
             case TAGS -> tagged(at);
             case BUSIEST -> busiest(windowPath);
@@ -166,14 +170,25 @@ final class Reads {
                 .toArray();
     }
 
-    /** Each query has another time before which this window is the last. */
     private Question lookupEach(long window) {
         int[] asked = someAccounts();
-        List<Map<String, Object>> queries = Arrays.stream(asked)
-                .mapToObj(account -> Map.<String, Object>of(
-                        "account", Accounts.id(account), "before", (window + 1) * windowMs + random.nextLong(windowMs)))
-                .toList();
-        return new Question(Request.postJson("/v1/lookup-each", Map.of("queries", queries)), new int[0], reply -> {
+        return each("/v1/lookup-each", Map.of(), window, asked, results -> Replies.labelled(asked, results));
+    }
+
+    /** Each query has another time before which this window is the last. */
+    private Question each(
+            String path, Map<String, ?> settings, long window, int[] asked, Function<List<JsonNode>, Result> parser) {
+        Map<String, Object> body = new HashMap<>(settings);
+        body.put(
+                "queries",
+                Arrays.stream(asked)
+                        .mapToObj(account -> Map.<String, Object>of(
+                                "account",
+                                Accounts.id(account),
+                                "before",
+                                (window + 1) * windowMs + random.nextLong(windowMs)))
+                        .toList());
+        return new Question(Request.postJson(path, body), new int[0], reply -> {
             List<JsonNode> results =
                     reply.json().required("results").valueStream().toList();
             Reply.require(results.size() == asked.length, "there is not one result for each query");
@@ -185,7 +200,7 @@ final class Reads {
             for (JsonNode result : results) {
                 Reply.require(Replies.number(result, "window") == window, "a result is of another window");
             }
-            return new Answer(window, Replies.labelled(asked, results));
+            return new Answer(window, parser.apply(results));
         });
     }
 
@@ -294,6 +309,61 @@ final class Reads {
         int to = random.nextBoolean() ? from ^ random.nextInt(1, Traffic.RING) : anyAccount();
         Request request = Request.get("/v1/path?from=" + escapedId(from) + "&to=" + escapedId(to) + "&" + at);
         return json(request, json -> Replies.path(from, to, json), from, to);
+    }
+
+    /** Asks what is near one account or several, or for a shortest path. */
+    private Question search(String at, @Nullable Long window) {
+        var search = new Result.Search(
+                Stream.of("", "card", "device")
+                        .filter(_ -> random.nextInt(3) == 0)
+                        .toList(),
+                random.nextInt(1 << random.nextInt(2, 8)),
+                random.nextInt(7),
+                random.nextInt(1, 1 << random.nextInt(2, 9)));
+        String following = "max_degree=" + search.maxDegree()
+                + search.kinds().stream().map(kind -> "&kind=" + kind).collect(Collectors.joining()) + "&" + at;
+        int start = anyAccount();
+        if (random.nextInt(4) == 0) {
+            int to = random.nextInt(8) > 0 ? start ^ random.nextInt(1, Traffic.RING) : anyAccount();
+            return json(
+                    Request.get("/v1/path?shortest=true&from=" + escapedId(start) + "&to=" + escapedId(to) + "&"
+                            + following),
+                    json -> Replies.shortestPath(search, start, to, json));
+        }
+        if (window != null && random.nextBoolean()) {
+            return nearEach(search, window);
+        }
+        String path =
+                "/v1/accounts/%s/near?hops=%d&limit=%d&".formatted(escapedId(start), search.hops(), search.limit());
+        return json(
+                Request.get(path + following),
+                json -> new Result.Near(search, List.of(Replies.surroundings(start, json))),
+                start);
+    }
+
+    private Question nearEach(Result.Search search, long window) {
+        int[] asked = IntStream.generate(this::anyAccount)
+                .limit(random.nextInt(1, 20))
+                .toArray();
+        Map<String, ?> settings = Map.of(
+                "kinds",
+                search.kinds(),
+                "max_degree",
+                search.maxDegree(),
+                "hops",
+                search.hops(),
+                "limit",
+                search.limit());
+        return each(
+                "/v1/near-each",
+                settings,
+                window,
+                asked,
+                results -> new Result.Near(
+                        search,
+                        IntStream.range(0, asked.length)
+                                .mapToObj(i -> Replies.surroundings(asked[i], results.get(i)))
+                                .toList()));
     }
 
     private Question ringHistory(String at) {

@@ -103,6 +103,49 @@ final class Replies {
                 json.path("unseen").valueStream().map(Replies::account).toList());
     }
 
+    static Result shortestPath(Result.Search search, int from, int to, JsonNode json) {
+        JsonNode links = json.required("links");
+        return new Result.ShortestPath(
+                search,
+                from,
+                to,
+                json.required("connected").isNull()
+                        ? null
+                        : json.required("connected").booleanValue(),
+                links.isNull() ? null : links.valueStream().map(Replies::hop).toList(),
+                json.path("unseen").valueStream().map(Replies::account).toList());
+    }
+
+    /** Takes a reply of {@code near}, or one result of {@code near-each}. */
+    static Result.Surroundings surroundings(int start, JsonNode json) {
+        Reply.require(account(json.required("account")) == start, "not the account asked");
+        List<Result.Nearby> accounts = json.has("reached")
+                ? null
+                : json.required("accounts").valueStream().map(Replies::nearby).toList();
+        return new Result.Surroundings(
+                start,
+                accounts == null ? json.required("reached").intValue() : accounts.size(),
+                json.required("complete").booleanValue(),
+                json.required("tags")
+                        .path(Tagger.TAG)
+                        .valueStream()
+                        .map(JsonNode::intValue)
+                        .toList(),
+                accounts);
+    }
+
+    private static Result.Nearby nearby(JsonNode json) {
+        Reply.require(json.path("busy").asBoolean(true), "'busy' is not left out");
+        return new Result.Nearby(
+                account(json.required("account")),
+                json.required("hops").intValue(),
+                json.has("busy"),
+                json.path("tags")
+                        .valueStream()
+                        .anyMatch(tag -> tag.stringValue().equals(Tagger.TAG)),
+                json.has("via") ? hop(json.required("via")) : null);
+    }
+
     static Result ringHistory(int account, JsonNode json) {
         return new Result.RingHistory(
                 account,

@@ -28,6 +28,8 @@ final class ContentChecks {
     private final AnalystChecks analyst;
     private final OwnLinkChecks ownLinks;
     private final TagChecks tags;
+    private final LinkLists allLinks = new LinkLists();
+    private final SearchChecks searches;
     private final CitedLinks citedLinks = new CitedLinks();
     private final Bindings bindings;
     private final Retractions retractions;
@@ -48,6 +50,7 @@ final class ContentChecks {
         this.ownLinks = new OwnLinkChecks(violations, bindings);
         this.analyst = new AnalystChecks(history.run().traffic(), truth, violations);
         this.tags = new TagChecks(history, truth, violations);
+        this.searches = new SearchChecks(allLinks, truth::isSeen, violations);
     }
 
     static void checkRestored(History history, Ledger ledger, Violations violations) {
@@ -135,6 +138,7 @@ final class ContentChecks {
         ledger.replay(window, (src, dst, timeMs, kind) -> {
             bindings.add(src, dst, timeMs, kind);
             ownLinks.add(src, dst, timeMs, kind);
+            allLinks.add(src, dst, timeMs, kind);
             retractions.add(src, dst, timeMs, kind);
             linkCount++;
             linkHashes += Digest.link(src, dst, timeMs, kind);
@@ -155,12 +159,14 @@ final class ContentChecks {
         truth.clear();
         citedLinks.clear();
         ownLinks.clear();
+        allLinks.clear();
         bindings.clear();
         retractions.replay(
                 window,
                 (src, dst, timeMs, kind) -> {
                     bindings.add(src, dst, timeMs, kind);
                     ownLinks.add(src, dst, timeMs, kind);
+                    allLinks.add(src, dst, timeMs, kind);
                 },
                 account -> truth.link(account, account));
         joinAdded(window);
@@ -186,6 +192,8 @@ final class ContentChecks {
             case Result.Relabelled changes -> checkSplits(read, changes);
             case Result.Top top -> checkTop(read, top);
             case Result.Path path -> checkPath(read, window, path);
+            case Result.Near near -> searches.check(read, near, tags.taggedIn(window));
+            case Result.ShortestPath path -> searches.check(read, path);
             case Result.RingHistory ring -> {
                 checkLabel(read, ring.account(), ring.label(), ring.size());
                 checkCited(

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 
 /** Replays the changes of the checker's tag beside the links, and compares what was read of it. */
@@ -55,6 +56,12 @@ final class TagChecks {
                 ? Set.of()
                 : byLabel.getOrDefault(got.top().getFirst().account(), Set.of());
         expect(read, "members with the tag", sorted(got.members()), sorted(members));
+    }
+
+    /** Tells which accounts have the tag in a window. Windows come in order here too. */
+    IntPredicate taggedIn(long window) {
+        applyUpTo(window);
+        return tagged::contains;
     }
 
     private void applyUpTo(long window) {

@@ -20,6 +20,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -216,13 +217,27 @@ final class ModelCluster {
                     ReadKind.MEMBERS,
                     new Result.Members(link.src(), label, now.size(link.src()), now.members(label), true));
             results.put(ReadKind.OWN_LINKS, ownLinks(link.src(), window));
+            results.put(ReadKind.SEARCH, neighbours(ownLinks(link.src(), window)));
             results.put(ReadKind.TOP, top(window % 2 == 0, before, now));
             results.put(ReadKind.TAGS, tagAlone(link.src(), label, window));
         }
         return results;
     }
 
-    private Result ownLinks(int account, long window) {
+    /** Gives an account's neighbours as a search of one hop does. Only the account itself has the tag. */
+    private static Result neighbours(Result.OwnLinks own) {
+        Map<Integer, Result.Nearby> accounts = new LinkedHashMap<>();
+        accounts.put(own.account(), new Result.Nearby(own.account(), 0, false, true, null));
+        for (Result.Sighted link : own.links()) {
+            Hop via = new Hop(own.account(), link.neighbour(), link.firstMs(), link.kind());
+            accounts.putIfAbsent(link.neighbour(), new Result.Nearby(link.neighbour(), 1, false, false, via));
+        }
+        var found = new Result.Surroundings(
+                own.account(), accounts.size(), true, List.of(1, 0), List.copyOf(accounts.values()));
+        return new Result.Near(new Result.Search(List.of(), 10_000, 1, 10_000), List.of(found));
+    }
+
+    private Result.OwnLinks ownLinks(int account, long window) {
         List<Result.Sighted> links = LongStream.rangeClosed(FIRST, window)
                 .mapToObj(this::links)
                 .flatMap(List::stream)

@@ -31,6 +31,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -636,6 +637,44 @@ class VerifierTest {
         assertThat(brokenBy(ReadKind.OWN_LINKS, open)).isEmpty();
         assertThat(broken(with(new Event.Read(ReadKind.OWN_LINKS, callAt(dueMs(LAST)), null, BUGGY, open))))
                 .contains(Promise.EXACT_LINKS);
+    }
+
+    @Test
+    void catchesAWrongSearch() {
+        var right = (Result.Near) result(ReadKind.SEARCH);
+        Result.Search search = right.search();
+        int start = right.found().getFirst().start();
+        List<Result.Nearby> all =
+                Objects.requireNonNull(right.found().getFirst().accounts());
+        int other = all.getLast().account();
+        Result.Hop via = Objects.requireNonNull(all.getLast().via());
+        Result.Hop later = new Result.Hop(start, other, via.timeMs() + 1, via.kind());
+        Function<List<Result.Nearby>, Result> withLast = last -> {
+            List<Result.Nearby> listed = new ArrayList<>(all.subList(0, all.size() - 1));
+            listed.addAll(last);
+            return new Result.Near(
+                    search, List.of(new Result.Surroundings(start, listed.size(), true, List.of(1, 0), listed)));
+        };
+        Function<List<Integer>, Result> counted = tagged ->
+                new Result.Near(search, List.of(new Result.Surroundings(start, all.size(), true, tagged, null)));
+
+        assertThat(List.of(
+                        counted.apply(List.of(1, 0)),
+                        new Result.ShortestPath(search, start, other, true, List.of(via), List.of())))
+                .allSatisfy(
+                        result -> assertThat(brokenBy(ReadKind.SEARCH, result)).isEmpty());
+        assertThat(List.of(
+                        withLast.apply(List.of()),
+                        withLast.apply(List.of(new Result.Nearby(other, 1, true, false, via))),
+                        withLast.apply(List.of(new Result.Nearby(other, 1, false, true, via))),
+                        withLast.apply(List.of(new Result.Nearby(other, 1, false, false, later))),
+                        counted.apply(List.of(1, 1)),
+                        new Result.ShortestPath(search, start, other, false, List.of(), List.of()),
+                        new Result.ShortestPath(search, start, other, null, null, List.of()),
+                        new Result.ShortestPath(search, start, other, true, List.of(later), List.of()),
+                        new Result.ShortestPath(search, start, other, true, List.of(via, via, via), List.of())))
+                .allSatisfy(
+                        result -> assertThat(brokenBy(ReadKind.SEARCH, result)).containsExactly(Promise.EXACT_LINKS));
     }
 
     private static Result result(ReadKind kind) {

@@ -12,6 +12,7 @@ import dev.windlass.engine.Tuning;
 import dev.windlass.engine.memory.Use;
 import dev.windlass.simulation.platform.SimDisk;
 import dev.windlass.simulation.workload.OwnLinks;
+import dev.windlass.simulation.workload.Searches;
 import dev.windlass.simulation.workload.Workload;
 import dev.windlass.simulation.world.NodeProcess;
 import java.util.ArrayList;
@@ -34,7 +35,18 @@ class LinkStoreTest {
     @ParameterizedTest
     @MethodSource("seeds")
     void everyKeptWindowHasItsLinksThroughFaults(long seed) {
+        readThroughFaults(scenario(seed), seed);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void everyKeptWindowIsSearchedAsItWasThroughFaults(long seed) {
         Scenario s = scenario(seed);
+        s.workload = new Searches(300);
+        readThroughFaults(s, seed);
+    }
+
+    private static void readThroughFaults(Scenario s, long seed) {
         s.keptWindows = seed % 2 == 0 ? 4 : 1_000;
         s.tuning = s.tuning
                 .withStandbys(List.of(Tuning.Standbys.values()).get((int) (seed % 3)))

@@ -1,0 +1,139 @@
+package dev.windlass.simulation.workload;
+
+import dev.windlass.api.JobPlan;
+import dev.windlass.api.PublishedWindow;
+import dev.windlass.api.Rows;
+import dev.windlass.components.contraction.Contraction;
+import dev.windlass.components.contraction.near.Follow;
+import dev.windlass.components.contraction.near.NearSearch;
+import dev.windlass.components.contraction.near.ShortestPath;
+import dev.windlass.components.contraction.near.Surroundings;
+import dev.windlass.components.link.AccountId;
+import dev.windlass.components.link.Link;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/** Contraction on a graph with a hub, in which more and more accounts become busy. Its results are what is near some accounts, and shortest paths. */
+public record Searches(int accounts) implements Workload {
+    private static final Follow FOLLOW = new Follow(List.of("card"), 6);
+    private static final int HOPS = 3;
+    private static final AccountId HUB = AccountId.of(0);
+    private static final List<AccountId> STARTS =
+            IntStream.range(0, 4).mapToObj(AccountId::of).toList();
+
+    @Override
+    public JobPlan plan() {
+        return JobPlan.of(new Contraction(), Map.of());
+    }
+
+    @Override
+    public void addRecord(Rows batch, long time, RandomGenerator random) {
+        AccountId src = random.nextInt(3) == 0 ? HUB : AccountId.of(random.nextInt(accounts));
+        AccountId dst = AccountId.of(random.nextInt(accounts));
+        Link.FORMAT.write(new Link(src, dst, time, random.nextInt(3) == 0 ? "card" : ""), batch);
+    }
+
+    @Override
+    public List<String> read(PublishedWindow window) {
+        List<String> facts = new ArrayList<>();
+        NearSearch.Bounds bounds = new NearSearch.Bounds(FOLLOW, HOPS, NearSearch.MAX_LIMIT);
+        List<Surroundings> counted = NearSearch.count(
+                window,
+                STARTS.stream()
+                        .map(start -> new NearSearch.Start(start, window.window()))
+                        .toList(),
+                bounds);
+        for (int i = 0; i < STARTS.size(); i++) {
+            AccountId start = STARTS.get(i);
+            facts.add(reaches(start, counted.get(i).reached()));
+            NearSearch.list(window, start, bounds)
+                    .accounts()
+                    .forEach(near -> facts.add(isNear(start, near.id(), near.hops(), near.busy())));
+            ShortestPath.Path path = ShortestPath.between(window, HUB, start, FOLLOW, ShortestPath.Reach.DEFAULT);
+            if (Objects.requireNonNull(path.connected())) {
+                facts.add(isFromHub(start, Objects.requireNonNull(path.links()).size()));
+            }
+        }
+        return facts;
+    }
+
+    @Override
+    public Model newModel() {
+        return new Graph();
+    }
+
+    private static String reaches(AccountId start, int count) {
+        return start + " reaches " + count + " accounts";
+    }
+
+    private static String isNear(AccountId start, AccountId other, int hops, boolean busy) {
+        return other + " is " + hops + " hops from " + start + (busy ? ", and busy" : "");
+    }
+
+    private static String isFromHub(AccountId account, int links) {
+        return "the shortest path from the hub to " + account + " has " + links + " links";
+    }
+
+    private static final class Graph implements Model {
+        private final Map<AccountId, Set<AccountId>> neighbours = new LinkedHashMap<>();
+
+        @Override
+        public void apply(long window, Rows records) {
+            for (int row = 0; row < records.size(); row++) {
+                Link link = Link.FORMAT.read(records, row);
+                Set<AccountId> ofSrc = neighbours.computeIfAbsent(link.src(), _ -> new LinkedHashSet<>());
+                Set<AccountId> ofDst = neighbours.computeIfAbsent(link.dst(), _ -> new LinkedHashSet<>());
+                if (FOLLOW.kinds().contains(link.kind()) && !link.src().equals(link.dst())) {
+                    ofSrc.add(link.dst());
+                    ofDst.add(link.src());
+                }
+            }
+        }
+
+        @Override
+        public List<String> facts() {
+            List<String> facts = new ArrayList<>();
+            Map<AccountId, Integer> fromHub = distances(HUB, Integer.MAX_VALUE, /* leavesBusyStart= */ true);
+            for (AccountId start : STARTS) {
+                Map<AccountId, Integer> near = distances(start, HOPS, /* leavesBusyStart= */ false);
+                facts.add(reaches(start, near.size()));
+                near.forEach((other, hops) -> facts.add(isNear(start, other, hops, hops < HOPS && isBusy(other))));
+                if (fromHub.containsKey(start)) {
+                    facts.add(isFromHub(start, fromHub.get(start)));
+                }
+            }
+            return facts;
+        }
+
+        private Map<AccountId, Integer> distances(AccountId start, int hops, boolean leavesBusyStart) {
+            Map<AccountId, Integer> distances = new LinkedHashMap<>();
+            if (!neighbours.containsKey(start)) {
+                return distances;
+            }
+            distances.put(start, 0);
+            for (Deque<AccountId> open = new ArrayDeque<>(List.of(start)); !open.isEmpty(); ) {
+                AccountId account = open.remove();
+                int distance = Objects.requireNonNull(distances.get(account));
+                if (distance < hops && (!isBusy(account) || (distance == 0 && leavesBusyStart))) {
+                    neighbours.getOrDefault(account, Set.of()).stream()
+                            .filter(next -> distances.putIfAbsent(next, distance + 1) == null)
+                            .forEach(open::add);
+                }
+            }
+            return distances;
+        }
+
+        private boolean isBusy(AccountId account) {
+            return neighbours.getOrDefault(account, Set.of()).size() > FOLLOW.maxDegree();
+        }
+    }
+}
