@@ -30,7 +30,7 @@ class RepairIT {
         try (RunningCluster original = RunningCluster.create(
                         directory, 1, "--clock=manual", "--window=1d", "--expire=device=10d", "--expire-every=25d");
                 WindlassClient client = new WindlassClient(URI.create(urlOf(original)))) {
-            InvestigationIT.follow("repair.md", 8, original);
+            InvestigationIT.follow("repair.md", 9, original);
             Retraction pending = client.retractions().submit(pair, "pair");
             accepted = client.retractions().list(10, null).retractions();
             assertThat(accepted).extracting(Retraction::window).containsExactly(null, NEXT_WINDOW - 1, NEXT_WINDOW - 3);

@@ -27,6 +27,9 @@ public final class WindowReader {
     /** A search may read millions of links. */
     private static final Duration SEARCH_TIME = Duration.ofSeconds(10);
 
+    /** A preview reads all links of the accounts that it names. */
+    private static final Duration PREVIEW_TIME = Duration.ofMinutes(2);
+
     private static final long SLOW_COUNT_LINKS_PER_SECOND = 500_000;
 
     /**
@@ -291,6 +294,11 @@ public final class WindowReader {
     public Near near(String id, Search search) {
         Call call = Call.get("/v1/near").with("account", id).with("hops", search.hops());
         return read(search.following(call).with("limit", search.limit()).taking(SEARCH_TIME), Near.class);
+    }
+
+    /** Tells what a retraction of accounts and pairs would do to this window. It changes nothing, and ignores pending retractions. */
+    public Preview preview(Removal removal) {
+        return read(Call.postJson("/v1/retractions/preview", removal.fields()).taking(PREVIEW_TIME), Preview.class);
     }
 
     /** Returns the accounts that most of this window's links name. The node reads all its links, which takes seconds. */

@@ -1,16 +1,19 @@
 package dev.windlass.cli.remote;
 
+import dev.windlass.client.Preview;
 import dev.windlass.client.Removal;
 import dev.windlass.client.Retraction;
 import dev.windlass.client.Retractions;
 import dev.windlass.client.WindlassClient;
 import dev.windlass.client.WindlassException;
+import dev.windlass.client.WindowReader;
 import dev.windlass.text.CommandFailure;
 import java.net.HttpURLConnection;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -132,6 +135,11 @@ public final class RetractCommands {
                 description = "An idempotency key, which makes it safe to run this again.")
         private @Nullable String key;
 
+        @Option(
+                names = "--dry-run",
+                description = "Change nothing, and print the rings that the latest window would be left with.")
+        private boolean isDryRun;
+
         @Mixin
         private NamedIds ids;
 
@@ -140,6 +148,9 @@ public final class RetractCommands {
             Removal removal = removal().because(reason);
             ids.requireUndamaged(accounts, client);
             ids.requireUndamaged(ends, client);
+            if (isDryRun) {
+                return preview(client, removal);
+            }
             if (key != null && !key.matches("[ -~]+")) {
                 throw new CommandFailure("--key takes printable ASCII characters");
             }
@@ -149,6 +160,25 @@ public final class RetractCommands {
                     denies
                             ? denyAndSubmit(client, removal, ownKey)
                             : client.retractions().submit(removal, ownKey));
+        }
+
+        /** The other options play no part, so that the same command can then be run without this one. */
+        private int preview(WindlassClient client, Removal removal) {
+            if (to != null) {
+                throw new CommandFailure("--dry-run goes only with --account and --link");
+            }
+            WindowReader window = client.latest();
+            Preview preview = window.preview(removal);
+            err().println("Nothing is changed. In window " + window.summary().window() + ", it would remove "
+                    + Objects.toString(preview.links(), "over 100000") + " of the distinct links");
+            if (!preview.complete()) {
+                err().println("Their rings have " + preview.rest()
+                        + " further accounts, which may or may not stay together");
+            }
+            row("label", "size");
+            preview.pieces().forEach(piece -> row(piece.label(), piece.size()));
+            flushRows();
+            return 0;
         }
 
         private Retraction denyAndSubmit(WindlassClient client, Removal removal, String ownKey) {

@@ -11,27 +11,40 @@ import dev.windlass.components.contraction.near.NearSearch;
 import dev.windlass.components.contraction.near.NearSearch.Bounds;
 import dev.windlass.components.contraction.near.NearSearch.Start;
 import dev.windlass.components.contraction.near.NeighbourQuery;
+import dev.windlass.components.contraction.near.PieceSearch;
+import dev.windlass.components.contraction.near.RetractionPreview;
+import dev.windlass.components.contraction.near.RetractionPreview.Pair;
+import dev.windlass.components.contraction.near.RetractionPreview.Piece;
 import dev.windlass.components.contraction.near.ShortestPath;
 import dev.windlass.components.contraction.near.ShortestPath.Reach;
 import dev.windlass.components.contraction.near.Surroundings;
 import dev.windlass.components.link.AccountId;
 import dev.windlass.components.link.Link;
+import dev.windlass.components.read.LinkReader;
 import dev.windlass.components.testing.BindingOracle;
+import dev.windlass.components.testing.BindingOracle.Distinct;
 import dev.windlass.components.testing.Harness;
+import dev.windlass.components.testing.Oracle;
 import dev.windlass.engine.read.PartitionRows;
 import dev.windlass.engine.read.RoutedWindow;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -146,6 +159,112 @@ class NearTest {
                         Follow.BINDING,
                         run.truth(window));
             }
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aPreviewListsWhatWouldBeLeft(int seed) {
+        Random random = new Random(seed);
+        var rules = seed % 2 == 0
+                ? new BindingOracle(List.of(), Map.of(), RetractingRun.WINDOW_MILLIS)
+                : new BindingOracle(List.of("", "card"), Map.of("*", 3, "id:", 8), RetractingRun.WINDOW_MILLIS);
+        try (RetractingRun run = new RetractingRun(new Contraction(), rules, Harness.REPEATABLE.withPartitions(3))) {
+            fill(run, random);
+            for (int trial = 0; trial < 60; trial++) {
+                int window = random.nextInt(WINDOWS);
+                List<AccountId> accounts = Stream.generate(() -> anyAccount(random))
+                        .limit(oneOf(random, 0, 0, 1, 3))
+                        .toList();
+                List<Pair> pairs = Stream.generate(() -> run.links.get(random.nextInt(run.links.size())))
+                        .limit(oneOf(random, 0, 1, 2, 40))
+                        .map(link -> new Pair(
+                                link.dst(), link.src(), random.nextBoolean() ? null : KINDS.get(random.nextInt(2))))
+                        .toList();
+                assertPreview(
+                        run,
+                        window,
+                        accounts,
+                        pairs,
+                        random.nextBoolean()
+                                ? PieceSearch.Bounds.DEFAULT
+                                : new PieceSearch.Bounds(oneOf(random, 5, 40), 4));
+            }
+        }
+    }
+
+    @Test
+    void aPreviewOfAHubOfAGiantCountsWhatItCannotList() {
+        try (Harness harness = new Harness(new Contraction(), Contraction::reader, 4, /* restore= */ false)) {
+            harness.run(IntStream.rangeClosed(1, 110_000)
+                    .mapToObj(leaf -> new Link(AccountId.of(0), AccountId.of(leaf), 0, ""))
+                    .toList());
+            PublishedWindow window = harness.open(0);
+            Function<Integer, RetractionPreview.Outcome> without = account -> RetractionPreview.of(
+                    window, harness.reader(0), List.of(AccountId.of(account)), List.of(), PieceSearch.Bounds.DEFAULT);
+
+            assertThat(without.apply(7))
+                    .isEqualTo(new RetractionPreview.Outcome(1, List.of(new Piece(AccountId.of(0), 110_000)), 0));
+            RetractionPreview.Outcome withoutHub = without.apply(0);
+            assertThat(withoutHub.links()).isNull();
+            assertThat(withoutHub.pieces()).hasSize(100_000).allMatch(piece -> piece.size() == 1);
+            assertThat(withoutHub.rest()).isEqualTo(10_000);
+        }
+    }
+
+    private static void assertPreview(
+            RetractingRun run, int window, List<AccountId> accounts, List<Pair> pairs, PieceSearch.Bounds bounds) {
+        RetractingRun.Truth truth = run.truth(window);
+        Predicate<Link> matches = link -> accounts.contains(link.src())
+                || accounts.contains(link.dst())
+                || pairs.stream()
+                        .anyMatch(pair -> Distinct.of(
+                                        pair.src(), pair.dst(), Objects.requireNonNullElse(pair.kind(), link.kind()))
+                                .equals(Distinct.of(link.src(), link.dst(), link.kind())));
+        // The truth has only the links that bind.
+        LinkReader stored = Contraction.linkReader(run.runner.open(window));
+        Set<Distinct> matched = Stream.concat(accounts.stream(), pairs.stream().map(Pair::src))
+                .flatMap(id -> stored.links(id, null, LinkReader.MAX_LINKS, null).stream()
+                        .flatMap(page -> page.links().stream())
+                        .map(link -> new Link(id, link.neighbour(), 0, link.kind())))
+                .filter(matches)
+                .map(link -> Distinct.of(link.src(), link.dst(), link.kind()))
+                .collect(Collectors.toSet());
+        Set<Oracle.Component> touched = matched.stream()
+                .flatMap(link -> Stream.of(link.low(), link.high()))
+                .map(truth.rings()::get)
+                .collect(Collectors.toSet());
+        List<AccountId> left = truth.rings().keySet().stream()
+                .filter(id -> touched.contains(truth.rings().get(id)) && !accounts.contains(id))
+                .toList();
+        Oracle after = new Oracle();
+        after.addAll(truth.links().stream().filter(matches.negate()).toList());
+        after.addAll(left.stream().map(id -> new Link(id, id, 0, "")).toList());
+        List<Piece> pieces = left.stream()
+                .map(after.components()::get)
+                .distinct()
+                .map(ring -> new Piece(ring.label(), ring.size()))
+                .toList();
+
+        PublishedWindow opened = run.runner.open(window);
+        RetractionPreview.Outcome outcome =
+                RetractionPreview.of(opened, Contraction.reader(opened), accounts, pairs, bounds);
+
+        assertThat(outcome.links()).isEqualTo(matched.size());
+        assertThat(pieces).containsAll(outcome.pieces());
+        assertThat(outcome.pieces())
+                .doesNotHaveDuplicates()
+                .isSortedAccordingTo(Comparator.comparingLong(piece -> -piece.size()));
+        assertThat(outcome.rest()
+                        + outcome.pieces().stream().mapToLong(Piece::size).sum())
+                .isEqualTo(left.size());
+        if (left.size() <= bounds.wholeAccounts()) {
+            assertThat(outcome.rest()).isZero();
+        } else if (2 * matched.size() * (bounds.smallPiece() + 1) <= 2 * bounds.wholeAccounts()) {
+            assertThat(outcome.pieces())
+                    .containsAll(pieces.stream()
+                            .filter(piece -> piece.size() <= bounds.smallPiece())
+                            .toList());
         }
     }
 

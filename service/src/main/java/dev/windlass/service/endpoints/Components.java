@@ -59,6 +59,7 @@ public final class Components implements JobService {
                         new PastLookups(backend, this).routes(lanes),
                         new Rings(backend, this).routes(lanes),
                         new Searches(backend, this).routes(lanes),
+                        new Previews(backend, this).routes(lanes),
                         new Hubs(backend, this).routes(lanes),
                         new Denying(backend, this).routes(lanes),
                         new Tagging(backend, this).routes(lanes),

@@ -37,12 +37,27 @@ final class RetractionBody {
     private @Nullable String kind;
     private String reason = "";
     private boolean hasList;
+    private boolean hasDeny;
     private boolean denies;
 
     /** No more than the deny-list takes. */
     private final List<String> firstAccounts = new ArrayList<>();
 
+    /** Gets each entry of the two lists, besides. */
+    private final Entries entries;
+
+    interface Entries {
+        default void addAccount(AccountId account) {}
+
+        default void addPair(AccountId src, AccountId dst, @Nullable String kind) {}
+    }
+
     RetractionBody(Call call) {
+        this(call, new Entries() {});
+    }
+
+    RetractionBody(Call call, Entries entries) {
+        this.entries = entries;
         call.jsonFieldsWithLongList(Map.of(
                 "accounts", unlessNull(array -> readList("accounts", array, this::readAccount)),
                 "links", unlessNull(array -> readList("links", array, this::readLink)),
@@ -72,6 +87,11 @@ final class RetractionBody {
 
     boolean denies() {
         return denies;
+    }
+
+    /** Tells whether it has a field that goes beyond its two lists. */
+    boolean hasSeenOrDeny() {
+        return times != null || hasDeny;
     }
 
     List<String> accountsToDeny() {
@@ -115,6 +135,7 @@ final class RetractionBody {
     private void readAccount(String place, JsonParser value) {
         AccountId account = JsonAccount.read(place, value);
         names.addAccount(account);
+        entries.addAccount(account);
         if (firstAccounts.size() < DenyList.MAX_ACCOUNTS) {
             firstAccounts.add(account.toString());
         }
@@ -125,6 +146,7 @@ final class RetractionBody {
             throw new IllegalArgumentException("deny must be true or false");
         }
         denies = value.getBooleanValue();
+        hasDeny = true;
     }
 
     private void readLink(String place, JsonParser object) {
@@ -144,6 +166,7 @@ final class RetractionBody {
             throw new IllegalArgumentException(place + " needs the fields src and dst");
         }
         names.addPair(src, dst, only);
+        entries.addPair(src, dst, only);
     }
 
     private void readTimes(JsonParser object) {

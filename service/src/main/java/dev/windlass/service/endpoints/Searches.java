@@ -30,6 +30,7 @@ import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
@@ -200,8 +201,12 @@ record Searches(Backend backend, Components components) {
     }
 
     private <T> T search(PublishedWindow window, Function<PublishedWindow, T> search) {
+        return requiringAllLinks(() -> components.searches.run(window, search));
+    }
+
+    static <T> T requiringAllLinks(Supplier<T> search) {
         try {
-            return components.searches.run(window, search);
+            return search.get();
         } catch (MissingLinksException e) {
             throw new Problem(409, Objects.requireNonNull(e.getMessage()));
         }

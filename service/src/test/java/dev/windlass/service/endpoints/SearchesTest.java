@@ -68,6 +68,23 @@ class SearchesTest extends ServedInMemory {
     }
 
     @Test
+    void aPreviewListsThePiecesAndChangesNothing() {
+        publishHousehold();
+        publish(1, "bob,di,60000");
+        String body = "{\"accounts\": [\"d/9\", \"nobody\"], \"links\": [{\"src\": \"shop\", \"dst\": \"cy\"}]}";
+
+        assertThat(node.post("/v1/retractions/preview?window=0", body).json()).isEqualTo(parse("""
+                {"window": 0, "links": 3, "complete": true, "rest": 0,
+                 "pieces": [{"label": "ann", "size": 3}, {"label": "bob", "size": 1}, {"label": "cy", "size": 1}]}"""));
+        assertThat(node.post("/v1/retractions/preview", body).json().findValuesAsString("size"))
+                .containsExactly("4", "1");
+        assertThat(node.get("/v1/retractions").json().get("retractions")).isEmpty();
+        node.post("/v1/retractions/preview", "{\"seen\": {\"to\": 5}}").problem(400, "neither seen nor deny");
+        node.post("/v1/retractions/preview", "{\"accounts\": [1], \"deny\": true}")
+                .problem(400, "neither seen nor deny");
+    }
+
+    @Test
     void eachQueryReadsItsOwnWindowOrHasItsOwnStatus() {
         publish(3, "1,2," + 3 * MINUTE);
         node.post("/v1/tags/fraud/add", "{\"accounts\": [2]}").text();

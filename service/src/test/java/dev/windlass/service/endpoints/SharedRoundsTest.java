@@ -102,7 +102,7 @@ class SharedRoundsTest {
     }
 
     private long ask(SharedRounds shared, int caller) {
-        Rows request = new Rows(8);
+        Rows request = new Rows(9);
         request.add(0, 0, caller);
         Rows answer = shared.run(echo, window -> window.ask(QUERY, request)).getFirst();
         assertThat(answer.size()).isOne();

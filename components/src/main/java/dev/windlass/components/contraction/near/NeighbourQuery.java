@@ -51,7 +51,10 @@ public final class NeighbourQuery {
     /** For {@link #FURTHER}, what the owner has said in its {@link #FULL_SINCE}. */
     static final int BINDS_BEFORE = 7;
 
-    static final int REQUEST_WIDTH = 8;
+    /** For {@link #FURTHER}, the last value that is wanted. */
+    static final int LAST_VALUE = 8;
+
+    static final int REQUEST_WIDTH = 9;
 
     // The further fields of a rule.
 
@@ -81,7 +84,7 @@ public final class NeighbourQuery {
     /** The time from which a full account's new links do not bind. */
     static final int FULL_SINCE = 2;
 
-    /** A neighbour, the first sighting and the kind. */
+    /** A neighbour or the account itself, the first sighting and the kind. */
     static final int LINK = 3;
 
     /** A partition that has further links of the account. */

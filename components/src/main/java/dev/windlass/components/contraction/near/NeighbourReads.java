@@ -10,6 +10,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.windlass.api.Keys;
 import dev.windlass.api.PublishedWindow;
 import dev.windlass.api.Rows;
+import dev.windlass.components.contraction.store.LinkStore;
 import dev.windlass.components.link.AccountId;
 import dev.windlass.components.link.AccountIds;
 import java.util.ArrayList;
@@ -20,8 +21,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
  * Completes {@link Visit}s in rounds, each of which puts one {@link NeighbourQuery} to the partitions. Most take one round. A hub's links
@@ -46,6 +49,9 @@ final class NeighbourReads {
     private final int wants;
     private final SortedMap<String, Integer> tagNumbers = new TreeMap<>();
     private final Map<String, String> knownKinds = new HashMap<>();
+
+    /** Takes each link as it arrives. */
+    private BiConsumer<Visit, Visit.Neighbour> onLink = this::keep;
 
     /** One partition's part of a visit. Unless it is the first, it goes on from a value and some bytes. */
     private static final class Question {
@@ -88,9 +94,16 @@ final class NeighbourReads {
         heap.add((long) Visit.HEAP_BYTES * visits.size());
         List<Question> fresh = new ArrayList<>(visits.size());
         for (Visit visit : visits) {
-            Question question = new Question(visit, visit.owner(window.partitions()));
-            question.isFirst = true;
-            fresh.add(question);
+            int owner = visit.owner(window.partitions());
+            if (visit.onlyNeighbour == Visit.ANY_NEIGHBOUR) {
+                newQuestion(visit, owner, fresh).isFirst = true;
+            } else {
+                // A link is with the account's owner, or with the neighbour's, or both.
+                IntStream.of(owner, Keys.addressPartition(visit.onlyNeighbour))
+                        .distinct()
+                        .forEach(partition -> newQuestion(visit, partition, fresh).fromValue =
+                                LinkStore.valueOf(visit.onlyNeighbour));
+            }
         }
         while (dropNeedless(fresh, isWanted)) {
             List<Question> further = new ArrayList<>();
@@ -100,6 +113,27 @@ final class NeighbourReads {
             }
         }
         heap.add((long) -Visit.HEAP_BYTES * visits.size());
+    }
+
+    /**
+     * Like {@link #read}, for visits of {@link Visit#EVERY_LINK}. It keeps no link, and hands over each as it is stored: for every kind, with
+     * those from the account to itself, and sometimes twice, with different times. The consumers must not use these same reads.
+     */
+    void stream(
+            List<Visit> visits,
+            Predicate<Visit> isWanted,
+            BiConsumer<Visit, Visit.Neighbour> links,
+            Consumer<Visit> onComplete) {
+        onLink = links;
+        read(visits, isWanted, onComplete);
+        onLink = this::keep;
+    }
+
+    private void keep(Visit visit, Visit.Neighbour link) {
+        if (link.address() != visit.address) {
+            heap.add(Visit.BYTES_PER_LINK);
+            visit.add(link);
+        }
     }
 
     /** Tells whether any questions are left. */
@@ -183,6 +217,12 @@ final class NeighbourReads {
         if (!question.isFirst) {
             request.set(row, TYPE, NeighbourQuery.FURTHER);
             request.set(row, NeighbourQuery.FROM_VALUE, question.fromValue);
+            request.set(
+                    row,
+                    NeighbourQuery.LAST_VALUE,
+                    visit.onlyNeighbour == Visit.ANY_NEIGHBOUR
+                            ? Long.MAX_VALUE
+                            : LinkStore.valueOf(visit.onlyNeighbour));
             request.set(row, NeighbourQuery.BINDS_BEFORE, visit.fullSince);
             request.appendBytes(question.fromBytes, 0, question.fromBytes.length);
         } else if (visit.id != null) {
@@ -203,11 +243,9 @@ final class NeighbourReads {
             }
             case NeighbourQuery.ID -> visit.id = AccountId.read(answer, row, FIRST);
             case NeighbourQuery.FULL_SINCE -> visit.fullSince = first;
-            case NeighbourQuery.LINK -> {
-                heap.add(Visit.BYTES_PER_LINK);
-                visit.add(new Visit.Neighbour(first, answer.get(row, SECOND), kindIn(answer, row)));
-            }
-            case NeighbourQuery.MARK -> askFurther(visit, (int) first, further);
+            case NeighbourQuery.LINK ->
+                onLink.accept(visit, new Visit.Neighbour(first, answer.get(row, SECOND), kindIn(answer, row)));
+            case NeighbourQuery.MARK -> newQuestion(visit, (int) first, further);
             case NeighbourQuery.TAG_NAME -> tagNumbers.put(new String(answer.copyBytes(row), US_ASCII), (int) first);
             case NeighbourQuery.LACKS_LINKS -> throw new MissingLinksException();
             case NeighbourQuery.END -> {}
@@ -216,7 +254,7 @@ final class NeighbourReads {
                 visit.isBusy = true;
             }
             case NeighbourQuery.CUT -> {
-                Question rest = askFurther(visit, partition, further);
+                Question rest = newQuestion(visit, partition, further);
                 rest.fromValue = first;
                 rest.fromBytes = answer.copyBytes(row);
             }
@@ -225,10 +263,10 @@ final class NeighbourReads {
         return type >= NeighbourQuery.END;
     }
 
-    private static Question askFurther(Visit visit, int partition, List<Question> further) {
+    private static Question newQuestion(Visit visit, int partition, List<Question> open) {
         visit.openQuestions++;
-        further.add(new Question(visit, partition));
-        return further.getLast();
+        open.add(new Question(visit, partition));
+        return open.getLast();
     }
 
     /** Hands a visit over if it is complete, which it also is once its parts together show it to be busy. */

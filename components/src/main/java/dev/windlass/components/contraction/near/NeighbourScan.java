@@ -42,6 +42,9 @@ final class NeighbourScan {
 
     private static final int LIMIT_GROWTH = 8;
 
+    private static final Comparator<Question> IN_STORE_ORDER = (one, other) ->
+            one.key == other.key ? Long.compare(one.fromValue, other.fromValue) : Long.compare(one.key, other.key);
+
     private final Rows request;
     private final PartitionView newest;
     private final int partition;
@@ -123,10 +126,11 @@ final class NeighbourScan {
         // Where its next read starts, and how many entries that takes.
         long fromValue = Long.MIN_VALUE;
         byte[] fromBytes = NO_BYTES;
+        long lastValue = Long.MAX_VALUE;
         int limit = FIRST_LIMIT;
 
         int neighbours;
-        long lastValue = Long.MIN_VALUE;
+        long countedValue = Long.MIN_VALUE;
         boolean hasMarks;
         boolean isBegun;
 
@@ -140,12 +144,17 @@ final class NeighbourScan {
             if (type == NeighbourQuery.FURTHER) {
                 fromValue = request.get(row, NeighbourQuery.FROM_VALUE);
                 fromBytes = request.copyBytes(row);
+                lastValue = request.get(row, NeighbourQuery.LAST_VALUE);
                 bindsBefore = request.get(row, NeighbourQuery.BINDS_BEFORE);
             }
         }
 
         boolean needsLinks() {
             return account != UNSEEN && maxDegree != Visit.NO_LINKS;
+        }
+
+        boolean reachesInto(Question next) {
+            return key == next.key && lastValue >= next.fromValue;
         }
 
         void say(int what, long first, long second) {
@@ -168,7 +177,7 @@ final class NeighbourScan {
 
         void answer(List<Question> questions) {
             questions.forEach(this::locate);
-            questions.sort(Comparator.comparingLong(question -> question.key));
+            questions.sort(IN_STORE_ORDER);
             List<Question> open = questions;
             while (!open.isEmpty() && allowance > 0) {
                 open = sweep(open);
@@ -208,7 +217,7 @@ final class NeighbourScan {
                         begin(question);
                         question.say(NeighbourQuery.END, 0, 0);
                         allowance -= 2;
-                    } else if (!slice.isEmpty() && slice.getLast().key == question.key) {
+                    } else if (!slice.isEmpty() && slice.getLast().reachesInto(question)) {
                         // The ranges of one read must be apart.
                         open.add(question);
                     } else {
@@ -220,7 +229,7 @@ final class NeighbourScan {
                 read(slice, open);
             }
             open.addAll(questions.subList(next, questions.size()));
-            open.sort(Comparator.comparingLong(question -> question.key));
+            open.sort(IN_STORE_ORDER);
             return open;
         }
 
@@ -230,7 +239,7 @@ final class NeighbourScan {
             }
             Rows ranges = new Rows(SetsView.WIDTH, slice.size());
             for (Question question : slice) {
-                ranges.add(question.key, question.fromValue, Long.MAX_VALUE, question.limit);
+                ranges.add(question.key, question.fromValue, question.lastValue, question.limit);
                 ranges.appendBytes(question.fromBytes, 0, question.fromBytes.length);
             }
             Rows entries = links().readEach(ranges);
@@ -238,7 +247,9 @@ final class NeighbourScan {
             int end = 0;
             for (Question question : slice) {
                 int start = end;
-                while (end < entries.size() && entries.get(end, KEY) == question.key) {
+                while (end < entries.size()
+                        && entries.get(end, KEY) == question.key
+                        && entries.get(end, VALUE) <= question.lastValue) {
                     end++;
                 }
                 begin(question);
@@ -269,18 +280,19 @@ final class NeighbourScan {
                     question.hasMarks = true;
                     question.say(NeighbourQuery.MARK, LinkStore.partitionIn(value), 0);
                 } else if (isFollowed(question, entries, row)) {
-                    if (value != question.lastValue && ++question.neighbours > question.maxDegree) {
+                    boolean isNew = value != question.countedValue && LinkStore.neighbourIn(value) != question.account;
+                    if (isNew && ++question.neighbours > question.maxDegree) {
                         answer.truncate(answered);
                         return false;
                     }
-                    question.lastValue = value;
+                    question.countedValue = value;
                     question.say(NeighbourQuery.LINK, LinkStore.neighbourIn(value), entries.get(row, FIRST_TIME));
                     if (question.rule.wants(NeighbourQuery.IDS_AND_KINDS)) {
                         answer.appendBytesOf(entries, row);
                     }
                 }
             }
-            if (question.hasMarks && !hadMarks) {
+            if (question.hasMarks && !hadMarks && question.maxDegree != Visit.EVERY_LINK) {
                 // The search is about to fetch up to so many from the marked partitions, and must have room for them.
                 allowance -= question.maxDegree;
             }
@@ -288,8 +300,7 @@ final class NeighbourScan {
         }
 
         private boolean isFollowed(Question question, Rows entries, int row) {
-            return LinkStore.neighbourIn(entries.get(row, VALUE)) != question.account
-                    && question.rule.followsKindOf(entries, row)
+            return question.rule.followsKindOf(entries, row)
                     && (!question.rule.wants(NeighbourQuery.ONLY_BINDING)
                             || (binding().mayBind(entries, row)
                                     && Binding.admitsBy(question.bindsBefore, entries.get(row, FIRST_TIME))));

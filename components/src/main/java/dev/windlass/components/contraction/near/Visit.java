@@ -13,7 +13,11 @@ final class Visit {
     /** In place of a degree, for a visit that does not read the account's links. */
     static final int NO_LINKS = -1;
 
+    /** In place of a degree, for a visit whose links are {@linkplain NeighbourReads#stream streamed}. */
+    static final int EVERY_LINK = Integer.MAX_VALUE;
+
     static final long UNSEEN = -1;
+    static final long ANY_NEIGHBOUR = -1;
 
     /** The visit, its questions, and what a search keeps beside it. */
     static final int HEAP_BYTES = 250;
@@ -42,6 +46,9 @@ final class Visit {
     /** An account with more neighbours is busy, and gets none. */
     int maxDegree;
 
+    /** The address of the only neighbour that is asked about, if there is one. */
+    long onlyNeighbour = ANY_NEIGHBOUR;
+
     /** The account's own tags, as bits. */
     long tags;
 
@@ -50,7 +57,7 @@ final class Visit {
     List<Neighbour> neighbours = List.of();
 
     /** How many questions about it have yet to be answered. */
-    int openQuestions = 1;
+    int openQuestions;
 
     private Visit(int number, long window, long address, @Nullable AccountId id, int maxDegree) {
         this.number = number;

@@ -1,0 +1,164 @@
+package dev.windlass.components.contraction.near;
+
+import dev.windlass.api.KeyedRows;
+import dev.windlass.api.PublishedWindow;
+import dev.windlass.components.link.AccountId;
+import dev.windlass.components.read.ComponentsReader;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Works out what a retraction of some accounts and pairs would do to a window. It reads the links that match, and starts a {@link PieceSearch} at their ends. */
+public final class RetractionPreview {
+    /** The count of links goes no further. */
+    private static final int MAX_COUNTED_LINKS = 100_000;
+
+    /** So many ids or pairs are read at once. */
+    private static final int SLICE = 8_192;
+
+    private static final int BYTES_PER_LINK = 90;
+    private static final Follow ALL_LINKS = new Follow(List.of(), Follow.ANY_DEGREE);
+
+    private final PublishedWindow window;
+    private final HeldHeap heap;
+    private final NeighbourReads reads;
+    private final KeyedRows named = new KeyedRows(1);
+    private final Set<Distinct> pairs = new HashSet<>();
+    private final Set<Distinct> counted = new HashSet<>();
+    private final PieceSearch search;
+
+    /** The links between two accounts, of one kind or else of all. */
+    public record Pair(
+            AccountId src, AccountId dst, @Nullable String kind) {}
+
+    /** A ring as it would be. */
+    public record Piece(AccountId label, long size) {}
+
+    /**
+     * What the retraction would leave.
+     *
+     * @param links how many distinct links match, or null if that is over 100,000
+     * @param pieces what the rings of their ends would become, the largest first
+     * @param rest how many further accounts those rings have, which may or may not stay together
+     */
+    public record Outcome(@Nullable Integer links, List<Piece> pieces, long rest) {}
+
+    /** Two addresses in order. A null kind stands for all. */
+    private record Distinct(long low, long high, @Nullable String kind) {
+        static Distinct of(long one, long other, @Nullable String kind) {
+            return new Distinct(Math.min(one, other), Math.max(one, other), kind);
+        }
+    }
+
+    private RetractionPreview(
+            PublishedWindow window, ComponentsReader rings, HeldHeap heap, PieceSearch.Bounds bounds) {
+        this.window = window;
+        this.heap = heap;
+        this.reads = new NeighbourReads(window, heap, ALL_LINKS, NeighbourQuery.IDS_AND_KINDS);
+        this.search = new PieceSearch(window, rings, heap, bounds, this::matches);
+    }
+
+    /**
+     * Takes a window and the reader of its rings.
+     *
+     * @throws MissingLinksException if the cluster lacks old links
+     */
+    public static Outcome of(
+            PublishedWindow window,
+            ComponentsReader rings,
+            List<AccountId> accounts,
+            List<Pair> pairs,
+            PieceSearch.Bounds bounds) {
+        try (HeldHeap heap = new HeldHeap(window)) {
+            return new RetractionPreview(window, rings, heap, bounds).run(accounts, pairs);
+        }
+    }
+
+    private Outcome run(List<AccountId> accounts, List<Pair> namedPairs) {
+        Map<AccountId, Long> addresses = locate(Stream.concat(
+                        accounts.stream(), namedPairs.stream().flatMap(pair -> Stream.of(pair.src, pair.dst)))
+                .distinct()
+                .toList());
+        accounts.stream().map(addresses::get).filter(Objects::nonNull).forEach(named::insert);
+        for (Pair pair : namedPairs) {
+            Long src = addresses.get(pair.src);
+            Long dst = addresses.get(pair.dst);
+            if (src != null && dst != null) {
+                pairs.add(Distinct.of(src, dst, pair.kind));
+            }
+        }
+        heap.add((long) BYTES_PER_LINK * pairs.size());
+        search.removeAccounts(IntStream.range(0, named.size())
+                .mapToLong(row -> named.get(row, 0))
+                .toArray());
+        readMatches(IntStream.range(0, named.size())
+                .mapToObj(row -> new Distinct(named.get(row, 0), Visit.ANY_NEIGHBOUR, null))
+                .toList());
+        readMatches(pairs.stream()
+                .map(pair -> new Distinct(pair.low, pair.high, null))
+                .distinct()
+                .toList());
+        List<Piece> pieces = search.run();
+        return new Outcome(
+                counted.size() > MAX_COUNTED_LINKS ? null : counted.size(),
+                pieces,
+                search.accountsLeft() - pieces.stream().mapToLong(Piece::size).sum());
+    }
+
+    /** Leaves out the ids that are unseen. */
+    private Map<AccountId, Long> locate(List<AccountId> ids) {
+        heap.add((long) BYTES_PER_LINK * ids.size());
+        Map<AccountId, Long> addresses = new HashMap<>();
+        for (int from = 0; from < ids.size(); from += SLICE) {
+            List<Visit> visits = IntStream.range(from, Math.min(ids.size(), from + SLICE))
+                    .mapToObj(i -> Visit.of(i, window.window(), ids.get(i), Visit.NO_LINKS))
+                    .toList();
+            reads.read(visits, _ -> true, visit -> {
+                if (visit.address != Visit.UNSEEN) {
+                    addresses.put(ids.get(visit.number), visit.address);
+                }
+            });
+        }
+        return addresses;
+    }
+
+    /** Reads the links from each first address to the second, which may be {@link Visit#ANY_NEIGHBOUR}. */
+    private void readMatches(List<Distinct> places) {
+        for (int from = 0; from < places.size(); from += SLICE) {
+            List<Visit> visits = new ArrayList<>();
+            for (Distinct place : places.subList(from, Math.min(places.size(), from + SLICE))) {
+                visits.add(Visit.of(visits.size(), window.window(), place.low, Visit.EVERY_LINK));
+                visits.getLast().onlyNeighbour = place.high;
+            }
+            reads.stream(visits, _ -> true, (visit, link) -> note(visit.address, link), _ -> {});
+        }
+    }
+
+    private void note(long account, Visit.Neighbour link) {
+        if (!matches(account, link)) {
+            return;
+        }
+        if (counted.size() <= MAX_COUNTED_LINKS && counted.add(Distinct.of(account, link.address(), link.kind()))) {
+            heap.add(BYTES_PER_LINK);
+        }
+        for (long end : new long[] {account, link.address()}) {
+            if (named.find(end) == KeyedRows.ABSENT) {
+                search.addEnd(end);
+            }
+        }
+    }
+
+    private boolean matches(long account, Visit.Neighbour link) {
+        return named.find(account) != KeyedRows.ABSENT
+                || named.find(link.address()) != KeyedRows.ABSENT
+                || pairs.contains(Distinct.of(account, link.address(), null))
+                || pairs.contains(Distinct.of(account, link.address(), link.kind()));
+    }
+}
