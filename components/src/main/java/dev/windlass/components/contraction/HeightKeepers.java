@@ -37,6 +37,11 @@ final class HeightKeepers {
         return of(forests.get(1));
     }
 
+    /** Tells whether the live forest's flood has had no room in this pass, so that the next would be in vain too. */
+    boolean lackedRoom(Finish finish) {
+        return of(ForestPhase.live(finish, context.window())).lackedRoom();
+    }
+
     private HeightKeeper of(ForestPhase forest) {
         return keepers.computeIfAbsent(
                 forest.generation(), generation -> new HeightKeeper(context, generation, sliceEntries));

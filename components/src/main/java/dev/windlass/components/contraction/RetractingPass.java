@@ -3,6 +3,7 @@ package dev.windlass.components.contraction;
 import dev.windlass.api.Aggregate;
 import dev.windlass.api.Dataflow;
 import dev.windlass.api.Finish;
+import dev.windlass.api.Headroom;
 import dev.windlass.api.Loop;
 import dev.windlass.api.LoopContext;
 import dev.windlass.api.LoopPhase;
@@ -40,6 +41,9 @@ import org.jspecify.annotations.Nullable;
  * <p>The second and the last are in the {@link Background}, and make the pass longer only by what it has to spare. The exception is a <em>hold</em>: a
  * repair can change the forest only before a window's links, so the window's first pass keeps those waiting for its last few supersteps.
  * For a removal that had to be {@linkplain Preparation prepared} the engine keeps them waiting, until its {@link Move} has ended.
+ *
+ * <p>Windows come first. Once they are <em>late</em>, no pass holds or begins such work for a while. So a cluster catches up after a failure or a burst
+ * before it removes anything, and one that stays late serves all removals of that while with one hold.
  */
 final class RetractingPass implements Loop {
     /** Has the bits below from any partition. */
@@ -58,13 +62,13 @@ final class RetractingPass implements Loop {
     /** How long a hold lasts if recent links have outdated the repair. It doubles whenever that was too short, so no traffic can starve one. */
     private static final int FIRST_PATIENCE = 24;
 
-    /** While passes have no time to spare, repairs begin this far apart in the windows' time, and so each serves more removals. */
-    private static final int BUSY_PAUSE_MILLIS = 5_000;
+    /** A hold takes about so many. A pass that others wait for is late unless it can spare them. */
+    private static final int SUPERSTEPS_PER_HOLD = 12;
 
-    /** In a backfill no clock waits for a removal, so each repair doubles that pause, up to so many times. */
-    private static final int MOST_DOUBLINGS = 3;
+    /** While windows are late, holds are this far apart in the windows' time. */
+    private static final int LATE_PAUSE_MILLIS = 20_000;
 
-    /** They then share only so many of a window's passes, since each has to copy their state and perhaps to save it. */
+    /** Without time to spare, a repair shares only so many of a window's passes, since each has to copy its state and perhaps to save it. */
     private static final int BUSY_PASSES = 2;
 
     /** A repair that is no older loses little if it starts again. */
@@ -75,8 +79,8 @@ final class RetractingPass implements Loop {
         HOLDS,
         /** It stays suspended, and costs this pass nothing. */
         LETS_REPAIR_WAIT,
-        PUTS_REPAIR_OFF,
-        IS_IN_BACKFILL,
+        /** Windows are late, so it neither holds nor begins a repair or a round. */
+        PUTS_WORK_OFF,
         /** It has no time to spare, and its window has done its share. */
         IS_BUSY,
         HAS_BEGUN_LINKS,
@@ -133,24 +137,13 @@ final class RetractingPass implements Loop {
     @Override
     public void entry(Superstep step) {
         flags.set(Flag.MARKS, Marking.isDue(step, context) && !Move.isUnderWay(step));
+        flags.set(Flag.PUTS_WORK_OFF, noteLateness(step));
         flags.set(Flag.HOLDS, shouldHold(step));
-        flags.set(
-                Flag.IS_IN_BACKFILL,
-                step.headroom().spareSupersteps() == 0 && !step.headroom().isBehind());
-        if (!flags.is(Flag.IS_IN_BACKFILL)) {
-            Register.BACKFILL_REPAIRS.set(step, 0);
-        }
-        long pause = (long) BUSY_PAUSE_MILLIS << Math.min(MOST_DOUBLINGS, Register.BACKFILL_REPAIRS.get(step));
-        flags.set(
-                Flag.PUTS_REPAIR_OFF,
-                step.headroom().spareSupersteps() == 0
-                        && !Preparation.isUnderWay(step)
-                        && context.window() < Register.REPAIR_WINDOW.get(step) + pause / context.windowMillis());
         if (flags.is(Flag.MARKS)) {
             marking.entry(step);
         }
         flags.set(Flag.IS_BUSY, step.headroom().spareSupersteps() == 0 && context.pass() >= BUSY_PASSES);
-        if (flags.is(Flag.IS_BUSY) && Arrears.areLarge(step)) {
+        if (putsRoundOff() && Arrears.areLarge(step)) {
             step.contribute(ALARMS, LARGE_ARREARS);
         }
         flags.set(
@@ -228,17 +221,20 @@ final class RetractingPass implements Loop {
         finish.publish(Rebuild.LACKING_MEMORY, Register.REPAIR_LACKS_MEMORY.get(finish));
         finish.publish(Rebuild.LACKING_DISK, Register.REPAIR_LACKS_DISK.get(finish));
         boolean isAtStake = !lacksRoom
+                && !(flags.is(Flag.PUTS_WORK_OFF) && Register.REPAIR_WAITS.get(finish) != 0)
                 && Register.SUSPENDED_REPAIR.get(finish) != 0
                 && window > Register.REPAIR_WINDOW.get(finish) + WINDOWS_OF_YOUNG_REPAIR;
         finish.publish(Finish.WORK_AT_STAKE, isAtStake ? 1 : 0);
         Rebuild.publish(finish, window);
         if (Move.isUnderWay(finish)) {
             finish.passBeforeInput(window);
-        } else if (Preparation.phase(finish) == Preparation.Phase.READY && Register.REPAIR_WAITS.get(finish) != 0) {
+        } else if (Preparation.phase(finish) == Preparation.Phase.READY
+                && Register.REPAIR_WAITS.get(finish) != 0
+                && !flags.is(Flag.PUTS_WORK_OFF)) {
             finish.passBeforeInput(window + 1);
         }
         if (RepairPlan.isAllowed(finish) && HeightKeeper.hasWork(ForestPhase.live(finish, window))) {
-            finish.wakeAt(window);
+            finish.wakeAt(heights.lackedRoom(finish) ? window + 1 : window);
         }
         if (!Retractions.marked(finish).equals(Retractions.applied(finish))) {
             finish.wakeAt(
@@ -270,6 +266,23 @@ final class RetractingPass implements Loop {
                         < Math.min(Repair.superstepsOwed(step), step.headroom().supersteps());
     }
 
+    /** Tells whether windows are late, and have been so for less than a pause since the last hold. */
+    private boolean noteLateness(Superstep step) {
+        Headroom room = step.headroom();
+        boolean isLate = room.spareSupersteps() < (room.isBehind() ? SUPERSTEPS_PER_HOLD : 1);
+        if (!isLate) {
+            Register.LATE_FROM.set(step, 0);
+        } else if (context.pass() == 0 && Register.LATE_FROM.get(step) == 0) {
+            Register.LATE_FROM.set(step, context.window());
+        }
+        return Register.LATE_FROM.get(step) != 0
+                && context.window() < Register.LATE_FROM.get(step) + LATE_PAUSE_MILLIS / context.windowMillis();
+    }
+
+    private boolean putsRoundOff() {
+        return flags.is(Flag.IS_BUSY) || flags.is(Flag.PUTS_WORK_OFF);
+    }
+
     private boolean shouldHold(Superstep step) {
         boolean fitsWhole = step.headroom().spareSupersteps() >= SUPERSTEPS_PER_REPAIR
                 && (flags.is(Flag.MARKS) || RepairPlan.isDue(step));
@@ -281,6 +294,7 @@ final class RetractingPass implements Loop {
         };
         return context.pass() == 0
                 && mayTakeEffect
+                && (step.isBeforeInput() || !flags.is(Flag.PUTS_WORK_OFF))
                 && RepairPlan.isAllowed(step)
                 && !RebuildPlan.barsLiveForest(step)
                 && (fitsWhole || Register.REPAIR_WAITS.get(step) != 0);
@@ -333,7 +347,8 @@ final class RetractingPass implements Loop {
         return new HeightKeeper.Allowance(
                 isWanted
                         || (!mustStandStill
-                                && !flags.is(Flag.IS_BUSY)
+                                && step.headroom().spareSupersteps() > 0
+                                && !flags.is(Flag.PUTS_WORK_OFF)
                                 && Background.hasTime(step)
                                 && !Preparation.isUnderWay(step)),
                 isWanted,
@@ -371,10 +386,8 @@ final class RetractingPass implements Loop {
         if (!repair.isUnderWay() && flags.is(Flag.HOLDS) && flags.is(Flag.MARKS) && marking.isBusy(step)) {
             return;
         }
-        if (repair.isUnderWay() || (RepairPlan.isDue(step) && !flags.is(Flag.PUTS_REPAIR_OFF))) {
-            if (!repair.isUnderWay() && flags.is(Flag.IS_IN_BACKFILL)) {
-                Register.BACKFILL_REPAIRS.add(step, 1);
-            }
+        boolean mayBegin = Preparation.isUnderWay(step) || !flags.is(Flag.PUTS_WORK_OFF);
+        if (repair.isUnderWay() || (mayBegin && RepairPlan.isDue(step))) {
             repair.advance(step, repairStages);
         }
         switch (repairStages.current()) {
@@ -408,6 +421,7 @@ final class RetractingPass implements Loop {
     private void release(Superstep step, boolean inVain) {
         if (flags.is(Flag.HOLDS) && step.number() > 0) {
             flags.set(Flag.HOLDS, false);
+            Register.LATE_FROM.set(step, 0);
             Register.VAIN_HOLDS.set(step, inVain ? Register.VAIN_HOLDS.get(step) + Register.REPAIR_WAITS.get(step) : 0);
         }
     }
@@ -415,7 +429,7 @@ final class RetractingPass implements Loop {
     /** A pass ends at most one round, so the next finds all its links in the live forest. One that was suspended waits until all partitions have it. */
     private void advanceRound(Superstep step) {
         boolean isInDoubt = step.number() == 0 && Register.SUSPENDED_BUILD.get(step) != 0;
-        boolean mayRun = round.isUnderWay() || !flags.is(Flag.IS_BUSY) || isRaised(step, LARGE_ARREARS);
+        boolean mayRun = round.isUnderWay() || !putsRoundOff() || isRaised(step, LARGE_ARREARS);
         if (mayRun && !isInDoubt && !flags.is(Flag.HAS_ENDED_ROUND) && RebuildPlan.isDue(step)) {
             round.advance(step, roundStages);
             if (roundStages.current() == null) {

@@ -3,6 +3,7 @@ package dev.windlass.components.contraction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.api.Finish;
+import dev.windlass.components.contraction.heights.HeightKeeper;
 import dev.windlass.components.contraction.removal.RetractionReader;
 import dev.windlass.components.contraction.split.Effort;
 import dev.windlass.components.contraction.split.Rebuild;
@@ -215,6 +216,38 @@ class RepairProgressTest {
             assertThat(Contraction.reader(run.runner.open(run.window() - 1)).components())
                     .isEqualTo(8_000);
         }
+    }
+
+    @Test
+    void aCutInAGiantWaitsForTheMemoryOfItsHeightsAndSaysSo() {
+        try (RetractingRun run = giantWithoutMemoryForHeights()) {
+            run.retractPair(AccountId.of(3_000), AccountId.of(1_500), null);
+            IntStream.range(0, 30).forEach(_ -> run.close(3));
+
+            assertThat(run.hasPending()).isTrue();
+            assertThat(run.close(1).supersteps()).isLessThan(12);
+            assertThat(run.runner.open(run.window() - 1).total(Rebuild.LACKING_MEMORY))
+                    .isBetween(1L, 6_100L * HeightKeeper.MEMORY_PER_ACCOUNT);
+            // A rebuild would need more.
+            spareMemory(run, 30_000);
+            assertAppliedWithin(run, 3);
+        }
+    }
+
+    @Test
+    void aCutInASmallerRingNeedsNone() {
+        try (RetractingRun run = giantWithoutMemoryForHeights()) {
+            LongStream.range(2, 100).forEach(account -> run.link(-account, -(account / 2)));
+            run.retractPair(AccountId.of(-60), AccountId.of(-30), null);
+            assertAppliedWithin(run, 6);
+        }
+    }
+
+    private static RetractingRun giantWithoutMemoryForHeights() {
+        RetractingRun run = new RetractingRun(new Contraction().with(new Effort(16, 100_000, 1_000)), OPTIONS);
+        spareMemory(run, 1_000);
+        LongStream.range(2, 6_000).forEach(account -> run.link(account, account / 2));
+        return run;
     }
 
     private static void spareMemory(RetractingRun run, long bytes) {

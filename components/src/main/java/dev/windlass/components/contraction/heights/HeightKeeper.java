@@ -66,12 +66,21 @@ public final class HeightKeeper {
     private static final long IS_SENDING = 4;
     private static final long LACKS_ROWS = 8;
     private static final long IS_WORKING_HARD = 16;
+    private static final long LACKS_MEMORY = 32;
 
     /** Adding an empty row takes a fraction of the time of reading an entry. */
     private static final int ROWS_PER_ENTRY = 4;
 
-    /** A superstep that delays a window gets a slice that is so many times smaller. */
-    private static final int SMALLER_IF_LATE = 8;
+    /**
+     * A superstep gets a whole slice only with so many to spare, and otherwise its share. Slices make supersteps longer, and so leave fewer to
+     * spare. That keeps them as small as the windows need.
+     */
+    private static final int SPARE_FOR_WHOLE_SLICE = 32;
+
+    private static final int LEAST_SPARE_IF_WANTED = 4;
+
+    /** A flood that a proof waits for reads so many entries in a pass, however little room there is. */
+    private static final int LEAST_ENTRIES = 256;
 
     /** A flood that takes so many turns in one partition and superstep is held up by its size, and not by a long thin ring. */
     private static final int MANY_TURNS = 64;
@@ -80,7 +89,9 @@ public final class HeightKeeper {
     private static final int HEAP_BYTES_PER_WRITE = 256;
 
     private static final int DISK_BYTES_PER_WRITE = 64;
-    private static final int MEMORY_BYTES_PER_ROW = 8;
+
+    /** What the heights of one forest take for each account, from its first tree on. */
+    public static final int MEMORY_PER_ACCOUNT = 8;
 
     /**
      * What a superstep allows a flood.
@@ -95,7 +106,8 @@ public final class HeightKeeper {
 
     private enum Count {
         /** In this pass. */
-        WRITES
+        WRITES,
+        LACKED_ROOM
     }
 
     private enum News {
@@ -125,8 +137,9 @@ public final class HeightKeeper {
     private final Set<Integer> changedRoots = new TreeSet<>();
     private final Set<List<Long>> overruns = new HashSet<>();
     private long stateOfAll;
+    private boolean knowsOthers;
 
-    /** A flood reads about {@code sliceEntries} entries of the link store in each partition and superstep. */
+    /** A flood reads up to about {@code sliceEntries} entries of the link store in each partition and superstep. */
     public HeightKeeper(LoopContext context, Generation forest, int sliceEntries) {
         this.context = context;
         wires = Objects.requireNonNull(WIRES.get(forest));
@@ -147,7 +160,8 @@ public final class HeightKeeper {
 
     public void receive(ForestPhase step) {
         // Nothing is known at the entry, so it assumes that there is work.
-        stateOfAll = step.number() == 0 ? IS_SENDING | IS_FLOODING : step.aggregated(wires.state);
+        knowsOthers = step.number() > 0;
+        stateOfAll = knowsOthers ? step.aggregated(wires.state) : IS_SENDING | IS_FLOODING;
         if (step.number() == 0 && step.archive(HeightParts.UNSENT_NEWS).size() > 0) {
             Rows unsent = step.archive(HeightParts.UNSENT_NEWS)
                     .read(0, step.archive(HeightParts.UNSENT_NEWS).size());
@@ -165,19 +179,16 @@ public final class HeightKeeper {
     /** Returns whether this partition has a flood to go on with. */
     public boolean send(ForestPhase step, Allowance allowance) {
         Heights heights = new Heights(step, context.partition());
-        int missing = step.table(Forest.ACCOUNTS).size() - heights.size();
-        boolean lacksRows = missing > ROWS_PER_ENTRY * sliceEntries;
+        long missingBytes = missingBytes(step, heights);
+        boolean lacksRows = missingBytes > 0;
+        boolean lacksMemory = missingBytes > step.headroom().memoryBytes();
         counts.add(Count.WRITES, lowered.size());
-        Headroom room = step.headroom();
-        boolean floods = allowance.mayFlood
-                && counts.get(Count.WRITES)
-                        <= Math.min(room.heapBytes() / HEAP_BYTES_PER_WRITE, room.diskBytes() / DISK_BYTES_PER_WRITE);
-        int entries = room.spareSupersteps() > 0 ? sliceEntries : Math.ceilDiv(sliceEntries, SMALLER_IF_LATE);
-        // A write adds all rows up to its own, which must not be millions at once.
-        boolean grows = floods
-                && lacksRows
-                && (allowance.isWanted || heights.size() > 0)
-                && (long) missing * MEMORY_BYTES_PER_ROW <= room.memoryBytes();
+        int entries = allowance.mayFlood ? entriesFor(step.headroom(), allowance.isWanted) : 0;
+        boolean floods = entries > 0;
+        if (allowance.mayFlood && !floods && !counts.is(Count.WRITES)) {
+            counts.set(Count.LACKED_ROOM, true);
+        }
+        boolean grows = floods && lacksRows && !lacksMemory && (allowance.isWanted || heights.size() > 0);
         if (grows) {
             heights.growTo(heights.size() + ROWS_PER_ENTRY * entries);
             counts.add(Count.WRITES, entries);
@@ -195,6 +206,7 @@ public final class HeightKeeper {
                 (isSending ? IS_SENDING : 0)
                         | queues
                         | (lacksRows ? LACKS_ROWS : 0)
+                        | (lacksMemory ? LACKS_MEMORY : 0)
                         | (grows || turns >= MANY_TURNS || (queues != 0 && !floods) ? IS_WORKING_HARD : 0));
         flush(offers, step.outbox(wires.offers));
         flush(news, step.outbox(wires.news));
@@ -216,6 +228,29 @@ public final class HeightKeeper {
     public static boolean hasWork(LoopPhase phase) {
         return Flood.waiting(phase) != 0
                 || phase.archive(HeightParts.UNSENT_NEWS).size() > 0;
+    }
+
+    /** Tells whether this pass has had no room for any of the flood. */
+    public boolean lackedRoom() {
+        return counts.is(Count.LACKED_ROOM);
+    }
+
+    /** Returns the bytes that this partition lacks before any tree can be planted. */
+    long lackingMemory(Superstep step) {
+        return Math.max(
+                0,
+                missingBytes(step, new Heights(step, context.partition()))
+                        - step.headroom().memoryBytes());
+    }
+
+    /** Tells whether it has heard from the other partitions in this pass. */
+    boolean knowsOthers() {
+        return knowsOthers;
+    }
+
+    /** Tells whether any partition lacks the memory for heights. */
+    boolean lacksMemory() {
+        return (stateOfAll & LACKS_MEMORY) != 0;
     }
 
     /** Offers one step of a path, whose link is known to bind. */
@@ -258,6 +293,22 @@ public final class HeightKeeper {
 
     boolean isWorkingHard() {
         return (stateOfAll & IS_WORKING_HARD) != 0;
+    }
+
+    /** A write adds all rows up to its own, which must not be millions at once. So rows are added beforehand, unless few are missing. */
+    private long missingBytes(LoopPhase phase, Heights heights) {
+        long missing = phase.table(Forest.ACCOUNTS).size() - (long) heights.size();
+        return missing > (long) ROWS_PER_ENTRY * sliceEntries ? missing * MEMORY_PER_ACCOUNT : 0;
+    }
+
+    private int entriesFor(Headroom room, boolean isWanted) {
+        long writes = Math.min(room.heapBytes() / HEAP_BYTES_PER_WRITE, room.diskBytes() / DISK_BYTES_PER_WRITE);
+        long byTime = Math.ceilDiv(
+                (long) sliceEntries
+                        * Math.clamp(
+                                room.spareSupersteps(), isWanted ? LEAST_SPARE_IF_WANTED : 1, SPARE_FOR_WHOLE_SLICE),
+                SPARE_FOR_WHOLE_SLICE);
+        return Math.clamp(Math.max(writes, isWanted ? LEAST_ENTRIES : 0) - counts.get(Count.WRITES), 0, (int) byTime);
     }
 
     private void actOn(Superstep step, Rows batch, int row) {

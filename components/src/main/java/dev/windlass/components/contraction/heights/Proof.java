@@ -217,6 +217,16 @@ public final class Proof {
         return (isWaiting() && keeper.isWorkingHard()) || (step.aggregated(STATE) & IS_HELD_BACK) != 0;
     }
 
+    /** Returns the most supersteps that one of this partition's searches has needed. That is about the length of the longest chain that it has followed. */
+    public long longestSearch() {
+        return searches.greatestAge();
+    }
+
+    /** Returns the bytes that this partition lacks for heights, while an end waits for those. */
+    public long lackingMemory(Superstep step) {
+        return isWaiting() ? keeper.lackingMemory(step) : 0;
+    }
+
     /** Tells whether this partition has found that the proof cannot be had within its {@link Reach}. */
     public boolean isStuck() {
         return searches.isStuck();
@@ -255,7 +265,8 @@ public final class Proof {
         long stateOfAll = step.aggregated(STATE);
         terms.set(Term.IS_WAITING, (stateOfAll & HAS_PARKED) != 0);
         terms.set(Term.QUIET_SUPERSTEPS, stateOfAll == HAS_PARKED ? terms.get(Term.QUIET_SUPERSTEPS) + 1 : 0);
-        boolean retries = terms.get(Term.QUIET_SUPERSTEPS) >= (keeper.isFlooding() ? PAUSE_FOR_FLOOD : PAUSE);
+        boolean retries = keeper.knowsOthers()
+                && terms.get(Term.QUIET_SUPERSTEPS) >= (keeper.isFlooding() ? PAUSE_FOR_FLOOD : PAUSE);
         Heights heights = new Heights(step, partition);
         long[] state = {0};
         ends.settle(end -> {
@@ -281,7 +292,7 @@ public final class Proof {
         if (state == Ends.State.LEAVING || ends.isFirm(heights, ends.treesOf(heights, end), ends.slotOf(end))) {
             return rings.isFresh(ends.ringOf(end)) ? 0 : IS_SEARCHING;
         }
-        if (state == Ends.State.PARKED && !retries) {
+        if (state == Ends.State.PARKED && (!retries || searches.awaitsMemory(heights, end))) {
             return HAS_PARKED;
         }
         if (state == Ends.State.PARKED) {

@@ -5,6 +5,7 @@ import dev.windlass.api.LoopContext;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
 import dev.windlass.components.contraction.stages.Variables;
+import java.util.stream.IntStream;
 
 /**
  * Searches from one partition's ends that are not firm. A search sends {@link Probes} outwards over the links that are left, and ends in one of
@@ -32,13 +33,19 @@ final class Searches {
     /** 1 if it has met an end that is not firm either, and is lower than its own or wins the tie. */
     private static final int HAS_MET_SENIOR = 5;
 
+    /** For how many supersteps it has run without being held back. */
+    private static final int AGE = 6;
+
     /** A search has so many probes under way, or a quarter as many as it has seen accounts. */
     private static final int LEAST_WIDTH = 32;
 
     private static final int VISITS_PER_PROBE = 4;
 
-    /** In a superstep that delays a window, all searches of a partition send only so many. The older ones come first. */
-    private static final int PROBES_IF_LATE = 512;
+    /** All searches of a partition have so many under way, for each superstep that the pass has to spare. The older ones come first. */
+    private static final int PROBES_PER_SPARE_SUPERSTEP = 128;
+
+    /** They get as many as with so many to spare, however late it is. */
+    private static final int LEAST_SPARE = 4;
 
     /** So many probes of each wave also run down, for up to so many links. */
     private static final int DESCENTS = 8;
@@ -56,6 +63,9 @@ final class Searches {
     /** With a height it will usually find its own way soon, and a second try would delay the whole proof. */
     private static final int VISITS_BEFORE_YIELDING_IF_RANKED = 256;
 
+    /** Without a height, one that has seen so many waits for a flood, which is far cheaper than a blind search by every end. That grows in the same way. */
+    private static final int VISITS_BEFORE_WAITING = 32;
+
     /** A first cohort assumes that each search will see so many. */
     private static final int USUAL_VISITS = 16;
 
@@ -70,6 +80,7 @@ final class Searches {
         HALVINGS,
         IS_THINNED,
         IS_HELD_BACK,
+        GREATEST_AGE,
         IS_STUCK
     }
 
@@ -89,7 +100,7 @@ final class Searches {
         this.rings = rings;
         this.ends = ends;
         visits = new Visits(context);
-        searches = context.rows("searches", HAS_MET_SENIOR + 1);
+        searches = context.rows("searches", AGE + 1);
         counts = new Variables<>(context, "search-counts");
     }
 
@@ -127,13 +138,7 @@ final class Searches {
             }
         });
         thinOut();
-        int allowed = step.headroom().spareSupersteps() > 0 ? Integer.MAX_VALUE : PROBES_IF_LATE;
-        for (int search = 0; search < searches.size(); search++) {
-            if (isRunning(search) && goesOn(step, heights, search)) {
-                allowed -= probe(step, heights, search, allowed, own);
-            }
-        }
-        counts.set(Count.IS_HELD_BACK, allowed == 0);
+        probeAll(step, heights, own);
         if (!isBusy() && !searches.isEmpty()) {
             endCohort();
         }
@@ -147,6 +152,17 @@ final class Searches {
     /** Tells whether this superstep has sent fewer probes than it might, to spare a window. */
     boolean isHeldBack() {
         return counts.is(Count.IS_HELD_BACK);
+    }
+
+    /** Tells whether a further search from an end would be in vain, since its ring needs a tree that there is no memory for. */
+    boolean awaitsMemory(Heights heights, int end) {
+        return keeper.lacksMemory()
+                && treesFor(heights, end).current() == Tree.NONE
+                && rings.sizeOf(ends.ringOf(end)) > reach.firstVisits();
+    }
+
+    long greatestAge() {
+        return counts.get(Count.GREATEST_AGE);
     }
 
     /** Tells whether a ring seems to have come apart in two parts that are both too large to search. */
@@ -245,14 +261,17 @@ final class Searches {
         stop(search, Ends.State.IDLE);
     }
 
-    private boolean goesOn(Superstep step, Heights heights, int search) {
+    private boolean goesOn(Superstep step, Heights heights, int search, boolean isOldest) {
         int end = endOf(search);
         int seen = visits.count(search);
         boolean isRanked = ceilingOf(heights, search) != Trees.UNRANKED;
-        long yieldsFrom = (long) (isRanked ? VISITS_BEFORE_YIELDING_IF_RANKED : VISITS_BEFORE_YIELDING)
-                << Math.min(Integer.SIZE, 2 * ends.timesParked(end));
+        long growth = 1L << Math.min(Integer.SIZE, 2 * ends.timesParked(end));
+        long yieldsFrom = growth * (isRanked ? VISITS_BEFORE_YIELDING_IF_RANKED : VISITS_BEFORE_YIELDING);
+        long waitsFrom = Math.min(reach.firstVisits(), growth * VISITS_BEFORE_WAITING);
         int ring = ends.ringOf(end);
-        boolean isMostOfRing = rings.sizeOf(ring) >= reach.smallRing() && seen > rings.sizeOf(ring) / 2;
+        // Without the memory for a tree, a larger ring leaves as a whole too.
+        long leastForTree = Math.max(reach.smallRing(), keeper.lacksMemory() ? reach.firstVisits() + 1 : 0);
+        boolean isMostOfRing = rings.sizeOf(ring) >= leastForTree && seen > rings.sizeOf(ring) / 2;
         boolean hasNoTree = rings.isKnown(ring) && treesOf(search).current() == Tree.NONE;
         boolean isPreviousAnchor = heights.isAnchorOf(treesOf(search).previous(), ends.slotOf(end));
         long current = treesOf(search).current();
@@ -268,7 +287,14 @@ final class Searches {
         } else if (isPreviousAnchor && seen > reach.mostVisits()) {
             counts.set(Count.IS_STUCK, true);
             stop(search, Ends.State.PARKED);
-        } else if (awaitsFlood && (isMostOfRing || seen > (isRanked ? reach.mostVisits() : reach.firstVisits()))) {
+        } else if (awaitsFlood && (isMostOfRing || seen > (isRanked ? reach.mostVisits() : waitsFrom))) {
+            stop(search, Ends.State.PARKED);
+        } else if (hasNoTree
+                && !isOldest
+                && !isMostOfRing
+                && seen > waitsFrom
+                && rings.sizeOf(ring) > reach.firstVisits()) {
+            // The oldest search of each partition goes on, to choose the anchor.
             stop(search, Ends.State.PARKED);
         } else if (isMostOfRing || seen > (hasNoTree ? reach.firstVisits() : reach.mostVisits())) {
             plant(heights, search);
@@ -288,8 +314,33 @@ final class Searches {
         stop(search, Ends.State.PARKED);
     }
 
-    /** Sends up to so many probes, and returns how many. */
-    private int probe(Superstep step, Heights heights, int search, int allowed, Rows own) {
+    /** Shares the probes out that the pass has time for. The oldest search is never held back. */
+    private void probeAll(Superstep step, Heights heights, Rows own) {
+        long allowed =
+                (long) PROBES_PER_SPARE_SUPERSTEP * Math.max(step.headroom().spareSupersteps(), LEAST_SPARE)
+                        - IntStream.range(0, searches.size())
+                                .filter(this::isRunning)
+                                .mapToLong(search -> searches.get(search, UNANSWERED))
+                                .sum();
+        counts.set(Count.IS_HELD_BACK, false);
+        boolean isOldest = true;
+        for (int search = 0; search < searches.size(); search++) {
+            if (!isRunning(search) || !goesOn(step, heights, search, isOldest)) {
+                continue;
+            }
+            if (allowed <= 0 && !isOldest && visits.hasLeads(search)) {
+                counts.set(Count.IS_HELD_BACK, true);
+                continue;
+            }
+            searches.set(search, AGE, searches.get(search, AGE) + 1);
+            counts.set(Count.GREATEST_AGE, Math.max(counts.get(Count.GREATEST_AGE), searches.get(search, AGE)));
+            allowed -= probe(step, heights, search, Math.max(allowed, LEAST_WIDTH), own);
+            isOldest = false;
+        }
+    }
+
+    /** Sends up to so many probes, and returns how many they may become by being sent on. */
+    private int probe(Superstep step, Heights heights, int search, long allowed, Rows own) {
         int seen = visits.count(search);
         long room =
                 Math.min(allowed, Math.max(LEAST_WIDTH, seen / VISITS_PER_PROBE) - searches.get(search, UNANSWERED));
@@ -301,12 +352,13 @@ final class Searches {
             wave.addCopy(visits.leads(), visits.popLead(search));
         }
         long ceiling = ceilingOf(heights, search);
+        int ahead = Math.clamp(seen, LEAST_AHEAD, MOST_AHEAD) / wave.size();
         for (int probe = 0; probe < wave.size(); probe++) {
             wave.set(probe, Probes.SEARCH, Keys.address(partition, (int) counts.get(Count.EARLIER) + search));
             wave.set(probe, Probes.CURRENT, searches.get(search, CURRENT));
             wave.set(probe, Probes.PREVIOUS, searches.get(search, PREVIOUS));
             wave.set(probe, Probes.CEILING, ceiling);
-            wave.set(probe, Probes.AHEAD, Math.clamp(seen, LEAST_AHEAD, MOST_AHEAD) / wave.size());
+            wave.set(probe, Probes.AHEAD, ahead);
             wave.set(probe, Probes.DESCENT, probe < DESCENTS && ceiling != Trees.UNRANKED ? LONGEST_DESCENT : 0);
             if (Keys.addressPartition(wave.get(probe, 0)) == partition) {
                 own.addCopy(wave, probe);
@@ -315,7 +367,7 @@ final class Searches {
             }
         }
         searches.set(search, UNANSWERED, searches.get(search, UNANSWERED) + wave.size());
-        return wave.size();
+        return wave.size() * (1 + ahead);
     }
 
     /** Puts the younger searches off when memory is short. The oldest always goes on, so each cohort gets something done. */

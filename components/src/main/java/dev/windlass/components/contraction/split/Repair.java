@@ -80,13 +80,16 @@ public final class Repair {
     /** The lowest bit of the signals that a repair does not use. */
     public static final long NEXT_SIGNAL = CANNOT_REBUILD << 1;
 
-    /** A search takes two or three for each link of its longest path. */
+    /** A search takes about one for each link of its longest path. */
     private static final int MAX_SUPERSTEPS = 2_500;
 
-    /** Later removals wait for a repair, so beyond this it gets only what fits a window on a slow cluster. */
+    /** Later removals wait for a repair, so beyond this it gets only what fits a window on a slow cluster, or what a rebuild would take. */
     private static final int LEAST_SUPERSTEPS = 400;
 
     private static final int MILLIS_PER_SUPERSTEP = 50;
+
+    /** A rebuild takes the time of a superstep for about so many accounts of a partition. */
+    private static final int ACCOUNTS_PER_SUPERSTEP = 500;
 
     /** Work that takes no heap may be this many times the entries that do. */
     private static final int WORK_PER_ENTRY = 2;
@@ -190,7 +193,8 @@ public final class Repair {
         ENTRIES_SPENT,
         WORK,
         IS_GIVEN_UP,
-        SUPERSTEPS_LEFT,
+        SUPERSTEPS_ALLOWED,
+        SUPERSTEPS_SPENT,
         NOTES,
         IS_OUTDATED,
         CHECKED_WINDOW,
@@ -266,8 +270,13 @@ public final class Repair {
                         ? effort.forRepair(step, context, from.slow() == to.slow() ? Lane.QUICK : Lane.SLOW)
                         : effort.forPreparation(step));
         terms.set(
-                Term.SUPERSTEPS_LEFT,
-                Math.clamp(context.windowMillis() / MILLIS_PER_SUPERSTEP, LEAST_SUPERSTEPS, MAX_SUPERSTEPS));
+                Term.SUPERSTEPS_ALLOWED,
+                Math.clamp(
+                        Math.max(
+                                context.windowMillis() / MILLIS_PER_SUPERSTEP,
+                                step.table(Forest.ACCOUNTS).size() / ACCOUNTS_PER_SUPERSTEP),
+                        LEAST_SUPERSTEPS,
+                        MAX_SUPERSTEPS));
         terms.set(Term.ENTRIES_FOR_BUSIEST, Effort.forBusiest(step, terms.get(Term.ENTRIES_ALLOWED)));
         log.begin(step);
         if (losses().get(step) >= MOST_LOSSES && (!isLive || Rebuild.wouldFit(step))) {
@@ -353,7 +362,7 @@ public final class Repair {
                 | (IntStream.range(0, rings.size()).anyMatch(this::needsLabel) ? NEEDS_LABEL : 0);
     }
 
-    /** Tells whether this partition waits for room for the accounts that it has to move. */
+    /** Tells whether this partition waits for room, for heights or for the accounts that it has to move. */
     public boolean lacksRoom() {
         return lackingMemory() + lackingDisk() > 0;
     }
@@ -467,19 +476,27 @@ public final class Repair {
         }
     }
 
-    void countSuperstep(Superstep step) {
-        terms.add(Term.SUPERSTEPS_LEFT, (Stages.signalsIn(step) & LACKS_ROOM) == 0 ? -1 : 0);
-        if (terms.get(Term.SUPERSTEPS_LEFT) < 0) {
+    /** Only the supersteps that long thin rings cost are counted, since a rebuild would do those faster. */
+    void countSuperstep(Superstep step, boolean isSlowedByWork, long longestSearch) {
+        terms.add(Term.SUPERSTEPS_SPENT, isSlowedByWork || (Stages.signalsIn(step) & LACKS_ROOM) != 0 ? 0 : 1);
+        if (Math.max(terms.get(Term.SUPERSTEPS_SPENT), longestSearch) > terms.get(Term.SUPERSTEPS_ALLOWED)) {
             giveUp(Obstacle.TOO_MANY_SUPERSTEPS);
         }
     }
 
-    /** Keeps the stage from ending until there is room, or for a while if a rebuild has enough. The second forest cannot wait, since it gets no links meanwhile. */
-    void requireRoom(Superstep step) {
+    void requireRoomToMove(Superstep step, long lackingForHeights) {
         long moves = leaving.size() + (task() == Task.WHOLE ? 0L : new Staged(step).size());
         long bytes = Math.max(0, moves - FREE_MOVES) * (task() == Task.WHOLE ? BYTES_PER_MOVE : BYTES_PER_STAGED);
-        terms.set(Term.LACKING_MEMORY, Math.max(0, bytes - step.headroom().memoryBytes()));
-        terms.set(Term.LACKING_DISK, Math.max(0, bytes - step.headroom().diskBytes()));
+        requireRoom(
+                step,
+                lackingForHeights + Math.max(0, bytes - step.headroom().memoryBytes()),
+                Math.max(0, bytes - step.headroom().diskBytes()));
+    }
+
+    /** Keeps the stage from ending until there is room, or for a while if a rebuild has enough. The second forest cannot wait, since it gets no links meanwhile. */
+    void requireRoom(Superstep step, long lackingMemory, long lackingDisk) {
+        terms.set(Term.LACKING_MEMORY, lackingMemory);
+        terms.set(Term.LACKING_DISK, lackingDisk);
         boolean hasLasted =
                 startOfWindow() - beganAt() >= Math.max(LASTING_MILLIS, LASTING_WINDOWS * context.windowMillis());
         if (lacksRoom() && isLive && !(hasLasted && Rebuild.wouldFit(step))) {

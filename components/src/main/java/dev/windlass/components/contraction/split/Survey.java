@@ -112,6 +112,7 @@ final class Survey {
         }
         proof.searching(step);
         repair.requireHeap(step);
+        repair.requireRoom(step, proof.lackingMemory(step), 0);
         account(step);
     }
 
@@ -123,7 +124,7 @@ final class Survey {
     private void read(Superstep step) {
         proof.checking(step, mostLinks());
         slice.noteLeftToRead(step);
-        repair.requireRoom(step);
+        repair.requireRoomToMove(step, proof.lackingMemory(step));
         account(step);
     }
 
@@ -142,7 +143,7 @@ final class Survey {
     private void check(Superstep step) {
         proof.checking(step, mostLinks());
         countLeavers(step);
-        repair.requireRoom(step);
+        repair.requireRoomToMove(step, proof.lackingMemory(step));
         if (!Losses.stillHold(step, repair)) {
             repair.noteOutdated();
         }
@@ -181,9 +182,7 @@ final class Survey {
         if (proof.isStuck()) {
             repair.giveUp(Repair.Obstacle.TWO_LARGE_PARTS);
         }
-        if (!proof.isSlowedByWork(step)) {
-            repair.countSuperstep(step);
-        }
+        repair.countSuperstep(step, proof.isSlowedByWork(step), proof.longestSearch());
     }
 
     private static Loop stage(LocalStage entry, Consumer<Superstep> later) {

@@ -69,9 +69,8 @@ public enum Register {
     FILED,
     /** One more than its hooks in the live forest when that began, or 0 if it has not. */
     HOOKS_AT_FILING,
-    /** How many repairs have begun since a pass last had time to spare, or was behind the wall clock. */
-    BACKFILL_REPAIRS,
-
+    /** The window from which passes have been late and have not held for a repair, or 0. */
+    LATE_FROM,
     /** 1 while the live forest's repair waits for room, and the bytes of memory and of disk that this partition lacks for it. */
     REPAIR_LACKS_ROOM,
     REPAIR_LACKS_MEMORY,
