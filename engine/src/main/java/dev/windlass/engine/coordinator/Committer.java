@@ -29,8 +29,11 @@ final class Committer {
     /** A batch's changes wait in the heap, and those of a job with work of its own do not follow its records. */
     private static final int MAX_AWAKE_WINDOWS = 8;
 
-    /** The windows of a shared loop are all in the heap at once, and so are their changes. */
-    private static final int MEMBERS_PER_SHARED_BATCH = 2;
+    /**
+     * A shared loop costs mostly its barriers, so a backlog shrinks the faster the more windows share one. This many batches' records
+     * keep a member busy for well under a second. Members with small heaps end the batch sooner, by their reports.
+     */
+    private static final int SHARED_BATCHES_PER_MEMBER = 4;
 
     private final Catalog catalog;
     private final Roster roster;
@@ -239,7 +242,7 @@ final class Committer {
      */
     private long batchRecords(int members) {
         if (catalog.job().sharesLoops()) {
-            return batchRecords * Math.ceilDiv(members, MEMBERS_PER_SHARED_BATCH);
+            return batchRecords * SHARED_BATCHES_PER_MEMBER * members;
         }
         return catalog.job().overlapsWindows() ? batchRecords * members : batchRecords;
     }

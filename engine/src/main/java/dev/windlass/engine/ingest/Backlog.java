@@ -28,6 +28,9 @@ import java.util.function.Predicate;
  * Input that had to be taken although it does not fit into the heap waits in scratch space.
  */
 public final class Backlog {
+    /** A batch's last window may take a whole pass. The windows before it are in the heap too, so they get only this part of one. */
+    private static final int PASS_PER_BATCH = 4;
+
     /** About what a part takes in the heap, besides its rows. */
     private static final int PART_OVERHEAD_BYTES = 130;
 
@@ -214,12 +217,18 @@ public final class Backlog {
         return counts(windows, count);
     }
 
-    /** Returns the first window that has more input than so many bytes, among as many as a report lists. */
-    long firstLargerThan(long limitBytes) {
+    /**
+     * Returns the first window that leaves a batch no room for another, among as many as a report lists. It either has more input than a
+     * pass takes, or brings the waiting input to a part of that.
+     */
+    long firstToFillBatch(long passBytes) {
         Iterator<Map.Entry<Long, WindowInput>> all = windows.entrySet().iterator();
+        long waitingBytes = 0;
         for (int seen = 0; seen < listedWindows && all.hasNext(); seen++) {
             Map.Entry<Long, WindowInput> window = all.next();
-            if (window.getValue().rowBytes() > limitBytes - window.getValue().releasedBytes) {
+            WindowInput input = window.getValue();
+            waitingBytes += input.rowBytes();
+            if (input.rowBytes() > passBytes - input.releasedBytes || waitingBytes > passBytes / PASS_PER_BATCH) {
                 return window.getKey();
             }
         }

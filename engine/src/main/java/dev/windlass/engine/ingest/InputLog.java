@@ -280,7 +280,7 @@ public final class InputLog implements AutoCloseable {
     }
 
     /**
-     * Returns the first window that must be the last of its batch. That is one that may need several passes, or one before which covering
+     * Returns the first window that must be the last of its batch. That is one that fills the heap's share for a batch, or one before which covering
      * input may ask for passes in the empty windows that follow.
      */
     public long firstToEndBatch(long passBytes) {
@@ -289,7 +289,7 @@ public final class InputLog implements AutoCloseable {
         while (beforeGap < furthest && backlog.records(beforeGap + 1) > 0) {
             beforeGap++;
         }
-        return Math.min(beforeGap, backlog.firstLargerThan(passBytes));
+        return Math.min(beforeGap, backlog.firstToFillBatch(passBytes));
     }
 
     public Backlog backlog() {

@@ -155,7 +155,7 @@ public record Report(Answer answer, Holdings holdings, Usage usage, Program prog
      * @param sealedBelow earlier windows are closed here, and all their input is logged and counted
      * @param waiting the first of those that have input here and are not published
      * @param listedBelow no earlier window is left out of {@code waiting}
-     * @param firstLarge the first window that may need more than one pass here
+     * @param firstLarge the first window that must be the last of its batch, such as one that may need more than one pass here
      * @param firstOpen what it has logged so far for the first open window
      * @param fullPass whether it holds as much of that as a pass can take
      * @param lastWindow no unpublished window after this one has input here

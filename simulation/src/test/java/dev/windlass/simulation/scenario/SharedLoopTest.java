@@ -3,11 +3,13 @@ package dev.windlass.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.engine.Limit;
+import dev.windlass.engine.Tuning;
 import dev.windlass.simulation.workload.JoiningLinks;
 import dev.windlass.simulation.workload.OwnLinks;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -59,6 +61,18 @@ class SharedLoopTest {
         });
     }
 
+    /** Where supersteps are slow, a backlog that took a loop for every few windows would hardly shrink. */
+    @Test
+    void windowsShareALoopUpToSeveralBatchesOfRecordsForEachNode() {
+        assertThat(loopsForBacklog(tuning -> tuning.withLimit(Limit.BATCH_RECORDS, 40)))
+                .isEqualTo(1);
+    }
+
+    @Test
+    void butNotBeyondAPartOfWhatOnePassMayHold() {
+        assertThat(loopsForBacklog(tuning -> tuning.withPassBytes(8 << 10))).isBetween(2, WINDOWS / 2);
+    }
+
     /** The loop is saved at every superstep, so its first window goes on from there alone. The last kill is between two finishes. */
     @ParameterizedTest
     @ValueSource(ints = {1, 3, 4, 5, Integer.MAX_VALUE})
@@ -84,6 +98,23 @@ class SharedLoopTest {
             s.clients.verify(WINDOWS);
             assertThat(killed).isTrue();
         });
+    }
+
+    private static int loopsForBacklog(UnaryOperator<Tuning> tuning) {
+        Scenario s = new Scenario(1);
+        s.futureWindows = WINDOWS;
+        s.workload = new JoiningLinks(600, 400);
+        s.tuning = tuning.apply(s.tuning);
+        AtomicInteger loops = new AtomicInteger();
+        s.run(() -> {
+            fallBehind(s);
+            s.probe.superstep = (place, step) -> loops.addAndGet(place.partition() == 0 && step.number() == 0 ? 1 : 0);
+            s.close(WINDOWS - 1);
+            awaitPublished(s, WINDOWS - 1);
+            s.probe.superstep = (_, _) -> {};
+            s.clients.verify(WINDOWS);
+        });
+        return loops.get();
     }
 
     private static void fallBehind(Scenario s) {
