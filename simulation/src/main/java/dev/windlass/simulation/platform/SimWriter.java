@@ -19,6 +19,9 @@ final class SimWriter extends SimReader implements Ledgers.Writer {
     /** How long a copy may be silent before the writer looks for a spare. */
     private static final int COPY_TIME_OUT_MICROS = 1_500_000;
 
+    /** The real store looks this often whether the coordinator has given up a node for which an append waits. */
+    private static final int LOOK_MICROS = 100_000;
+
     private final World world;
     private final SimLedgers client;
     private final Deque<CompletableFuture<Void>> unconfirmed = new ArrayDeque<>();
@@ -74,9 +77,24 @@ final class SimWriter extends SimReader implements Ledgers.Writer {
             ledger.syncUpTo(target);
             process.after(micros + StoreCall.tripMicros(site, process), () -> confirm(target));
         } else {
-            boolean expected = ledger.holders().stream().allMatch(n -> client.takesWrites(n) || client.avoids(n));
-            process.after(expected ? 0 : world.random().nextInt(COPY_TIME_OUT_MICROS), () -> moveToSpare(target));
+            awaitSilentCopies(awaitsOnlyAvoided() ? 0 : world.random().nextInt(COPY_TIME_OUT_MICROS), target);
         }
+    }
+
+    private void awaitSilentCopies(int leftMicros, int target) {
+        int micros = Math.min(leftMicros, LOOK_MICROS);
+        process.after(micros, () -> {
+            if (micros == leftMicros
+                    || (awaitsOnlyAvoided() && ledger.holders().stream().anyMatch(client::avoids))) {
+                moveToSpare(target);
+            } else {
+                awaitSilentCopies(leftMicros - micros, target);
+            }
+        });
+    }
+
+    private boolean awaitsOnlyAvoided() {
+        return ledger.holders().stream().allMatch(node -> client.takesWrites(node) || client.avoids(node));
     }
 
     /** Returns how much longer the slowest copy takes for a round than a healthy one. */
