@@ -13,6 +13,12 @@ public interface PartitionView {
     SetsView sets(SetsSpec spec);
 
     /**
+     * Like {@link #sets}, with every last time {@linkplain SetsView#isKnown known}. That is slower, and a read fails if later windows have
+     * replaced a time and this window's input is no longer kept.
+     */
+    SetsView setsWithLastTimes(SetsSpec spec);
+
+    /**
      * Returns the state as an earlier window left it, or this one, so that one query can answer for many windows. The query fails if that window is no
      * longer kept.
      */

@@ -6,6 +6,7 @@ import dev.windlass.cli.local.ClusterCommand;
 import dev.windlass.cli.local.DemoCommand;
 import dev.windlass.cli.remote.BackupCommands;
 import dev.windlass.cli.remote.ClockCommands;
+import dev.windlass.cli.remote.ExportCommand;
 import dev.windlass.cli.remote.IngestCommand;
 import dev.windlass.cli.remote.JobCommands;
 import dev.windlass.cli.remote.KafkaCommand;
@@ -97,6 +98,7 @@ public final class Main {
             BackupCommands.Backup.class,
             BackupCommands.Verify.class,
             BackupCommands.Restore.class,
+            ExportCommand.class,
             CredentialsCommand.class,
             TokenCommands.class,
             CommandLine.HelpCommand.class);

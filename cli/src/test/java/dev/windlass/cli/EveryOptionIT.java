@@ -68,6 +68,7 @@ class EveryOptionIT {
             "cancel",
             "resume",
             "backup",
+            "export",
             "verify-backup",
             "restore",
             "credentials",

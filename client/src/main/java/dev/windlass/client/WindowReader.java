@@ -376,6 +376,15 @@ public final class WindowReader {
                 Call.get("/v1/labels").with("window", summary.window()).with("format", "parquet"));
     }
 
+    /** Returns one share of the table {@code links}, {@code accounts} or {@code tags} of {@code windlass export}, as a Parquet file. It needs the role admin. */
+    public InputStream tableOfExport(String table, int part, int parts) {
+        return transport.export(Call.get("/v1/export")
+                .with("window", summary.window())
+                .with("table", table)
+                .with("part", part)
+                .with("of", parts));
+    }
+
     /** Not every id can be part of a path. */
     private static Call aboutComponent(String id, String what) {
         return Call.get("/v1/components/" + what).with("account", id);

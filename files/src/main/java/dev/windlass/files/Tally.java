@@ -90,6 +90,13 @@ public final class Tally {
         progress(() -> "Read " + rows + " rows" + shareRead);
     }
 
+    /** Counts rows of the file being read, none of which is skipped or invalid. */
+    void count(long fileRows, long records) {
+        files.getLast().records += records;
+        rows += fileRows;
+        progress(() -> "Read " + rows + " rows");
+    }
+
     public void accept(long links) {
         accepted += links;
     }

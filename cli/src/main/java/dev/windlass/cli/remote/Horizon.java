@@ -54,6 +54,7 @@ final class Horizon {
     private volatile long refusedFrom = Long.MAX_VALUE;
 
     private OptionalLong restampedAhead = OptionalLong.empty();
+    private boolean trustsAllTimes;
     private long rowsNoted;
     private long firstWindow;
     private long lastWindow;
@@ -71,8 +72,19 @@ final class Horizon {
         this.moreFollows = moreFollows;
     }
 
+    /** Takes no row for a stray, since a cluster has published them all, and lets the windows close up to a given one. */
+    static Horizon ofExport(Status cluster, long lastWindow) {
+        Horizon horizon = new Horizon(cluster, System.currentTimeMillis(), /* moreFollows= */ false, _ -> {});
+        horizon.trustsAllTimes = true;
+        horizon.lastToClose = OptionalLong.of(lastWindow);
+        return horizon;
+    }
+
     /** Notes the next rows, in the order of their windows and before they are sent. */
     void note(long window, long rows, long rowsInFile) {
+        if (trustsAllTimes) {
+            return;
+        }
         if (limit.isEmpty() && window > cluster.windowOf(nowMillis)) {
             limit = OptionalLong.of(cluster.windowOf(latestTime(rowsInFile - rowsNoted, rowsInFile)));
             leavesPresentOpen = moreFollows && rowsInFile - rowsNoted <= ROWS_THAT_CAN_WAIT && isPresentOpen();

@@ -7,15 +7,19 @@ import dev.windlass.client.Status;
 import dev.windlass.client.WindlassClient;
 import dev.windlass.client.WindlassException;
 import dev.windlass.client.Window;
+import dev.windlass.files.ExportedLinks;
 import dev.windlass.files.FileOptions;
 import dev.windlass.files.LinkFile;
 import dev.windlass.files.RecordFile;
 import dev.windlass.files.SortedRows;
 import dev.windlass.files.Tally;
+import dev.windlass.files.export.ExportFolder;
 import dev.windlass.text.CommandFailure;
 import dev.windlass.text.InputColumns;
 import java.io.File;
+import java.io.IOException;
 import java.net.HttpURLConnection;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -89,6 +93,7 @@ public final class IngestCommand extends RemoteCommand {
     int run(WindlassClient impatient) throws InterruptedException {
         // The writer registers even during a restore, so that it is there before anybody can say that all are.
         Status cluster = statusOnce(_ -> true, impatient, new Tally(err()));
+        export().ifPresent(_ -> requireFitForExport(cluster));
         Optional<String> name = nameOfWriter(impatient, cluster);
         isNamedWriter = name.isPresent();
         try (WindlassClient client = connect(patience);
@@ -136,9 +141,12 @@ public final class IngestCommand extends RemoteCommand {
             // From this it learns the other nodes, while the one in --url is known to answer. Reading may take long.
             client.recentStatus();
             Optional<LongConsumer> watermark = writer.map(named -> named::advance);
-            Horizon horizon = job.takesLinks()
-                    ? sendLinks(client, watermark, window, tally)
-                    : sendRecords(client, watermark, window, job, tally);
+            Optional<ExportFolder> export = export();
+            Horizon horizon = export.isPresent()
+                    ? sendExport(export.orElseThrow(), client, watermark.orElseThrow(), tally)
+                    : job.takesLinks()
+                            ? sendLinks(client, watermark, window, tally)
+                            : sendRecords(client, watermark, window, job, tally);
             Status cluster = statusOnceReady(client, tally);
             lateRows.latestTime().ifPresent(horizon::noteRestamped);
             OptionalLong lastWindow = horizon.lastToClose();
@@ -160,7 +168,7 @@ public final class IngestCommand extends RemoteCommand {
                                 : "A late link was not added by this run. An earlier run of the same file may have added it.");
             }
             explainMostlyLate(cluster, tally);
-            if (closes && (tally.accepted() > 0 || tags.anyAccepted())) {
+            if (closes && (tally.accepted() > 0 || tags.anyAccepted() || export.isPresent())) {
                 awaitPublication(client, lastWindow.orElseThrow(), job.takesLinks(), tally);
             }
             Optional<String> stranded = horizon.adviceOnStranded();
@@ -196,6 +204,45 @@ public final class IngestCommand extends RemoteCommand {
             return horizon;
         } finally {
             tags.close();
+        }
+    }
+
+    private Optional<ExportFolder> export() {
+        return files.stream()
+                .filter(file -> new File(file).isDirectory())
+                .map(file -> new ExportFolder(Path.of(file)))
+                .filter(ExportFolder::isExport)
+                .findFirst();
+    }
+
+    private void requireFitForExport(Status cluster) {
+        refuse("an export", "--late", "--as-new", "--tags");
+        optionsOfMixin("options").forEach(option -> refuse("an export", option.split("=", 2)[0]));
+        if (files.size() > 1) {
+            throw new CommandFailure(
+                    "an export is loaded by itself. Give it --keep-open, and send other files afterwards");
+        }
+        if (!cluster.isOnManualClock() || cluster.restored()) {
+            throw new CommandFailure("an export goes into a new cluster that has --clock manual");
+        }
+    }
+
+    private Horizon sendExport(ExportFolder folder, WindlassClient client, LongConsumer watermark, Tally tally)
+            throws InterruptedException {
+        try {
+            ExportFolder.Description export = folder.check();
+            Status cluster = statusOnceReady(client, tally);
+            long lastWindow = cluster.windowOf(export.end() - 1);
+            Horizon horizon = Horizon.ofExport(cluster, lastWindow);
+            try (SortedRows links = ExportedLinks.read(folder, export, Duration.ofMillis(cluster.windowMs()), tally)) {
+                new Upload(client, () -> statusOnceReady(client, tally), patience, horizon, links, tally, lateRows)
+                        .run(cluster, Optional.of(watermark), asNew, tags);
+            }
+            watermark.accept(cluster.startOf(lastWindow));
+            new ExportedLists(client, folder, export).send();
+            return horizon;
+        } catch (IOException e) {
+            throw new CommandFailure("cannot read the export in " + folder.root() + ": " + e.getMessage(), e);
         }
     }
 

@@ -9,6 +9,7 @@ import dev.windlass.api.PublishedWindow;
 import dev.windlass.api.RowLimit;
 import dev.windlass.api.Rows;
 import dev.windlass.components.contraction.caps.BindingRules;
+import dev.windlass.components.contraction.export.GraphExport;
 import dev.windlass.components.contraction.near.NeighbourQuery;
 import dev.windlass.components.contraction.query.ForestReader;
 import dev.windlass.components.contraction.query.LinkPages;
@@ -117,6 +118,7 @@ public final class Contraction implements Job {
             flow.declare(Rejoining.LINKS, Finish.WAKE);
             Retractions.declareIn(flow);
             LinkPages.declareQueries(flow);
+            GraphExport.declareIn(flow);
             NeighbourQuery.declareIn(flow);
         }
         BiFunction<LoopContext, @Nullable Rows, ContractionLoop> loops = (context, copies) ->

@@ -710,6 +710,11 @@ public final class CarriedState implements AutoCloseable {
         }
 
         @Override
+        public SetsView setsWithLastTimes(SetsSpec spec) {
+            return declared(sets, spec.name()).withLastTimesAsOf(window);
+        }
+
+        @Override
         public PartitionView asOf(long earlier) {
             if (earlier > window) {
                 throw new IllegalArgumentException("A query of window " + window + " cannot read window " + earlier);

@@ -2,6 +2,7 @@ package dev.windlass.engine.state;
 
 import dev.windlass.api.Rows;
 import dev.windlass.api.SetsView;
+import dev.windlass.engine.sets.Entries;
 import dev.windlass.engine.sets.Folding;
 import dev.windlass.engine.sets.RangeRead;
 import dev.windlass.engine.sets.RangeRead.Range;
@@ -9,11 +10,22 @@ import dev.windlass.engine.sets.RangeRead.Sight;
 import dev.windlass.engine.sets.Run;
 import dev.windlass.engine.sets.RunStore;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
-/** Reads some runs of {@link StoredSets}. Which they are is settled for each read, since a merge may end between two. */
-record SetsReader(RunStore store, Supplier<List<Run>> runs, Sight sight, boolean showsPast) implements SetsView {
+/**
+ * Reads some runs of {@link StoredSets}. Which they are is settled for each read, since a merge may end between two.
+ *
+ * @param onCutSpans may mend the entries of a read in which some have later times than the sight's
+ */
+record SetsReader(
+        RunStore store, Supplier<List<Run>> runs, Sight sight, boolean showsPast, Consumer<Entries> onCutSpans)
+        implements SetsView {
+    SetsReader(RunStore store, Supplier<List<Run>> runs, Sight sight, boolean showsPast) {
+        this(store, runs, sight, showsPast, _ -> {});
+    }
+
     /** Shows each value once, without what the enacted tombstones remove. */
     SetsReader(RunStore store, Supplier<List<Run>> runs, long latestTime, long[] enacted) {
         this(
@@ -30,9 +42,7 @@ record SetsReader(RunStore store, Supplier<List<Run>> runs, Sight sight, boolean
 
     @Override
     public Rows read(Position from, long lastKey, int limit) {
-        return new RangeRead(store, List.of(new Range(from, lastKey, Long.MAX_VALUE, limit)), sight)
-                .in(runs.get())
-                .toRows(showsPast);
+        return read(List.of(new Range(from, lastKey, Long.MAX_VALUE, limit)));
     }
 
     @Override
@@ -44,6 +54,15 @@ record SetsReader(RunStore store, Supplier<List<Run>> runs, Sight sight, boolean
                         ranges.get(row, LAST_VALUE),
                         Math.toIntExact(ranges.get(row, LIMIT))))
                 .toList();
-        return new RangeRead(store, each, sight).in(runs.get()).toRows(showsPast);
+        return read(each);
+    }
+
+    private Rows read(List<Range> ranges) {
+        RangeRead read = new RangeRead(store, ranges, sight);
+        Entries entries = read.in(runs.get());
+        if (read.hasCutSpans()) {
+            onCutSpans.accept(entries);
+        }
+        return entries.toRows(showsPast);
     }
 }

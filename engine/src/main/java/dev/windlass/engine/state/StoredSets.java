@@ -260,16 +260,32 @@ final class StoredSets implements Sets, Part {
                 new RangeRead.Sight(latest, then.latest(), folding, /* bounds= */ false));
         Entries entries = read.in(runsOf(window));
         if (read.hasCutSpans()) {
-            if (window < replaced.firstWindow()) {
-                throw new EngineException(
-                        EngineException.Reason.NO_LONGER_KEPT,
-                        "A backup of window " + window
-                                + " needs last sightings that later ones have replaced, and that are no longer kept."
-                                + " Back up the latest window, or one within --keep-links");
-            }
-            replaced.restoreIn(entries, window, latest);
+            restoreLastTimes(entries, window, latest);
         }
         return entries;
+    }
+
+    /** Like {@link #asOf}, with true last times. */
+    SetsView withLastTimesAsOf(long window) {
+        long latest = latestTimeAt(Version.endOf(window));
+        long[] enacted = fencesAt(window).enacted();
+        return new SetsReader(
+                store,
+                () -> runsOf(window),
+                new RangeRead.Sight(latest, enacted, new Folding(enacted, new long[0], 0), /* bounds= */ false),
+                /* showsPast= */ false,
+                entries -> restoreLastTimes(entries, window, latest));
+    }
+
+    private void restoreLastTimes(Entries entries, long window, long latest) {
+        if (window < replaced.firstWindow()) {
+            throw new EngineException(
+                    EngineException.Reason.NO_LONGER_KEPT,
+                    "A backup or an export of window " + window
+                            + " needs last sightings that later ones have replaced, and that are no longer kept."
+                            + " Take the latest window, or one within --keep-links");
+        }
+        replaced.restoreIn(entries, window, latest);
     }
 
     void limitUnsorted(long bytes) {

@@ -29,7 +29,7 @@ import org.apache.commons.io.function.IOBiConsumer;
 public final class LabelsParquet {
     public static final String MEDIA_TYPE = "application/vnd.apache.parquet";
 
-    private static final int ROW_GROUP_BYTES = 4 << 20;
+    static final int ROW_GROUP_BYTES = 4 << 20;
 
     /** What a writer holds: a row group in arrays that double, and its pages before and after they are compressed. */
     public static final int HELD_BYTES = 4 * ROW_GROUP_BYTES;

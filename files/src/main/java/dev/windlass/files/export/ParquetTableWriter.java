@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class ParquetTableWriter implements TableWriter {
     private static final int BATCH_ROWS = 2_048;
     private static final WriterConfig CONFIG = WriterConfig.builder()
-            .rowGroupBufferTargetBytes(16 << 20)
+            .rowGroupBufferTargetBytes(LabelsParquet.ROW_GROUP_BYTES)
             .codec(CompressionCodec.ZSTD)
             .build();
 

@@ -10,7 +10,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
 /**
- * Works through a backup's partitions or watchlists, several at a time, and says how far it has come.
+ * Works through a backup's partitions or watchlists, or an export's files, several at a time, and says how far it has come.
  *
  * @param done the word for a partition that is finished, such as "Copied"
  */
@@ -30,7 +30,7 @@ public record Partitions(int atOnce, String done, PrintWriter progress) {
     }
 
     /** The first failure interrupts the other tasks, and is thrown here once they have ended. */
-    private void forEach(int count, String things, Task task) throws IOException, InterruptedException {
+    public void forEach(int count, String things, Task task) throws IOException, InterruptedException {
         ExecutorService threads = Executors.newFixedThreadPool(atOnce);
         try {
             CompletionService<Integer> tasks = new ExecutorCompletionService<>(threads);

@@ -47,9 +47,22 @@ record Exports(Backend backend, Components components) {
     /** An export reads on several threads only if so many like it would fit. */
     private static final int EXPORTS_SIDE_BY_SIDE = 4;
 
+    /** Which of several disjoint shares a call asks for, counted from 0. */
+    record Share(int part, int parts) {
+        static Share of(Call call) {
+            Optional<Integer> parts = call.parameter("of", Numbers.between(1, MAX_PARTS));
+            Optional<Integer> part = call.parameter("part", Numbers.between(0, parts.orElse(MAX_PARTS) - 1));
+            if (part.isPresent() != parts.isPresent()) {
+                throw Problem.badRequest("The parameters 'part' and 'of' go together");
+            }
+            return new Share(part.orElse(0), parts.orElse(1));
+        }
+    }
+
     List<Route> routes(Lanes lanes) {
         return List.of(
                 get("/v1/labels", READ, lanes.exports(), this::labels).takingWindow("part", "of", "format"),
+                new GraphExports(backend, components).route(lanes),
                 get("/v1/full-accounts", READ, lanes.exports(), this::fullAccounts)
                         .takingWindow(),
                 get("/v1/windows/{window}/links", READ, lanes.exports(), this::links)
@@ -63,11 +76,7 @@ record Exports(Backend backend, Components components) {
     }
 
     void labels(Call call, Reply reply) throws IOException {
-        Optional<Integer> parts = call.parameter("of", Numbers.between(1, MAX_PARTS));
-        Optional<Integer> part = call.parameter("part", Numbers.between(0, parts.orElse(MAX_PARTS) - 1));
-        if (part.isPresent() != parts.isPresent()) {
-            throw Problem.badRequest("The parameters 'part' and 'of' go together");
-        }
+        Share share = Share.of(call);
         LabelsFormat format = call.parameter("format", LabelsFormat::parse).orElse(LabelsFormat.CSV);
         long window = backend.windowFor(call);
         long limitBytes = call.room().account().limitBytes(Use.EXPORTS);
@@ -75,7 +84,7 @@ record Exports(Backend backend, Components components) {
         List<String> tags =
                 format == LabelsFormat.PARQUET && reader instanceof RingReader rings ? rings.tagNames() : List.of();
         ComponentsReader.Export export =
-                reader.export(part.orElse(0), parts.orElse(1), (int) (limitBytes / 2 / BYTES_PER_ROW_AT_ONCE));
+                reader.export(share.part, share.parts, (int) (limitBytes / 2 / BYTES_PER_ROW_AT_ONCE));
         long streamBytes = (long) export.rowsAtOnce()
                 * BYTES_PER_ROW_AT_ONCE
                 / export.streams().size();

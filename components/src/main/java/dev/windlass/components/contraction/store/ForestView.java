@@ -66,6 +66,11 @@ public final class ForestView implements PartitionView {
     }
 
     @Override
+    public SetsView setsWithLastTimes(SetsSpec spec) {
+        return stored.setsWithLastTimes(spec);
+    }
+
+    @Override
     public PartitionView asOf(long window) {
         return of(stored.asOf(window));
     }

@@ -58,8 +58,8 @@ public final class TagBook {
 
     public static final int COUNT = 1;
     static final int NUMBER = 1;
-    static final int ADDED = 1;
-    static final int REMOVED = 2;
+    public static final int ADDED = 1;
+    public static final int REMOVED = 2;
 
     private static final int TAG_BITS = 6;
 

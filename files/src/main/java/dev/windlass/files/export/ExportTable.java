@@ -1,0 +1,44 @@
+package dev.windlass.files.export;
+
+import static dev.windlass.files.export.TableWriter.ValueType.TEXT;
+import static dev.windlass.files.export.TableWriter.ValueType.TIME;
+import static dev.windlass.files.export.TableWriter.ValueType.TRUTH;
+
+import dev.windlass.files.export.TableWriter.Column;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+
+/** The tables that nodes write for an {@link ExportFolder}. */
+public enum ExportTable {
+    LINKS,
+    /** Only those without a link. */
+    ACCOUNTS,
+    /** Only those that were added or removed by hand. */
+    TAGS;
+
+    public static ExportTable parse(String text) {
+        return Arrays.stream(values())
+                .filter(table -> table.spelling().equals(text))
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException("it must be links, accounts or tags"));
+    }
+
+    public String spelling() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+
+    public List<Column> columns() {
+        return switch (this) {
+            case LINKS ->
+                List.of(
+                        new Column("src", TEXT),
+                        new Column("dst", TEXT),
+                        new Column("kind", TEXT),
+                        new Column("time", TIME),
+                        new Column("last_time", TIME));
+            case ACCOUNTS -> List.of(new Column("account", TEXT));
+            case TAGS -> List.of(new Column("account", TEXT), new Column("tag", TEXT), new Column("added", TRUTH));
+        };
+    }
+}
