@@ -13,7 +13,6 @@ import dev.windlass.components.contraction.near.ShortestPath;
 import dev.windlass.components.contraction.near.Surroundings;
 import dev.windlass.components.link.AccountId;
 import dev.windlass.components.link.Link;
-import dev.windlass.engine.EngineException;
 import dev.windlass.server.endpoints.Backend;
 import dev.windlass.server.endpoints.Lanes;
 import dev.windlass.server.http.Call;
@@ -24,14 +23,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
@@ -116,16 +113,21 @@ record Searches(Backend backend, Components components) {
         List<NearSearch.Start> starts = new ArrayList<>();
         NearSearch.Bounds bounds = readBody(call, starts);
         call.room().holdOnly((long) starts.size() * BYTES_PER_QUERY);
-        long latest = backend.engine().latestWindow().orElse(-1);
-        long firstKept = Math.max(0, backend.engine().kept().firstWindow());
+        PastWindows windows = PastWindows.of(backend);
         Map<NearSearch.Start, Surroundings> found = new HashMap<>();
-        count(
+        PastWindows.readTogether(
                 starts.stream()
-                        .filter(start -> start.window() >= firstKept && start.window() <= latest)
+                        .filter(start -> windows.has(start.window()))
                         .distinct()
                         .toList(),
-                bounds,
-                found);
+                NearSearch.Start::window,
+                (some, newest) -> {
+                    List<Surroundings> results =
+                            search(backend.engine().open(newest), opened -> NearSearch.count(opened, some, bounds));
+                    for (int i = 0; i < some.size(); i++) {
+                        found.put(some.get(i), results.get(i));
+                    }
+                });
         reply.writeJson(json -> {
             json.writeStartObject().writeArrayPropertyStart("results");
             for (NearSearch.Start start : starts) {
@@ -133,7 +135,7 @@ record Searches(Backend backend, Components components) {
                         .writeStringProperty("account", start.account().toString());
                 Surroundings near = found.get(start);
                 if (near == null) {
-                    json.writeNumberProperty("status", start.window() < 0 || start.window() > latest ? 404 : 410);
+                    json.writeNumberProperty("status", windows.statusOf(start.window()));
                 } else {
                     json.writeNumberProperty("window", start.window())
                             .writeNumberProperty("as_of", backend.settings().startOf(start.window() + 1))
@@ -170,34 +172,6 @@ record Searches(Backend backend, Components components) {
                             .formatted(bounds.limit(), MAX_REACHED / bounds.limit()));
         }
         return bounds;
-    }
-
-    /** Leaves out the starts whose windows have expired meanwhile, which it finds by halving. */
-    private void count(
-            List<NearSearch.Start> starts, NearSearch.Bounds bounds, Map<NearSearch.Start, Surroundings> found) {
-        if (starts.isEmpty()) {
-            return;
-        }
-        LongSummaryStatistics windows =
-                starts.stream().mapToLong(NearSearch.Start::window).summaryStatistics();
-        try {
-            List<Surroundings> results =
-                    search(backend.engine().open(windows.getMax()), newest -> NearSearch.count(newest, starts, bounds));
-            for (int i = 0; i < starts.size(); i++) {
-                found.put(starts.get(i), results.get(i));
-            }
-        } catch (EngineException e) {
-            if (e.reason() != EngineException.Reason.NO_LONGER_KEPT) {
-                throw e;
-            }
-            if (windows.getMin() < windows.getMax()) {
-                long middle = windows.getMin() + (windows.getMax() - windows.getMin()) / 2;
-                starts.stream()
-                        .collect(Collectors.partitioningBy(start -> start.window() > middle))
-                        .values()
-                        .forEach(half -> count(half, bounds, found));
-            }
-        }
     }
 
     private <T> T search(PublishedWindow window, Function<PublishedWindow, T> search) {
