@@ -291,10 +291,10 @@ public final class LookupPipeline implements AutoCloseable {
         }
 
         @Override
-        public void onValues(List<byte @Nullable []> values) {
+        public void onValues(byte[] values, int length) {
             Reply reply = takeReply(/* hasValues= */ true);
             if (reply != null && !reply.lookup.answer.isDone()) {
-                reply.lookup.take(values);
+                reply.lookup.take(values, length);
             }
         }
 

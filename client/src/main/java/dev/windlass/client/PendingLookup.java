@@ -5,19 +5,26 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.ObjectReader;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.util.JsonRecyclerPools;
 
 /** One call of a {@link LookupPipeline}: its command, its deadline and the reading of its reply. */
 final class PendingLookup {
     private static final int MAX_IDS = 1_000;
     private static final int MAX_ID_BYTES = 128;
-    private static final ObjectReader ACCOUNTS = Json.MAPPER.readerFor(WindowReader.Account.class);
-    private static final ObjectReader WINDOWS = Json.MAPPER.readerFor(Dated.class);
 
-    private record Dated(long window) {}
+    /** The threads of all connections would fight over Jackson's usual pool of buffers. */
+    private static final JsonFactory JSON = JsonFactory.builder()
+            .recyclerPool(JsonRecyclerPools.threadLocalPool())
+            .build();
 
     final CompletableFuture<LatestAccounts> answer = new CompletableFuture<>();
     final byte[] command;
@@ -50,20 +57,68 @@ final class PendingLookup {
         return bytes;
     }
 
-    void take(List<byte @Nullable []> values) {
-        if (values.size() != ids.size()) {
-            throw new IllegalStateException("A node has answered " + ids.size() + " ids with " + values.size());
-        }
+    /** Takes the values of a reply, as one JSON text after the other. */
+    void take(byte[] values, int length) {
         Long window = null;
         List<WindowReader.Account> accounts = new ArrayList<>(ids.size());
-        for (int index = 0; index < ids.size(); index++) {
-            byte[] json = values.get(index);
-            if (json != null && window == null) {
-                window = WINDOWS.<Dated>readValue(json).window();
+        try (JsonParser json = JSON.createParser(ObjectReadContext.empty(), values, 0, length)) {
+            for (String id : ids) {
+                Value value = new Value(json);
+                window = window != null ? window : value.window;
+                accounts.add(new WindowReader.Account(
+                        value.account != null ? value.account : id, value.label, value.size, value.tags, value.isFull));
             }
-            accounts.add(json == null ? new WindowReader.Account(ids.get(index), null, 0) : ACCOUNTS.readValue(json));
+            if (json.nextToken() != null) {
+                throw new IllegalStateException("A node has answered " + ids.size() + " ids with more values");
+            }
         }
         answer.complete(new LatestAccounts(window, accounts));
+    }
+
+    /** One account's value, or null. Jackson's binding of records takes five times as long, which would be most of a lookup's cost here. */
+    private static final class Value {
+        @Nullable
+        Long window;
+
+        @Nullable
+        String account;
+
+        @Nullable
+        String label;
+
+        long size;
+        Map<String, Long> tags = Map.of();
+        boolean isFull;
+
+        Value(JsonParser json) {
+            JsonToken first = json.nextToken();
+            if (first == JsonToken.VALUE_NULL) {
+                return;
+            }
+            if (first != JsonToken.START_OBJECT) {
+                throw new IllegalStateException("A node has not answered each id with an account");
+            }
+            for (String name = json.nextName(); name != null; name = json.nextName()) {
+                json.nextToken();
+                switch (name) {
+                    case "window" -> window = json.getLongValue();
+                    case "account" -> account = json.getString();
+                    case "label" -> label = json.getValueAsString();
+                    case "size" -> size = json.getLongValue();
+                    case "tags" -> readTags(json);
+                    case "full" -> isFull = json.getBooleanValue();
+                    default -> json.skipChildren();
+                }
+            }
+        }
+
+        private void readTags(JsonParser json) {
+            for (String tag = json.nextName(); tag != null; tag = json.nextName()) {
+                tags = tags.isEmpty() ? new LinkedHashMap<>() : tags;
+                json.nextToken();
+                tags.put(tag, json.getLongValue());
+            }
+        }
     }
 
     /** Takes an error that no other node would answer differently. */

@@ -10,14 +10,14 @@ import java.io.OutputStream;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
+import java.nio.ByteBuffer;
 import java.security.NoSuchAlgorithmException;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
-import org.jspecify.annotations.Nullable;
+import tools.jackson.core.io.NumberOutput;
 
 /** One connection of the Redis protocol to a node. Sending never waits: what has gathered during one write leaves with the next. */
 final class RespLine implements AutoCloseable {
@@ -30,10 +30,15 @@ final class RespLine implements AutoCloseable {
 
     private static final int MAX_TEXT_BYTES = 32 << 10;
 
+    private static final byte[] MISSING = "null ".getBytes(UTF_8);
+
+    /** A sign, a number and the end of its line, and the end of the text's line. */
+    private static final int MOST_FRAMING_BYTES = 16;
+
     /** Hears of the replies in the order of their commands, on the line's thread. */
     interface Listener {
-        /** A missing value is null. */
-        void onValues(List<byte @Nullable []> values);
+        /** Gets a reply's values as one JSON text after the other, with {@code null} for a missing one. The array is used again afterwards. */
+        void onValues(byte[] values, int length);
 
         /** The text begins with the error's code. */
         void onError(String text);
@@ -47,6 +52,8 @@ final class RespLine implements AutoCloseable {
     private final Listener listener;
     private final Socket plain = new Socket();
     private final byte[] buffer = new byte[READ_BYTES];
+    private byte[] values = new byte[READ_BYTES];
+    private int valueBytes;
     private int position;
     private int end;
     private ByteArrayOutputStream unsent = new ByteArrayOutputStream();
@@ -59,11 +66,15 @@ final class RespLine implements AutoCloseable {
     }
 
     static byte[] command(String name, List<byte[]> arguments) {
-        ByteArrayOutputStream out = new ByteArrayOutputStream(32 * (1 + arguments.size()));
+        int bytes = 2 * MOST_FRAMING_BYTES + name.length();
+        for (byte[] argument : arguments) {
+            bytes += MOST_FRAMING_BYTES + argument.length;
+        }
+        ByteBuffer out = ByteBuffer.allocate(bytes);
         writeHead('*', 1 + arguments.size(), out);
         writeString(name.getBytes(UTF_8), out);
         arguments.forEach(argument -> writeString(argument, out));
-        return out.toByteArray();
+        return Arrays.copyOf(out.array(), out.position());
     }
 
     void start() {
@@ -149,32 +160,41 @@ final class RespLine implements AutoCloseable {
         switch (readByte(in)) {
             case '+' -> {
                 var _ = readLine(in);
-                listener.onValues(List.of());
+                listener.onValues(values, 0);
             }
             case '-' -> listener.onError(readLine(in));
             case '*' -> {
-                int count = readLength(in, MAX_ITEMS);
-                List<byte @Nullable []> values = new ArrayList<>();
-                while (values.size() < count) {
-                    values.add(readValue(in));
+                valueBytes = 0;
+                for (int left = readLength(in, MAX_ITEMS); left > 0; left--) {
+                    readValue(in);
                 }
-                listener.onValues(values);
+                listener.onValues(values, valueBytes);
+                values = values.length > READ_BYTES ? new byte[READ_BYTES] : values;
             }
             default -> throw notOfANode();
         }
     }
 
-    private byte @Nullable [] readValue(InputStream in) throws IOException {
+    private void readValue(InputStream in) throws IOException {
         if (readByte(in) != '$') {
             throw notOfANode();
         }
         int length = readLength(in, MAX_TEXT_BYTES);
         if (length < 0) {
-            return null;
+            addToValues(MISSING, 0, MISSING.length);
+        } else {
+            require(length + 2, in);
+            addToValues(buffer, position, length + 2);
+            position += length + 2;
         }
-        require(length + 2, in);
-        position += length + 2;
-        return Arrays.copyOfRange(buffer, position - length - 2, position - 2);
+    }
+
+    private void addToValues(byte[] bytes, int offset, int length) {
+        if (length > values.length - valueBytes) {
+            values = Arrays.copyOf(values, 2 * (valueBytes + length));
+        }
+        System.arraycopy(bytes, offset, values, valueBytes, length);
+        valueBytes += length;
     }
 
     private int readLength(InputStream in, int most) throws IOException {
@@ -221,14 +241,15 @@ final class RespLine implements AutoCloseable {
         return new IOException("the reply is not that of a Windlass node");
     }
 
-    private static void writeString(byte[] text, ByteArrayOutputStream out) {
+    private static void writeString(byte[] text, ByteBuffer out) {
         writeHead('$', text.length, out);
-        out.writeBytes(text);
-        out.write('\r');
-        out.write('\n');
+        out.put(text).put((byte) '\r').put((byte) '\n');
     }
 
-    private static void writeHead(char sign, int number, ByteArrayOutputStream out) {
-        out.writeBytes((sign + Integer.toString(number) + "\r\n").getBytes(UTF_8));
+    private static void writeHead(char sign, int number, ByteBuffer out) {
+        out.put((byte) sign);
+        int start = out.arrayOffset();
+        out.position(NumberOutput.outputInt(number, out.array(), start + out.position()) - start);
+        out.put((byte) '\r').put((byte) '\n');
     }
 }
