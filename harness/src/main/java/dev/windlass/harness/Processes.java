@@ -10,6 +10,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -44,6 +45,8 @@ public final class Processes {
     /** Those that this JVM started, and whose exit status it can therefore learn. */
     private final Map<Integer, Process> children = new ConcurrentHashMap<>();
 
+    private volatile List<String> wrapper = List.of();
+
     Processes(Path logs) {
         this.logs = logs;
     }
@@ -51,6 +54,11 @@ public final class Processes {
     /** Sets a variable for all processes that are started from now on. */
     void setVariable(String name, String value) {
         environment.put(name, value);
+    }
+
+    /** Has all programs that are started from now on run by another, such as {@code taskset}. */
+    public void startThrough(List<String> wrapper) {
+        this.wrapper = List.copyOf(wrapper);
     }
 
     /** Takes over a program that is running already, and returns its number. */
@@ -148,7 +156,9 @@ public final class Processes {
     }
 
     private ProcessHandle launch(int number, Program program) throws IOException {
-        Process process = builder(program.command(), program.name()).start();
+        List<String> command = new ArrayList<>(wrapper);
+        command.addAll(program.command());
+        Process process = builder(command, program.name()).start();
         children.put(number, process);
         var _ = process.onExit().thenAccept(ended -> logExit(program, ended.exitValue()));
         return process.toHandle();

@@ -3,6 +3,7 @@ package dev.windlass.bench.check;
 import dev.windlass.bench.http.Lookup;
 import dev.windlass.bench.http.WindowSummary;
 import dev.windlass.bench.load.Plan;
+import java.nio.LongBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -12,6 +13,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Collects claims, from any thread, and judges them all in one pass over the traffic. */
@@ -19,8 +21,15 @@ public final class Audit {
     private final Plan plan;
     private final List<Claim> claims = new ArrayList<>();
 
+    private long[] taggedIndexes = {};
+
     public Audit(Plan plan) {
         this.plan = plan;
+    }
+
+    /** Takes the indexes of the accounts that have a tag in all windows of any {@link Claim.Accounts}. */
+    public synchronized void noteTagged(long[] indexes) {
+        taggedIndexes = indexes.clone();
     }
 
     public synchronized void add(Claim claim) {
@@ -34,6 +43,7 @@ public final class Audit {
         try (Oracle oracle = new Oracle(plan.traffic())) {
             Plan.Window last = null;
             Digest digest = null;
+            Map<Long, Long> tagCounts = null;
             CitedLinks cited = new CitedLinks(plan, claims);
             RingJudge rings = new RingJudge(plan, oracle, cited);
             for (Claim claim : claims) {
@@ -41,6 +51,7 @@ public final class Audit {
                     last = unread.remove();
                     cited.replay(last, oracle);
                     digest = null;
+                    tagCounts = null;
                 }
                 switch (claim) {
                     case Claim.Counts counts -> {
@@ -50,7 +61,10 @@ public final class Audit {
                         judgeCounts(counts, links, oracle);
                     }
                     case Claim.Account account -> judgeAccount(account, account.lookup(), oracle);
-                    case Claim.Accounts accounts -> judgeAccounts(accounts, oracle);
+                    case Claim.Accounts accounts -> {
+                        tagCounts = tagCounts == null ? countTags(oracle) : tagCounts;
+                        judgeAccounts(accounts, oracle, tagCounts);
+                    }
                     case Claim.Members members -> rings.judge(members);
                     case Claim.Top top -> rings.judge(top);
                     case Claim.Path path -> rings.judge(path);
@@ -83,13 +97,30 @@ public final class Audit {
         expect(claim, "number of components", oracle.components(), summary.components());
     }
 
-    private void judgeAccounts(Claim.Accounts claim, Oracle oracle) {
-        long[] answers = claim.answers();
-        for (int at = 0; at < answers.length; at += Claim.Accounts.FIELDS) {
-            long size = answers[at + 2];
-            String label = size == 0 ? null : plan.spelling().spell(answers[at + 1]);
-            judgeAccount(claim, new Lookup(claim.window(), plan.spelling().spell(answers[at]), label, size), oracle);
+    private void judgeAccounts(Claim.Accounts claim, Oracle oracle, Map<Long, Long> tagCounts) {
+        LongBuffer answers = claim.answers();
+        for (int at = 0; at < answers.limit(); at += Claim.Accounts.FIELDS) {
+            long id = answers.get(at);
+            long size = answers.get(at + 2);
+            // Spelling each of millions would take longer than the run.
+            if (size != oracle.size(id) || (size != 0 && answers.get(at + 1) != oracle.label(id))) {
+                String label = size == 0 ? null : plan.spelling().spell(answers.get(at + 1));
+                judgeAccount(claim, new Lookup(claim.window(), plan.spelling().spell(id), label, size), oracle);
+            }
+            long right = size == 0 ? 0 : tagCounts.getOrDefault(answers.get(at + 1), 0L);
+            if (answers.get(at + 3) != right) {
+                expect(claim, "count of tags of " + plan.spelling().spell(id), right, answers.get(at + 3));
+            }
         }
+    }
+
+    /** Returns the number of tagged accounts for each label that has any. */
+    private Map<Long, Long> countTags(Oracle oracle) {
+        return LongStream.of(taggedIndexes)
+                .map(plan.traffic().ids()::id)
+                .filter(id -> oracle.size(id) > 0)
+                .boxed()
+                .collect(Collectors.groupingBy(oracle::label, Collectors.counting()));
     }
 
     private void judgeAccount(Claim claim, Lookup lookup, Oracle oracle) {
@@ -120,7 +151,7 @@ public final class Audit {
         long lookups = claims.stream()
                 .mapToLong(claim -> switch (claim) {
                     case Claim.Account _ -> 1;
-                    case Claim.Accounts many -> many.answers().length / Claim.Accounts.FIELDS;
+                    case Claim.Accounts many -> many.answers().limit() / Claim.Accounts.FIELDS;
                     default -> 0;
                 })
                 .sum();

@@ -4,6 +4,7 @@ import dev.windlass.bench.http.Lookup;
 import dev.windlass.bench.http.WindowSummary;
 import dev.windlass.client.Link;
 import dev.windlass.client.WindowReader;
+import java.nio.LongBuffer;
 import java.util.List;
 import java.util.Objects;
 
@@ -25,9 +26,9 @@ public sealed interface Claim {
         }
     }
 
-    /** Many accounts, as an id, a label and a size each. One that is not seen has size 0, and no label. */
-    record Accounts(String source, long window, long[] answers) implements Claim {
-        static final int FIELDS = 3;
+    /** Many accounts, as an id, a label, a size and the count of tagged accounts each. One that is not seen has size 0, and no label. */
+    record Accounts(String source, long window, LongBuffer answers) implements Claim {
+        static final int FIELDS = 4;
     }
 
     /** The first page of the members of an account's component. */

@@ -2,11 +2,16 @@ package dev.windlass.bench.command;
 
 import static dev.windlass.bench.command.TrafficOptions.require;
 
+import dev.windlass.bench.fault.Drumbeat;
 import dev.windlass.bench.run.LookupsBenchmark;
 import dev.windlass.bench.run.Run;
+import dev.windlass.harness.LocalCluster;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -54,8 +59,33 @@ public final class LookupsCommand extends ManualClockCommand {
     @Option(names = "--plain", description = "Sends plain batches, and not as a named writer.")
     boolean plain;
 
+    @Option(
+            names = "--faults",
+            paramLabel = "KIND",
+            split = ",",
+            defaultValue = "none",
+            description = "What strikes a new cluster in one step after another: ${COMPLETION-CANDIDATES}.")
+    List<Drumbeat.Kind> faults = List.of();
+
+    @Option(
+            names = "--fault-every",
+            paramLabel = "DURATION",
+            defaultValue = "10s",
+            description = "How often a step with faults strikes.")
+    Duration every = Duration.ZERO;
+
+    @Option(
+            names = "--fault-length",
+            paramLabel = "DURATION",
+            defaultValue = "3s",
+            description = "How long the victims stay away.")
+    Duration length = Duration.ZERO;
+
+    private @Nullable Drumbeat drumbeat;
+
     @Override
-    void execute(LongFunction<Run> runs) throws InterruptedException {
+    void checkOptions() {
+        super.checkOptions();
         require(
                 traffic.preload > 0
                         && stepWindows > 0
@@ -64,14 +94,34 @@ public final class LookupsCommand extends ManualClockCommand {
                         && ids.stream().allMatch(count -> count > 0)
                         && rates.stream().allMatch(rate -> rate > 0),
                 "--preload, --rates, --step-windows, --connections and --per-lookup must be above 0");
-        Duration step = traffic.window.multipliedBy(stepWindows);
-        new LookupsBenchmark(runs.apply(prepareWallClock(runs.apply(0))), traffic.preload)
+        Drumbeat.checkPace(every, length);
+        require(
+                (urls == null && clusterDirectory == null) || faults.stream().allMatch(Drumbeat.Kind.NONE::equals),
+                "--faults needs a new cluster");
+    }
+
+    @Override
+    LocalCluster startCluster() throws IOException, InterruptedException {
+        LocalCluster cluster = faults.contains(Drumbeat.Kind.ZONE)
+                ? newCluster.start(traffic.window, "--clock=manual", "--zones=" + LocalCluster.ZONES)
+                : super.startCluster();
+        drumbeat = new Drumbeat(cluster, every, length);
+        return cluster;
+    }
+
+    @Override
+    void execute(LongFunction<Run> runs) throws InterruptedException {
+        List<LookupsBenchmark.Step> steps = new ArrayList<>();
+        for (int count : ids) {
+            rates.forEach(rate ->
+                    steps.add(new LookupsBenchmark.Step(rate, count, faults.get(steps.size() % faults.size()))));
+        }
+        new LookupsBenchmark(runs.apply(prepareWallClock(runs.apply(0))), traffic.preload, drumbeat)
                 .run(
-                        rates,
+                        steps,
                         traffic.window.multipliedBy(warmUpWindows),
-                        step,
+                        traffic.window.multipliedBy(stepWindows),
                         new LookupsBenchmark.Clients(connections, pipelines),
-                        ids,
                         plain);
     }
 }

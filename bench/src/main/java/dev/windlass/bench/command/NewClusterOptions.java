@@ -46,6 +46,13 @@ final class NewClusterOptions {
     @Nullable
     String launcher;
 
+    @Option(
+            names = "--node-cores",
+            paramLabel = "LIST",
+            description = "Keeps a new cluster on these cores, such as 0-23. It needs Linux and taskset.")
+    @Nullable
+    String cores;
+
     NewClusterOptions() {
         this(5);
     }
@@ -55,7 +62,9 @@ final class NewClusterOptions {
     }
 
     LocalCluster start(Duration window, String... settings) throws IOException, InterruptedException {
-        List<String> command = new ArrayList<>(List.of(launcher == null ? Windlass.launcher() : launcher, "cluster"));
+        List<String> pinning = cores == null ? List.of() : List.of("taskset", "-c", cores);
+        List<String> command = new ArrayList<>(pinning);
+        command.addAll(List.of(launcher == null ? Windlass.launcher() : launcher, "cluster"));
         command.add("--nodes=" + nodes);
         command.add("--port=" + (port == 0 ? freePorts(LocalCluster.PORTS_PER_NODE * nodes + 1) : port));
         command.addAll(List.of(settings));
@@ -66,7 +75,9 @@ final class NewClusterOptions {
         if (passedOn != null) {
             command.addAll(passedOn);
         }
-        return LocalCluster.temporary(scratch, command);
+        LocalCluster cluster = LocalCluster.temporary(scratch, command);
+        cluster.processes().startThrough(pinning);
+        return cluster;
     }
 
     private static int freePorts(int count) throws IOException {

@@ -138,7 +138,8 @@ public final class PipelinedLoad implements AutoCloseable {
                 if (!account.account().equals(ids.get(index))) {
                     throw new RequestFailure("a lookup of " + ids + " gave " + found);
                 }
-                client.answers.accept(new Lookup(window, account.account(), account.label(), account.size()));
+                client.answers.accept(
+                        new Lookup(window, account.account(), account.label(), account.size(), account.tags()));
             }
         }
     }

@@ -2,6 +2,7 @@ package dev.windlass.bench.run;
 
 import dev.windlass.bench.check.Audit;
 import dev.windlass.bench.check.LookupLog;
+import dev.windlass.bench.fault.Drumbeat;
 import dev.windlass.bench.http.Lookup;
 import dev.windlass.bench.http.RequestFailure;
 import dev.windlass.bench.load.LookupLoad;
@@ -17,16 +18,25 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** Times small lookups at one rate after another, while ingest runs. */
 public final class LookupsBenchmark {
     /** The rate doubles with each, since cold nodes would fall far behind the full one. */
     private static final int WARM_UP_STAGES = 4;
 
+    /** One in so many of the preload's accounts gets a tag. */
+    private static final int ACCOUNTS_PER_TAGGED = 100;
+
+    private static final int TAGGED_PER_CALL = 100_000;
+
     private final Run run;
+    private final @Nullable Drumbeat faults;
     private final Plan plan;
     private final long preloaded;
     private final List<String> figures = new ArrayList<>();
@@ -34,7 +44,9 @@ public final class LookupsBenchmark {
     /** How many accounts the lookups have just now. */
     private volatile List<Integer> sizes = List.of();
 
-    public LookupsBenchmark(Run run, long preloaded) {
+    /** Without {@code faults}, no step may have one. */
+    public LookupsBenchmark(Run run, long preloaded, @Nullable Drumbeat faults) {
+        this.faults = faults;
         this.run = run;
         this.plan = run.plan();
         this.preloaded = preloaded;
@@ -43,15 +55,17 @@ public final class LookupsBenchmark {
     /** How the lookups are sent: over so many connections of HTTP, or else by so many pipelining clients. */
     public record Clients(int connections, int pipelines) {}
 
+    /** So many lookups a second, of so many ids each. */
+    public record Step(int rate, int ids, Drumbeat.Kind fault) {}
+
     private interface Load {
         LookupLoad.Outcome run(int rate, Duration length) throws InterruptedException;
     }
 
     /** The warm-up rises to the last rate. The step after it has no lookups, and shows what ingest alone costs. */
-    public void run(
-            List<Integer> rates, Duration warmUp, Duration step, Clients clients, List<Integer> ids, boolean plain)
+    public void run(List<Step> steps, Duration warmUp, Duration length, Clients clients, boolean plain)
             throws InterruptedException {
-        sizes = ids;
+        sizes = steps.stream().map(Step::ids).distinct().toList();
         Sender sender = new Sender(run.cluster());
         List<LookupLog> logs = new ArrayList<>();
         Supplier<Consumer<Lookup>> newLog = () -> {
@@ -64,11 +78,11 @@ public final class LookupsBenchmark {
                 PipelinedLoad pipelined =
                         new PipelinedLoad(urls, run.target().login(), clients.pipelines, this::accounts, newLog)) {
             ingest.start(() -> sender.sendOnTime(run.batches(), plain));
-            run.cluster().awaitWindow(plan.measured().getFirst().number());
+            run.cluster().awaitWindow(Math.max(tag(), plan.measured().getFirst().number()));
             if (clients.pipelines == 0) {
                 byHttp.connect(urls, run.target().login(), clients.connections, clients.connections);
             }
-            time(clients.pipelines == 0 ? byHttp::run : pipelined::run, rates, warmUp, step, ids);
+            time(clients.pipelines == 0 ? byHttp::run : pipelined::run, steps, warmUp, length);
             ingest.throwAnyFailure();
             if (System.currentTimeMillis() > plan.endMs(plan.measured().getLast())) {
                 throw new RequestFailure("the ingest ended before the lookups did: raise --windows");
@@ -76,26 +90,63 @@ public final class LookupsBenchmark {
         }
         run.progress().println("checking the answers");
         Audit audit = new Audit(plan);
+        audit.noteTagged(tagged().toArray());
         logs.forEach(log -> log.fileWith(audit, "lookups"));
         run.out().println(audit.judge());
         run.out().println(sender.report());
         figures.forEach(run.out()::println);
     }
 
-    private void time(Load load, List<Integer> rates, Duration warmUp, Duration step, List<Integer> ids)
-            throws InterruptedException {
+    /** Returns the first window that shows all tags. */
+    private long tag() throws InterruptedException {
+        long window = 0;
+        for (List<String> some : tagged().mapToObj(plan::account)
+                .gather(Gatherers.windowFixed(TAGGED_PER_CALL))
+                .toList()) {
+            window = run.cluster()
+                    .postOnce("/v1/tags/" + LookupLog.TAG + "/add", "tag-" + some.getFirst(), Map.of("accounts", some))
+                    .required("window")
+                    .asLong();
+        }
+        return window;
+    }
+
+    /** Returns their indexes. */
+    private LongStream tagged() {
+        return LongStream.range(0, preloaded / ACCOUNTS_PER_TAGGED).map(number -> number * ACCOUNTS_PER_TAGGED);
+    }
+
+    private void time(Load load, List<Step> steps, Duration warmUp, Duration length) throws InterruptedException {
         for (int halvings = WARM_UP_STAGES - 1; halvings >= 0; halvings--) {
-            var _ = load.run(rates.getLast() >> halvings, warmUp.dividedBy(WARM_UP_STAGES));
+            var _ = load.run(steps.getLast().rate >> halvings, warmUp.dividedBy(WARM_UP_STAGES));
         }
         Usage start = Usage.soFar(run.target());
-        var _ = load.run(0, step);
+        var _ = load.run(0, length);
         Usage ofIngest = Usage.soFar(run.target()).minus(start);
-        for (int turn = 0; turn < ids.size() * rates.size(); turn++) {
-            int rate = rates.get(turn % rates.size());
-            sizes = List.of(ids.get(turn / rates.size()));
+        // The time of a node that has been killed is unknown.
+        boolean knowsNodesTime = !run.target().pids().isEmpty();
+        for (Step step : steps) {
+            sizes = List.of(step.ids);
+            knowsNodesTime &= step.fault == Drumbeat.Kind.NONE || step.fault == Drumbeat.Kind.PAUSE;
             Usage before = Usage.soFar(run.target());
-            LookupLoad.Outcome outcome = load.run(rate, step);
-            note(rate, step, outcome, Usage.soFar(run.target()).minus(before).minus(ofIngest));
+            try (Tasks strikes = new Tasks(1)) {
+                strikes.start(() -> strike(step.fault, length));
+                LookupLoad.Outcome outcome = load.run(step.rate, length);
+                note(
+                        step,
+                        length,
+                        outcome,
+                        Usage.soFar(run.target()).minus(before).minus(ofIngest),
+                        knowsNodesTime);
+                strikes.awaitAll();
+            }
+        }
+    }
+
+    private void strike(Drumbeat.Kind kind, Duration length) throws InterruptedException {
+        long now = System.currentTimeMillis();
+        if (faults != null) {
+            faults.run(run.cluster(), kind, now, now + length.toMillis(), plan.windowMs(), run.progress());
         }
     }
 
@@ -125,21 +176,23 @@ public final class LookupsBenchmark {
         return plan.account(number % 4 == 1 ? Link.src(link) : Link.dst(link));
     }
 
-    private void note(int rate, Duration step, LookupLoad.Outcome outcome, Usage beyondIngest) {
+    private void note(
+            Step step, Duration length, LookupLoad.Outcome outcome, Usage beyondIngest, boolean knowsNodesTime) {
         long answered = outcome.latencies().count();
-        String cost = run.target().pids().isEmpty()
+        String cost = !knowsNodesTime
                 ? ""
                 : String.format(Locale.ROOT, "%.1f in the nodes and ", 1e6 * beyondIngest.nodesSeconds() / answered);
         figures.add(String.format(
                 Locale.ROOT,
-                "%,d a second: %,.0f answered, %s, %,d refusals; microseconds of CPU for each: %s%.0f in the client; ids in each: %d; %s",
-                rate,
-                answered * 1e3 / step.toMillis(),
+                "%,d a second%s: %,.0f answered, %s, %,d refusals; microseconds of CPU for each: %s%.0f in the client; ids in each: %d; %s",
+                step.rate,
+                step.fault == Drumbeat.Kind.NONE ? "" : ", " + step.fault,
+                answered * 1e3 / length.toMillis(),
                 outcome.latencies(),
                 outcome.refusals(),
                 cost,
                 1e6 * beyondIngest.clientSeconds() / answered,
-                sizes.getFirst(),
+                step.ids,
                 Machine.load()));
         run.progress().println("not yet checked: " + figures.getLast());
     }
