@@ -1,5 +1,7 @@
 # Lookups among many nodes: fewer packets
 
+**Tours, datagrams and naps were [deleted later](the-asker-walks.md).**
+
 **Problem.** Four ids cost 50 µs on five nodes and 340 on fifteen, and on 50 machines lookups made supersteps three times slower. At the target, each pair of nodes has one row every 14 ms, so nothing shares a packet.
 
 ## The floor

@@ -46,3 +46,5 @@ So the protocol is cheap, and half of that thread's time is packets between node
 2. Find why the run with 2 ms ticks ended. Suspect first that walks which wait in a busy node's queue are taken for lost.
 3. Keep totals at the members of small rings. In the prototype that left one hop for 99.9% of lookups.
 4. A killed node gives a p99 of 63 to 134 ms, and one that wakes from a pause 139, against a goal of 50. No lookup failed. 0.5.0 had 16 to 36 ms for a kill, but with one id by HTTP: run both in turn, to see whether batches made this worse.
+
+[The next entry](the-asker-walks.md) has what came of these.

@@ -26,4 +26,4 @@ The Java client first sent all its open lookups to the next node whenever its ow
 
 ## Tried with
 
-`redis-cli` of Valkey 9.1 and redis-py 7.4 by hand, and Jedis 6.2 in `RespIT`, which has TLS, tokens, revocation, the audit log, and a node that is paused or killed. The checker makes half of its lookups of the latest window by this protocol. Lettuce has not been tried.
+`redis-cli` of Valkey 9.1 and redis-py 7.4 by hand, and Jedis 6.2 in `RespIT`, which has TLS, tokens, revocation, the audit log, and a node that is paused or killed. The checker makes half of its lookups of the latest window by this protocol. Lettuce 7.9, redis-py 7.4 and `valkey-cli` were later run by hand against three secured nodes, with pipelines of 50,000 and 100,000 commands.

@@ -41,7 +41,7 @@ public interface PublishedWindow {
     List<Rows> askAll(Query query, Rows request);
 
     /**
-     * Follows a chain of addresses, with about half the messages of a call for each. The query is routed by address and
+     * Follows a chain of addresses, in messages that it shares with other reads. The query is routed by address and
      * answers one small row with another, which is the next request, until its field 0 is {@link #END}. That row is returned.
      */
     default Rows follow(Query query, Rows start) {

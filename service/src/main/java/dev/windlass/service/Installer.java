@@ -6,13 +6,21 @@ import dev.windlass.server.endpoints.Backend;
 import dev.windlass.server.endpoints.JobService;
 import dev.windlass.server.jobs.BuiltInJobs;
 import dev.windlass.service.endpoints.Components;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 
 /** Gives every node the components job and its calls. */
 public final class Installer implements BuiltInJobs, JobService.Provider {
+    /** Each call asks for its cluster's job. */
+    private static final SequencedMap<String, Job> JOBS = Collections.unmodifiableSequencedMap(listJobs());
+
     @Override
     public SequencedMap<String, Job> byName() {
+        return JOBS;
+    }
+
+    private static SequencedMap<String, Job> listJobs() {
         SequencedMap<String, Job> jobs = new LinkedHashMap<>();
         for (ComponentsJob job : ComponentsJob.values()) {
             jobs.put(job.jobName(), job);

@@ -7,17 +7,7 @@ import java.util.zip.CRC32C;
 record FrameHeader(int length, int checksum) {
     static final int BYTES = 2 * Integer.BYTES;
 
-    /** This very array asks for the secret of a {@link DatagramLine}. */
-    static final byte[] ASKING_FRAME = {};
-
-    /** No other empty frame has this checksum. */
-    static final FrameHeader ASKING = new FrameHeader(0, 1);
-
-    @SuppressWarnings("ReferenceEquality")
     static FrameHeader of(byte[] frame) {
-        if (frame == ASKING_FRAME) {
-            return ASKING;
-        }
         CRC32C crc = new CRC32C();
         crc.update(frame);
         return new FrameHeader(frame.length, (int) crc.getValue());

@@ -38,7 +38,6 @@ final class FrameReader extends ByteToMessageDecoder {
 
     private final NodeConfig config;
     private final Network.Receiver receiver;
-    private final Datagrams datagrams;
     private final RareLog log;
     private final MemoryAccount memory;
     private volatile @Nullable Greeting greeting;
@@ -46,12 +45,10 @@ final class FrameReader extends ByteToMessageDecoder {
     private volatile boolean isHoldingBack;
     private @Nullable Arriving arriving;
     private boolean refused;
-    private boolean takesDatagrams;
     private @Nullable Reservation reservation;
     private @Nullable Future<?> stallCheck;
 
-    FrameReader(NodeConfig config, MemoryAccount memory, Network.Receiver receiver, Datagrams datagrams, RareLog log) {
-        this.datagrams = datagrams;
+    FrameReader(NodeConfig config, MemoryAccount memory, Network.Receiver receiver, RareLog log) {
         this.memory = memory;
         this.config = config;
         this.receiver = receiver;
@@ -137,12 +134,7 @@ final class FrameReader extends ByteToMessageDecoder {
             if (in.readableBytes() < FrameHeader.BYTES) {
                 return;
             }
-            FrameHeader header = FrameHeader.read(in);
-            if (header.equals(FrameHeader.ASKING)) {
-                takeDatagrams(context, greeting);
-                return;
-            }
-            arriving = new Arriving(header);
+            arriving = new Arriving(FrameHeader.read(in));
             if (arriving.header.length() >= MIN_RESERVED_BYTES) {
                 reserve(context, arriving);
             }
@@ -157,20 +149,6 @@ final class FrameReader extends ByteToMessageDecoder {
             }
             release();
         }
-    }
-
-    private void takeDatagrams(ChannelHandlerContext context, Greeting from) {
-        if (takesDatagrams) {
-            return;
-        }
-        takesDatagrams = true;
-        DatagramLine.grant(datagrams, context.channel(), frame -> {
-            if (config.identity().conflictsWith(from.cluster())) {
-                context.close();
-            } else {
-                receiver.receive(from.sender(), frame);
-            }
-        });
     }
 
     private void readGreeting(ByteBuf in) throws ProtocolException {

@@ -44,19 +44,16 @@ final class Link {
     private final NodeConfig config;
     private final int peer;
     private final Sockets sockets;
-    private final Datagrams datagrams;
     private final EventLoop thread;
     private final FrameQueue queue;
     private final Runnable onCrash;
-    private volatile @Nullable DatagramLine line;
     private @Nullable Channel channel;
     private NodeAddress address = NodeAddress.NONE;
     private boolean mayConnect = true;
     private boolean wasConnected;
     private int checksLeft;
 
-    Link(NodeConfig config, int peer, Sockets sockets, Datagrams datagrams, FrameQueue queue, Runnable onCrash) {
-        this.datagrams = datagrams;
+    Link(NodeConfig config, int peer, Sockets sockets, FrameQueue queue, Runnable onCrash) {
         this.onCrash = onCrash;
         this.config = config;
         this.peer = peer;
@@ -71,13 +68,6 @@ final class Link {
     }
 
     void sendLightly(byte[] frame) {
-        DatagramLine beside = line;
-        if (beside == null || !beside.offer(frame)) {
-            queueLightly(frame);
-        }
-    }
-
-    void queueLightly(byte[] frame) {
         queue.offer(frame, /* isLight= */ true);
         schedulePump();
     }
@@ -140,7 +130,6 @@ final class Link {
                 sockets.connector(thread).handler(new Events()).connect(resolved);
         connecting.addListener(outcome -> {
             if (outcome.isSuccess()) {
-                line = new DatagramLine(datagrams, resolved, () -> send(FrameHeader.ASKING_FRAME));
                 onConnected(connecting.channel());
             } else {
                 onFailed(outcome.cause());
@@ -172,7 +161,6 @@ final class Link {
     }
 
     private void onClosed() {
-        line = null;
         channel = null;
         queue.clear();
         Runnable allowConnecting = () -> {
@@ -191,13 +179,10 @@ final class Link {
             }
         }
 
-        /** A node answers nothing else, so something else would be listening on that port. */
+        /** A node never answers, so something else is listening on that port. */
         @Override
         protected void channelRead0(ChannelHandlerContext context, ByteBuf answer) {
-            DatagramLine beside = line;
-            if (beside == null || !beside.hear(answer)) {
-                context.close();
-            }
+            context.close();
         }
 
         @Override

@@ -12,16 +12,20 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Instant;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.IntConsumer;
 import org.slf4j.LoggerFactory;
 
-/** A {@link Network} with one TCP connection for each peer and lane, made when it is first needed, and {@link Datagrams} beside the control lane. */
+/** A {@link Network} with one TCP connection for each peer and lane, made when it is first needed. */
 public final class NettyNetwork implements Network, AutoCloseable {
     private static final long MAX_CONTROL_QUEUE_BYTES = 16 << 20;
     private static final int HEAP_PER_CONTROL_BYTE = 16;
@@ -32,7 +36,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
     private final Set<FrameReader> readers = ConcurrentHashMap.newKeySet();
     private final NodeConfig config;
     private final MemoryAccount memory;
-    private final Datagrams datagrams;
+    private final EventLoop taskThread = sockets.nextThread();
     private final Links control;
     private final Links bulk;
     private volatile Receiver receiver = (_, _) -> {};
@@ -41,7 +45,6 @@ public final class NettyNetwork implements Network, AutoCloseable {
     private NettyNetwork(NodeConfig config, MemoryAccount memory) {
         this.memory = memory;
         this.config = config;
-        this.datagrams = new Datagrams(sockets, config.listenAddress(Port.ENGINE), log::warn);
         this.control = new Links(Math.min(MAX_CONTROL_QUEUE_BYTES, memory.heapBytes() / HEAP_PER_CONTROL_BYTE));
         this.bulk = new Links(memory.heapBytes() / HEAP_PER_BULK_BYTE);
     }
@@ -71,11 +74,6 @@ public final class NettyNetwork implements Network, AutoCloseable {
     }
 
     @Override
-    public void repeatLightly(int node, byte[] frame) {
-        control.to(node).queueLightly(frame);
-    }
-
-    @Override
     public void listen(Receiver newReceiver) {
         receiver = newReceiver;
     }
@@ -93,13 +91,23 @@ public final class NettyNetwork implements Network, AutoCloseable {
     }
 
     @Override
-    public void noteCrowd() {
-        sockets.naps.noteCrowd();
+    public void runAmongFrames(long delayNanos, Runnable task) {
+        try {
+            if (delayNanos == 0) {
+                taskThread.execute(task);
+            } else {
+                var _ = taskThread.schedule(task, delayNanos, TimeUnit.NANOSECONDS);
+            }
+        } catch (RejectedExecutionException _) {
+            // The network has been closed.
+        }
     }
 
+    /** The beats go by the wall clock. Where the nodes' clocks differ, their frames merely come further apart. */
     @Override
-    public void runAmongFrames(long delayNanos, Runnable task) {
-        datagrams.runAfter(delayNanos, task);
+    public long nanosToNextBeat(long gapNanos) {
+        Instant now = Instant.now();
+        return gapNanos - Math.floorMod(TimeUnit.SECONDS.toNanos(now.getEpochSecond()) + now.getNano(), gapNanos);
     }
 
     @Override
@@ -151,7 +159,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
                     protected void initChannel(Channel channel) {
                         sockets.own(channel);
                         config.tls().ifPresent(tls -> channel.pipeline().addLast(tls.accepting(channel)));
-                        FrameReader reader = new FrameReader(config, memory, current, datagrams, log);
+                        FrameReader reader = new FrameReader(config, memory, current, log);
                         readers.add(reader);
                         var _ = channel.closeFuture().addListener(_ -> readers.remove(reader));
                         channel.pipeline().addLast(reader);
@@ -172,8 +180,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
 
         Link to(int peer) {
             if (byPeer.get(peer) == null) {
-                Link link = new Link(
-                        config, peer, sockets, datagrams, new FrameQueue(budget), () -> crashWatcher.accept(peer));
+                Link link = new Link(config, peer, sockets, new FrameQueue(budget), () -> crashWatcher.accept(peer));
                 byPeer.compareAndSet(peer, null, link);
             }
             return byPeer.get(peer);

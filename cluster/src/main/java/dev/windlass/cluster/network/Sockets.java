@@ -8,18 +8,15 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
-import io.netty.channel.epoll.EpollDatagramChannel;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.nio.NioDatagramChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.channel.unix.Errors;
@@ -42,10 +39,6 @@ final class Sockets implements AutoCloseable {
     private static final int CORES_PER_THREAD = 2;
     private static final int MAX_THREADS = 4;
     private static final int BACKLOG = 4_096;
-    private static final int DATAGRAMS_PER_READ = 64;
-    /** Holds what comes during a collection, if the system allows so much. */
-    private static final int DATAGRAM_BUFFER_BYTES = 2 << 20;
-
     private static final int MAX_READ_BYTES = 256 << 10;
     /** A fresh try beats waiting, since TCP repeats a lost SYN after 1 s and then ever more rarely. */
     private static final int CONNECT_TIMEOUT_MILLIS = 1_000;
@@ -57,12 +50,10 @@ final class Sockets implements AutoCloseable {
     /** Keeps firewalls from forgetting an idle connection, and ends one whose other side has lost power. */
     private static final int KEEPALIVE_SECONDS = 30;
 
-    final SocketPolling naps = new SocketPolling();
-
     private final EventLoopGroup threads = new MultiThreadIoEventLoopGroup(
             Math.clamp(Runtime.getRuntime().availableProcessors() / CORES_PER_THREAD, 1, MAX_THREADS),
             new DefaultThreadFactory("network", true),
-            EPOLL ? EpollIoHandler.newFactory(0, naps) : NioIoHandler.newFactory());
+            EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
 
     /** An event loop that is told to end in the middle of a turn leaves its channels open, so they are closed first. */
     private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, /* stayClosed= */ true);
@@ -109,22 +100,6 @@ final class Sockets implements AutoCloseable {
         // As an option of the bootstrap, its refusal would fail the connection.
         CongestionControl.avoidPacing(connection);
         return connection;
-    }
-
-    Bootstrap datagrams() {
-        Bootstrap bootstrap = new Bootstrap()
-                .group(nextThread())
-                .channel(EPOLL ? EpollDatagramChannel.class : NioDatagramChannel.class)
-                .option(ChannelOption.ALLOCATOR, DirectBuffers.POOL)
-                .option(ChannelOption.SO_RCVBUF, DATAGRAM_BUFFER_BYTES)
-                .option(
-                        ChannelOption.RECVBUF_ALLOCATOR,
-                        new FixedRecvByteBufAllocator(DATAGRAMS_PER_READ * Datagrams.MAX_BYTES)
-                                .maxMessagesPerRead(EPOLL ? 1 : DATAGRAMS_PER_READ));
-        if (EPOLL) {
-            bootstrap.option(EpollChannelOption.MAX_DATAGRAM_PAYLOAD_SIZE, Datagrams.MAX_BYTES);
-        }
-        return bootstrap;
     }
 
     ServerBootstrap listener() {

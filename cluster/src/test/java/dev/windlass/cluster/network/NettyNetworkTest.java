@@ -21,8 +21,11 @@ import java.util.List;
 import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -66,21 +69,29 @@ class NettyNetworkTest {
         }
     }
 
+    /** Each frame takes the receiver a millisecond, which is a thousand times as long as it takes the sender. */
     @Test
-    void framesArriveWhileTheThreadsNapAndAfterwards() throws Exception {
-        Network receiver = start(0);
-        Network sender = start(1);
-        for (int i = 0; i < 300; i++) {
-            if (i < 200) {
-                receiver.noteCrowd();
-                sender.noteCrowd();
+    @Timeout(120)
+    void aFloodOfLightFramesOnAConnectionGivesWayToAnother() throws Exception {
+        int flood = 20_000;
+        AtomicInteger taken = new AtomicInteger();
+        CompletableFuture<Integer> takenFirst = new CompletableFuture<>();
+        start(0).listen((_, frame) -> {
+            LockSupport.parkNanos(1_000_000);
+            if (frame.length == 1) {
+                taken.incrementAndGet();
             } else {
-                Thread.sleep(1);
+                takenFirst.complete(taken.get());
             }
-            sender.send(0, i % 2 == 0 ? CONTROL : BULK, new byte[1 << i % 23]);
+        });
+        NettyNetwork sender = start(1);
 
-            assertThat(arrivals.take().frame.length).isEqualTo(1 << i % 23);
+        for (int count = 0; count < flood; count++) {
+            sender.sendLightly(0, new byte[1]);
         }
+        sender.send(0, CONTROL, new byte[2]);
+
+        assertThat(takenFirst.get()).isBetween(1, flood - 1);
     }
 
     @Test

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.windlass.ports.FreePorts;
+import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollDatagramChannel;
 import io.netty.channel.unix.Errors;
 import java.net.ConnectException;
 import org.junit.jupiter.api.Test;
@@ -36,7 +38,9 @@ class SocketsTest {
     void aRefusedCongestionControlLeavesTheSocketOpen() {
         assumeTrue(Epoll.isAvailable());
         try (Sockets sockets = new Sockets()) {
-            Channel channel = sockets.datagrams()
+            Channel channel = new Bootstrap()
+                    .group(sockets.nextThread())
+                    .channel(EpollDatagramChannel.class)
                     .handler(new ChannelInboundHandlerAdapter())
                     .bind("127.0.0.1", 0)
                     .syncUninterruptibly()

@@ -15,13 +15,8 @@ public interface Network {
     /** Sends a frame to another node. The caller never changes {@code frame} afterwards. */
     void send(int node, Lane lane, byte[] frame);
 
-    /** Like {@link #send} in the control lane, but cheaper where it can be: a packet that is lost is then not sent again. */
+    /** Like {@link #send} in the control lane, for a frame that a node drops first when it is flooded. */
     default void sendLightly(int node, byte[] frame) {
-        send(node, Lane.CONTROL, frame);
-    }
-
-    /** Like {@link #sendLightly}, but on the connection, since whatever lost the first packet may lose the next. A node that is flooded may still drop it. */
-    default void repeatLightly(int node, byte[] frame) {
         send(node, Lane.CONTROL, frame);
     }
 
@@ -43,15 +38,18 @@ public interface Network {
         return 0;
     }
 
-    /** Says that small frames come by the thousand just now. For a moment, each frame may then wait a fraction of a millisecond for others. */
-    default void noteCrowd() {}
+    /**
+     * Runs a quick task after a delay, which may be 0. All such tasks run on the same thread, which also receives frames. So a task sees all that
+     * have come by then, and what it sends often wakes no other thread.
+     */
+    void runAmongFrames(long delayNanos, Runnable task);
 
     /**
-     * Runs a quick task after a delay, which may be 0, on a thread that receives frames. So it sees all that have come by then, and what it sends
-     * wakes no other thread.
+     * Returns the time until the next of some moments that are a gap apart, and about the same on all nodes. If all send at those, a thread
+     * wakes once for the frames of all.
      */
-    default void runAmongFrames(long delayNanos, Runnable task) {
-        task.run();
+    default long nanosToNextBeat(long gapNanos) {
+        return gapNanos;
     }
 
     /** Tells whether a client's request follows a handshake. A node that was paused then cannot see what one that has given up was about to send. */

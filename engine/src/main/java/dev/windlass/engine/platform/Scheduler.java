@@ -59,11 +59,6 @@ public interface Scheduler {
     /** Returns a future that completes after a delay. Completing or cancelling it earlier frees the timer. */
     CompletableFuture<Void> timer(long delayMillis);
 
-    /** Runs a task after a delay, beside the fibers. Unlike what depends on a {@link #timer}, it may take locks that fibers take too. */
-    default void runAfter(long delayMillis, Runnable task) {
-        var _ = timer(delayMillis).thenRun(task);
-    }
-
     /** Runs {@code work}, which never parks, beside the fibers. The future fails with whatever it throws. */
     CompletableFuture<Void> compute(Runnable work);
 

@@ -3,9 +3,7 @@ package dev.windlass.engine.platform;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Phaser;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
@@ -26,8 +24,6 @@ public final class ThreadScheduler implements Scheduler {
 
     private final ReentrantLock turn = new ReentrantLock();
     private final FiberThread fiberThread = new FiberThread();
-    private final ScheduledExecutorService delayedTasks = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().name("delayed").daemon().factory());
     private final RandomGenerator random = new SplittableRandom();
     private final long startNanos = System.nanoTime();
     private final Executor computeThreads;
@@ -105,11 +101,6 @@ public final class ThreadScheduler implements Scheduler {
     @Override
     public CompletableFuture<Void> timer(long delayMillis) {
         return fiberThread.timer(delayMillis);
-    }
-
-    @Override
-    public void runAfter(long delayMillis, Runnable task) {
-        var _ = delayedTasks.schedule(task, delayMillis, TimeUnit.MILLISECONDS);
     }
 
     @Override

@@ -39,25 +39,26 @@ final class Gatherings {
         }
         // Lookups that come during an outage do not wait for each other, so that all but a few are refused at once.
         if (latest.hasStalled()) {
-            beginAll();
+            var _ = beginAll();
         }
         var _ = latest.findSoon().thenCompose(gathering::readAt).whenComplete(gathering::end);
         return gathering.outcome;
     }
 
-    /** Comes before each round's questions. */
-    void beginAll() {
+    /** Comes before each round's questions, and tells whether there were any. */
+    boolean beginAll() {
         List<Gathering<?>> due;
         // Another thread's round must not go on while this one has yet to close them.
         synchronized (this) {
             if (open.isEmpty()) {
-                return;
+                return false;
             }
             due = List.copyOf(open);
             open.clear();
             due.forEach(Gathering::close);
         }
         due.forEach(Gathering::begin);
+        return true;
     }
 
     private record Try<T>(long window, CompletableFuture<T> answer) {}

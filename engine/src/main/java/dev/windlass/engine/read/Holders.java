@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -59,13 +60,27 @@ final class Holders {
     }
 
     /** Returns the owner, unless only the follower seems well. Before the first plan there is {@link Followers#NOBODY}. */
-    int first(int partition) {
+    private int first(int partition) {
         int owner = ownerOf(partition);
         if (owner == Followers.NOBODY || seemsWell(owner)) {
             return owner;
         }
         int follower = view.followerOf(partition);
         return follower != Followers.NOBODY && seemsWell(follower) ? follower : owner;
+    }
+
+    /** Returns the holder with the best prospect, or {@link Followers#NOBODY}. Among equals this node comes first, and then the owner. */
+    int best(int partition, long window, long epoch, IntFunction<Laggards.Prospect> prospects) {
+        int best = copies.queriesOf(partition, window, epoch).isPresent() ? node.id() : ownerOf(partition);
+        if (best == Followers.NOBODY || prospects.apply(best) == Laggards.Prospect.PROMPT) {
+            return best;
+        }
+        for (int other : new int[] {ownerOf(partition), view.followerOf(partition)}) {
+            if (other != Followers.NOBODY && prospects.apply(other).compareTo(prospects.apply(best)) < 0) {
+                best = other;
+            }
+        }
+        return best;
     }
 
     boolean seemsWell(int holder) {

@@ -34,9 +34,9 @@ public final class LatestWindow {
      */
     private static final int TROUBLED_MILLIS_PER_NODE = 2;
 
-    /** A round costs as much as several lookups. So for a while after one that served several, rounds are this far apart. A lone reader never waits. */
-    private static final int GATHERING_MILLIS = 2;
+    private static final long NANOS_PER_MILLI = 1_000_000;
 
+    /** A round costs as much as several lookups. So for this long after one that served several, rounds are a tick apart. A lone reader never waits. */
     private static final int CROWD_MILLIS = 50;
 
     /** A round turns to the next relay after so long, to a third after four times as long, and to the voters after nine times. Slow rounds wait longer. */
@@ -81,7 +81,7 @@ public final class LatestWindow {
     private long promptUntil = Long.MIN_VALUE;
     private boolean pausing;
     private long crowdEndsAt = Long.MIN_VALUE;
-    private long nextRoundAt = Long.MIN_VALUE;
+    private long nextRoundAtNanos = Long.MIN_VALUE;
     private volatile long detourUntil = Long.MIN_VALUE;
 
     /** When this node last gave up on the relays. Only the ticker uses this. */
@@ -91,11 +91,7 @@ public final class LatestWindow {
     private long nextNumber;
 
     /** Tells a voter what its sender knows, and asks what the voter does. */
-    public record Question(long round, Publication known, boolean repeat) implements Message {
-        Question again() {
-            return new Question(round, known, true);
-        }
-
+    public record Question(long round, Publication known) implements Message {
         @Override
         public boolean isLight() {
             return true;
@@ -103,7 +99,7 @@ public final class LatestWindow {
     }
 
     /** What a voter knows, the question included. */
-    public record Answer(long round, Publication known, boolean repeat) implements Message {
+    public record Answer(long round, Publication known) implements Message {
         @Override
         public boolean isLight() {
             return true;
@@ -263,17 +259,20 @@ public final class LatestWindow {
                 return;
             }
             long now = node.fibers().now();
-            if (now < nextRoundAt) {
+            long nanos = node.platform().scheduler().monotonicNanos();
+            if (nanos < nextRoundAtNanos) {
                 pausing = true;
-                node.platform().scheduler().runAfter(nextRoundAt - now, this::endPause);
+                node.platform().network().runAmongFrames(nextRoundAtNanos - nanos, this::endPause);
                 return;
             }
             crowdEndsAt = due.reads > 1 ? now + CROWD_MILLIS : crowdEndsAt;
-            nextRoundAt = now
-                    + Math.max(now < crowdEndsAt ? GATHERING_MILLIS : 0, relays.askers() / CLUSTER_ROUNDS_PER_MILLI);
+            nextRoundAtNanos = nanos
+                    + Math.max(
+                            now < crowdEndsAt ? node.platform().network().nanosToNextBeat(Ticks.GAP_NANOS) : 0,
+                            relays.askers() / CLUSTER_ROUNDS_PER_MILLI * NANOS_PER_MILLI);
             long turn = due.servesLookups ? relays.turn() : 0;
             round = new Round(
-                    new Question(nextNumber++, view.publication(), false),
+                    new Question(nextNumber++, view.publication()),
                     due.outcome,
                     now,
                     !due.servesOtherNodes && relays.areUsedHere(turn),
@@ -315,11 +314,11 @@ public final class LatestWindow {
     private void askRelay(Round round, int tried) {
         int relay = relays.relay(round.takesDetour && tried < 2 ? 1 - tried : tried, round.turn);
         round.askedRelay = relay;
-        Question question = tried > 0 ? round.question.again() : round.question;
+        Question question = round.question;
         if (relay == node.id()) {
             ask(question, ALL_VOTERS);
         } else if (relay != Relays.NONE) {
-            node.rpc().tell(relay, new Relays.Question(question.round(), question.known(), question.repeat()));
+            node.rpc().tell(relay, new Relays.Question(question.round(), question.known()));
         }
     }
 
@@ -331,8 +330,7 @@ public final class LatestWindow {
             ask(own.question, ALL_VOTERS);
         }
         var _ = findFor(Reader.OTHER_NODE)
-                .thenAccept(latest ->
-                        node.rpc().tell(asker, new Relays.Answer(question.round(), latest, question.repeat())));
+                .thenAccept(latest -> node.rpc().tell(asker, new Relays.Answer(question.round(), latest)));
     }
 
     private void accept(Relays.Answer answer) {
@@ -352,7 +350,7 @@ public final class LatestWindow {
 
     private void answer(int asker, Question question) {
         if (hasReadRecord) {
-            node.rpc().tell(asker, new Answer(question.round(), view.learn(question.known()), question.repeat()));
+            node.rpc().tell(asker, new Answer(question.round(), view.learn(question.known())));
         }
     }
 
@@ -390,7 +388,7 @@ public final class LatestWindow {
                 .note(round.startedAt, node.fibers().now());
         boolean wereVotersLate = !round.isRelayed && node.fibers().now() - round.startedAt >= Rpc.LATE_MILLIS;
         if (wereVotersLate || !view.isInContact()) {
-            nextRoundAt = Math.max(nextRoundAt, round.askedAt + troubledGapMillis());
+            nextRoundAtNanos = Math.max(nextRoundAtNanos, (round.askedAt + troubledGapMillis()) * NANOS_PER_MILLI);
         }
     }
 
@@ -415,10 +413,10 @@ public final class LatestWindow {
         } else if (round.askedVoters != ALL_VOTERS && waited >= lateAfter(ofVoters, QUORUM_LATE_MILLIS)) {
             int others = ~round.askedVoters;
             round.askedVoters = ALL_VOTERS;
-            ask(round.question.again(), others);
+            ask(round.question, others);
         } else if (now - round.askedAt >= Math.max(Math.max(Rpc.LATE_MILLIS, waited / 4), troubledGapMillis())) {
             round.askedAt = now;
-            ask(round.question.again(), ALL_VOTERS);
+            ask(round.question, ALL_VOTERS);
         }
     }
 
@@ -438,7 +436,7 @@ public final class LatestWindow {
             askRelay(round, round.relaysAsked++);
         } else if (now - bypassedAt >= (long) node.lineup().count() * TROUBLED_MILLIS_PER_NODE) {
             bypassedAt = now;
-            ask(round.question.again(), ALL_VOTERS);
+            ask(round.question, ALL_VOTERS);
         }
     }
 

@@ -1,100 +1,107 @@
 package dev.windlass.engine.read;
 
+import dev.windlass.api.Keys;
+import dev.windlass.api.PublishedWindow;
 import dev.windlass.api.Rows;
-import dev.windlass.engine.read.WalkNotices.Route;
-import dev.windlass.engine.read.WalkNotices.Walk;
-import dev.windlass.engine.read.WalkNotices.Walked;
 import java.util.Arrays;
 
-/** Rows of any {@link Walks} that are at the same place, in columns. Each has its ticket, the node that it began at, and its number of steps. */
+/**
+ * Rows of any {@link Walks} that are dealt with together, in columns. Each has its ticket, its number of steps and the node that asks. A row stays in
+ * the batch that it came in until it is put into a message or a query.
+ */
 final class Party {
-    private static final int FIRST_ROWS = 8;
+    /** A larger message would hold up the urgent ones that share its lane. */
+    private static final int FULL_BYTES = 16 << 10;
 
-    final Rows rows;
+    private static final int FIRST_ROWS = 16;
+
     private long[] tickets;
-    private int[] origins;
     private int[] steps;
+    private int[] askers;
+    private Rows[] batches;
+    private int[] rows;
+    private int size;
 
-    /** Creates an empty one. */
-    Party(int width) {
-        this(new Rows(width, FIRST_ROWS), new long[FIRST_ROWS], new int[FIRST_ROWS], new int[FIRST_ROWS]);
+    /** Takes the columns of one message. */
+    interface Piece {
+        void send(long[] tickets, int[] steps, Rows rows);
     }
 
-    private Party(Rows rows, long[] tickets, int[] origins, int[] steps) {
-        this.rows = rows;
-        this.tickets = tickets;
-        this.origins = origins;
-        this.steps = steps;
+    Party() {
+        this(FIRST_ROWS);
     }
 
-    static Party of(Walk walk) {
-        return new Party(walk.rows(), walk.tickets(), walk.origins(), walk.steps());
-    }
-
-    /** Takes rows that have had the same number of steps, and whose tickets follow each other. */
-    static Party of(Rows rows, long firstTicket, int origin, int steps) {
-        Party party = new Party(rows, new long[rows.size()], new int[rows.size()], new int[rows.size()]);
-        Arrays.setAll(party.tickets, row -> firstTicket + row);
-        Arrays.fill(party.origins, origin);
-        Arrays.fill(party.steps, steps);
-        return party;
+    Party(int expectedRows) {
+        int capacity = Math.max(1, expectedRows);
+        tickets = new long[capacity];
+        steps = new int[capacity];
+        askers = new int[capacity];
+        batches = new Rows[capacity];
+        rows = new int[capacity];
     }
 
     int size() {
-        return rows.size();
+        return size;
     }
 
-    long ticket(int row) {
-        return tickets[row];
+    long ticket(int member) {
+        return tickets[member];
     }
 
-    int origin(int row) {
-        return origins[row];
+    int steps(int member) {
+        return steps[member];
     }
 
-    int steps(int row) {
-        return steps[row];
+    int asker(int member) {
+        return askers[member];
     }
 
-    /** Adds a copy of another's row. */
-    void add(Party from, int row) {
-        add(from.tickets[row], from.origins[row], from.steps[row], from.rows, row);
+    Rows batch(int member) {
+        return batches[member];
     }
 
-    void add(long ticket, int origin, int taken, Rows source, int row) {
-        int index = rows.addCopy(source, row);
-        if (index == tickets.length) {
-            tickets = Arrays.copyOf(tickets, 2 * index);
-            origins = Arrays.copyOf(origins, 2 * index);
-            steps = Arrays.copyOf(steps, 2 * index);
+    /** Returns a member's place in its {@linkplain #batch batch}. */
+    int row(int member) {
+        return rows[member];
+    }
+
+    void add(long ticket, int taken, int asker, Rows batch, int row) {
+        if (size == tickets.length) {
+            tickets = Arrays.copyOf(tickets, 2 * size);
+            steps = Arrays.copyOf(steps, 2 * size);
+            askers = Arrays.copyOf(askers, 2 * size);
+            batches = Arrays.copyOf(batches, 2 * size);
+            rows = Arrays.copyOf(rows, 2 * size);
         }
-        tickets[index] = ticket;
-        origins[index] = origin;
-        steps[index] = taken;
+        tickets[size] = ticket;
+        steps[size] = taken;
+        askers[size] = asker;
+        batches[size] = batch;
+        rows[size++] = row;
     }
 
-    /** Returns one row alone. */
-    Party copyOf(int row) {
-        return of(rows.copyOf(row), tickets[row], origins[row], steps[row]);
+    void add(Party from, int member) {
+        add(from.tickets[member], from.steps[member], from.askers[member], from.batches[member], from.rows[member]);
     }
 
-    /** Returns the same walks one step further, where each has come to one row of an answer. */
-    Party movedTo(Rows answer) {
-        int[] further = new int[size()];
-        Arrays.setAll(further, row -> steps[row] + 1);
-        return new Party(answer, tickets, origins, further);
+    /** Hands over all rows in as few messages as their sizes and widths allow. */
+    void sendIn(Piece message) {
+        for (int from = 0, to; from < size; from = to) {
+            int width = batches[from].width();
+            Rows piece = new Rows(width, Math.min(size - from, Math.ceilDiv(FULL_BYTES, width * Long.BYTES)));
+            for (to = from; to < size && batches[to].width() == width && piece.encodedBytes() < FULL_BYTES; to++) {
+                piece.addCopy(batches[to], rows[to]);
+            }
+            message.send(Arrays.copyOfRange(tickets, from, to), Arrays.copyOfRange(steps, from, to), piece);
+        }
     }
 
-    Walk onward(Route route) {
-        return new Walk(
-                route,
-                Arrays.copyOf(tickets, size()),
-                Arrays.copyOf(origins, size()),
-                Arrays.copyOf(steps, size()),
-                rows);
+    static boolean isEnd(Rows batch, int row) {
+        return batch.get(row, 0) == PublishedWindow.END;
     }
 
-    Walked back(boolean answersRepeat) {
-        return new Walked(Arrays.copyOf(tickets, size()), Arrays.copyOf(steps, size()), rows, answersRepeat);
+    /** Returns where a row that has not ended goes next. */
+    static int partitionOf(Rows batch, int row) {
+        return Keys.addressPartition(batch.get(row, 0));
     }
 }

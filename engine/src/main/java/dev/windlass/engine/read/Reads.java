@@ -24,9 +24,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -61,8 +59,9 @@ public final class Reads {
     }
 
     private void beforeRound() {
-        gatherings.beginAll();
-        walks.depart();
+        if (gatherings.beginAll()) {
+            walks.hurry();
+        }
     }
 
     /** Takes what this node has just read in the control record, as a voter. */
@@ -120,13 +119,8 @@ public final class Reads {
         if (known.window() == CarriedState.NO_WINDOW || latest.hasStalled()) {
             return latest.findSoon().thenCompose(first -> read.apply(routed(first)));
         }
-        // Its first rows leave with the questions for the latest window, and so share their packets with all reads of
-        // that round.
-        AtomicBoolean isBeforeRound = new AtomicBoolean(true);
-        CompletableFuture<T> early = CompletableFuture.completedFuture(routed(
-                        known.window(), known.epoch(), onThisThreadWhile(isBeforeRound), Walks.Patience.IF_SEATED))
-                .thenCompose(read);
-        isBeforeRound.set(false);
+        CompletableFuture<T> early =
+                CompletableFuture.completedFuture(routed(known)).thenCompose(read);
         return latest.findSoon()
                 .thenCompose(later -> later.window() == known.window() ? early : read.apply(routed(later)));
     }
@@ -134,11 +128,6 @@ public final class Reads {
     /** Any thread may call this. */
     public <T> CompletableFuture<T> readGathered(GatheredRead<T> read) {
         return gatherings.add(read);
-    }
-
-    private static BooleanSupplier onThisThreadWhile(AtomicBoolean condition) {
-        Thread caller = Thread.currentThread();
-        return () -> condition.get() && Thread.currentThread().equals(caller);
     }
 
     /** Runs a read now, and keeps what it returns or throws for later. */
@@ -166,15 +155,15 @@ public final class Reads {
         if (latestOne.window() == CarriedState.NO_WINDOW) {
             throw EngineException.nonePublished();
         }
-        return routed(latestOne.window(), latestOne.epoch(), () -> false, patience);
+        return routed(latestOne.window(), latestOne.epoch(), patience);
     }
 
     private PublishedWindow routed(long window, long epoch) {
-        return routed(window, epoch, () -> false, Walks.Patience.IF_SEATED);
+        return routed(window, epoch, Walks.Patience.IF_SEATED);
     }
 
     /** The answers count against the call that the calling thread serves, whichever thread asks. */
-    private PublishedWindow routed(long window, long epoch, BooleanSupplier isBeforeRound, Walks.Patience patience) {
+    private PublishedWindow routed(long window, long epoch, Walks.Patience patience) {
         Optional<CallMemory> caller = CallMemory.current();
         // The node forgets this commit at the next one, and the read would then have to wait for a coordinator.
         Optional<Commit> knownCommit = view.commitOf(window);
@@ -207,7 +196,7 @@ public final class Reads {
             @Override
             public Rows follow(Query query, Rows start) {
                 return node.fibers()
-                        .join(walks.follow(window, epoch, query, start, /* mayWait= */ false, Walks.Patience.FULL))
+                        .join(walks.follow(window, epoch, query, start, Walks.Patience.FULL))
                         .eachAlone()
                         .getFirst();
             }
@@ -226,7 +215,7 @@ public final class Reads {
 
             @Override
             public CompletableFuture<Ends> followAll(Query query, Rows starts) {
-                return walks.follow(window, epoch, query, starts, isBeforeRound.getAsBoolean(), patience);
+                return walks.follow(window, epoch, query, starts, patience);
             }
 
             @Override

@@ -16,8 +16,8 @@ import dev.windlass.engine.wire.Message;
 public final class Relays {
     static final int NONE = -1;
 
-    /** Up to this size, nearly every node would be a voter or a relay. */
-    private static final int MOST_NODES_WITHOUT = 8;
+    /** Up to this size the voters can answer all, and a lookup then does not wait for one more node that may be slow. */
+    private static final int MOST_NODES_WITHOUT = 16;
 
     /** Long beside a round and the nodes' disagreement about the time, and too short for a queue to grow. */
     private static final long TURN_MILLIS = 50;
@@ -25,7 +25,7 @@ public final class Relays {
     private final NodeContext node;
 
     /** Tells a relay what its sender knows, and asks for the latest window. */
-    public record Question(long round, Publication known, boolean repeat) implements Message {
+    public record Question(long round, Publication known) implements Message {
         @Override
         public boolean isLight() {
             return true;
@@ -33,7 +33,7 @@ public final class Relays {
     }
 
     /** A publication that may be shown, and that the relay began to look for after the question had come. */
-    public record Answer(long round, Publication latest, boolean repeat) implements Message {
+    public record Answer(long round, Publication latest) implements Message {
         @Override
         public boolean isLight() {
             return true;

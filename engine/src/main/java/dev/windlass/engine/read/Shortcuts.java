@@ -20,13 +20,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class Shortcuts {
     private static final int SLOTS = 1 << 10;
-    private static final int SIGHTING_SLOTS = 1 << 12;
+
+    /** Most rows share their message with others, so only one that is among every hundred or so is worth a shortcut. */
+    private static final int SIGHTING_SLOTS = 1 << 7;
 
     /** A shortcut costs a message more than one walk does, so it is not made for a row that merely came twice. */
     private static final int OFTEN = 3;
-
-    /** A row in a batch costs no message, so only one that is among every few dozen is worth a shortcut. */
-    private static final int BATCH_SIGHTING_SLOTS = 1 << 5;
 
     private static final long COUNT_MASK = 7;
     private static final long FIELD_FACTOR = 0x9E3779B97F4A7C15L;
@@ -40,8 +39,6 @@ final class Shortcuts {
     /** A row's hash, whose lowest bits count how often it has come, in any window, less the other rows that have come to its slot. */
     private final long[] sightings = new long[SIGHTING_SLOTS];
 
-    private final long[] batchSightings = new long[BATCH_SIGHTING_SLOTS];
-
     private record Shortcut(long hash, long window, String query, Rows row, CompletableFuture<Rows> end) {}
 
     /** Returns the end of a row's way if that is known or soon will be. For a row that has now come often, it starts {@code walk}. */
@@ -49,26 +46,12 @@ final class Shortcuts {
     CompletableFuture<Rows> endOf(
             long window, String query, Rows rows, int row, Function<Rows, CompletableFuture<Rows>> walk) {
         long hash = hashOf(rows, row);
-        long count = countSighting(sightings, hash);
-        Shortcut known = find(hash, window, query, rows, row);
-        if (known != null) {
-            return known.end();
-        }
-        return count < OFTEN ? null : make(hash, window, query, rows.copyOf(row), walk);
-    }
-
-    /** Like {@link #endOf}, but gives only an end that is there already, since the rows of a batch wait for each other. */
-    @Nullable
-    CompletableFuture<Rows> knownEndInBatch(
-            long window, String query, Rows rows, int row, Function<Rows, CompletableFuture<Rows>> walk) {
-        long hash = hashOf(rows, row);
-        // Only frequent rows get this far, which spares the others a look at the slots.
-        if (countSighting(batchSightings, hash) < COUNT_MASK - 1) {
+        // Only frequent rows get further, which spares the others a look at the slots.
+        if (countSighting(hash) < OFTEN) {
             return null;
         }
         Shortcut known = find(hash, window, query, rows, row);
-        CompletableFuture<Rows> end = known != null ? known.end() : make(hash, window, query, rows.copyOf(row), walk);
-        return end.isDone() ? end : null;
+        return known != null ? known.end() : make(hash, window, query, rows.copyOf(row), walk);
     }
 
     /** Like {@link #endOf}, but counts and starts nothing. */
@@ -76,13 +59,6 @@ final class Shortcuts {
     CompletableFuture<Rows> begunEndOf(long window, String query, Rows rows, int row) {
         Shortcut known = find(hashOf(rows, row), window, query, rows, row);
         return known == null ? null : known.end();
-    }
-
-    /** Like {@link #begunEndOf}, but gives only an end that is there already. */
-    @Nullable
-    CompletableFuture<Rows> knownEndOf(long window, String query, Rows rows, int row) {
-        CompletableFuture<Rows> end = begunEndOf(window, query, rows, row);
-        return end != null && end.isDone() ? end : null;
     }
 
     private CompletableFuture<Rows> make(
@@ -108,7 +84,7 @@ final class Shortcuts {
         return (int) ((hash >>> Integer.SIZE) + window) & (SLOTS - 1);
     }
 
-    private static long countSighting(long[] sightings, long hash) {
+    private long countSighting(long hash) {
         int slot = (int) (hash >>> Integer.SIZE) & (sightings.length - 1);
         long seen = sightings[slot];
         long count = seen & COUNT_MASK;

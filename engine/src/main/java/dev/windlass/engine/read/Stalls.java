@@ -1,8 +1,7 @@
 package dev.windlass.engine.read;
 
-import java.util.Map;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.LongSupplier;
 
@@ -10,7 +9,7 @@ import java.util.function.LongSupplier;
  * Keeps lookups from piling up behind a partition that no node answers for. Each holds one of its client's connections, so the one in fifty that
  * needs such a partition would soon hold them all. A few may wait for the failover, which spares a lone reader an error. The rest are refused.
  *
- * <p>Any thread may use this.
+ * <p>It is for the thread of the {@link Ticks}.
  */
 final class Stalls {
     /** So many of a node's lookups may wait through any one kind of outage. */
@@ -24,11 +23,16 @@ final class Stalls {
 
     private final LongSupplier clock;
     private final Semaphore seats = new Semaphore(SEATS);
-    private final Map<Integer, Long> stalledUntil = new ConcurrentHashMap<>();
-    private volatile long lastEndedLeftAt = Long.MIN_VALUE;
+    private final long[] stalledUntil;
+    private final long[] answeredAt;
+    private long lastEndedLeftAt = Long.MIN_VALUE;
 
-    Stalls(LongSupplier clock) {
+    Stalls(LongSupplier clock, int partitions) {
         this.clock = clock;
+        this.stalledUntil = new long[partitions];
+        this.answeredAt = new long[partitions];
+        Arrays.fill(stalledUntil, Long.MIN_VALUE);
+        Arrays.fill(answeredAt, Long.MIN_VALUE);
     }
 
     /** Tells whether a lookup may wait until it ends. */
@@ -52,22 +56,21 @@ final class Stalls {
     }
 
     void noteStalled(int partition) {
-        stalledUntil.put(partition, clock.getAsLong() + REMEMBERED_MILLIS);
+        stalledUntil[partition] = clock.getAsLong() + REMEMBERED_MILLIS;
     }
 
-    void noteAnswered(int partition) {
-        stalledUntil.remove(partition);
+    void noteAnswered(int partition, long now) {
+        stalledUntil[partition] = Long.MIN_VALUE;
+        answeredAt[partition] = now;
     }
 
+    /** Tells whether a partition has answered no row of this node's for a while. */
+    boolean isSilent(int partition) {
+        return answeredAt[partition] <= clock.getAsLong() - OVERTAKEN_MILLIS;
+    }
+
+    /** Tells whether a lookup was lately refused for a partition, which has answered nothing since. */
     boolean hasStalled(int partition) {
-        return stalledUntil.containsKey(partition);
-    }
-
-    boolean isEmpty() {
-        return stalledUntil.isEmpty();
-    }
-
-    void forgetOld() {
-        stalledUntil.values().removeIf(until -> until < clock.getAsLong());
+        return stalledUntil[partition] > clock.getAsLong();
     }
 }

@@ -5,62 +5,57 @@ import dev.windlass.api.PublishedWindow;
 import dev.windlass.api.Query;
 import dev.windlass.api.Rows;
 import dev.windlass.engine.EngineException;
-import dev.windlass.engine.Requester;
+import dev.windlass.engine.protocol.Followers;
 import dev.windlass.engine.protocol.NodeContext;
-import dev.windlass.engine.read.WalkNotices.Gait;
 import dev.windlass.engine.read.WalkNotices.Route;
 import dev.windlass.engine.read.WalkNotices.Walked;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * {@linkplain PublishedWindow#follow Follows} rows for this node's reads. A row goes in up to three ways, each dearer and surer than the last:
+ * {@linkplain PublishedWindow#follow Follows} rows for this node's reads. In each {@linkplain Ticks tick} it asks a holder of each row's partition, with
+ * one message for each node. That node's {@link Walker} takes the row as far as it can and sends it back. So this node always knows whom a row waits for:
  *
  * <ol>
- *   <li>From holder to holder, as each node's {@link Walker} passes it on.
- *   <li>If it is late or comes back early, to all holders of its partition at once. The first to bring it further counts, and so on for each step.
- *       So one silent node delays it only once, and nobody has to know which it is.
- *   <li>If that fails too, by calls on a fiber. These wait for a failover, and bring the reason for a failure. Most lookups are
- *       {@linkplain Stalls refused} instead.
+ *   <li>If the answer is a few milliseconds late, the other holder is asked too, and for a while first.
+ *   <li>If both are silent, the row waits, since asking a busy cluster twice makes it busier. Both are asked again at long and growing gaps.
+ *   <li>If that fails too, the read goes on by {@link WalkCalls}. Most lookups are {@linkplain Stalls refused} instead.
  * </ol>
  *
- * <p>Any thread may use this.
+ * <p>Any thread may call {@link #follow} and {@link #hurry}. All else runs on the thread of the ticks.
  */
-final class Walks implements Walker.Origin {
-    private static final int MAX_LATE_NODES = 8;
+final class Walks {
+    /** Shorter than most collections of garbage. The wait doubles with each try. */
+    private static final long LEAST_LATE_MILLIS = 3;
 
-    /** Among so few, the rows of different lookups share their messages as soon as there are enough to matter. */
-    private static final int MOST_NODES_WITHOUT_TOURS = 16;
+    private static final long LONGEST_WAIT_MILLIS = 160;
 
-    /** More rows than one usual lookup has travel as a batch. */
-    private static final int MOST_ROWS_WITHOUT_BATCH = 4;
+    /** From this try on, silent holders are asked again, since the question may have been lost. */
+    private static final int TRY_FOR_ALL = 4;
 
-    /** The second way costs only about twice the messages, so it is taken long before a node would be doubted. */
-    private static final long LEAST_LATE_MILLIS = 10;
+    private static final int TRIES = 7;
 
-    /** The wait doubles with each. */
-    private static final int REPEATS = 5;
-
-    /** After so long, two repeats are enough. Time alone never is, since this node may have been paused. */
+    /** After so long, two tries are enough. Time alone never is, since this node may have been paused. */
     private static final long LONG_MILLIS = 640;
 
     /** The walk for a shortcut is kept up for so long, since the next would begin with short waits again. */
     private static final long SHORTCUT_MILLIS = 2_000;
 
-    /** All nodes may be waiting for the same row. */
-    private static final long GAP_MILLIS_PER_NODE = 3;
+    /** Under load each round of {@link LatestWindow} starts a tick, which a timer should not just beat to it. */
+    private static final long LONGEST_GAP_NANOS = Ticks.GAP_NANOS + 150_000;
+
+    /** The more rows a tick has asked about, the longer the next gathers them. One usual lookup never waits. */
+    private static final long GAP_NANOS_PER_ROW = 100_000;
+
+    private static final int ROWS_WITHOUT_GAP = 4;
 
     /** Whether rows wait for a failover. */
     enum Patience {
@@ -73,312 +68,325 @@ final class Walks implements Walker.Origin {
 
     private final NodeContext node;
     private final Holders holders;
+    private final Ticks ticks;
     private final Walker walker;
-    private final RetryTimer ticker;
+    private final Laggards laggards;
     private final Stalls stalls;
-    private final Map<Long, WalkGroup> underWay = new ConcurrentHashMap<>();
-
-    /** The rows that wait for the next {@link #depart}. */
-    private final Parcels waiting;
-
-    private final AtomicLong departures = new AtomicLong();
+    private final Shortcuts shortcuts = new Shortcuts();
+    private final UsualTime usual = new UsualTime();
+    private final Map<Long, WalkGroup> underWay = new LinkedHashMap<>();
 
     /** Starts at random, so that the end of an earlier process's walk matches none. */
     private final AtomicLong nextNumber;
 
-    private volatile int[] lateNodes = {};
-    private volatile @Nullable WalkGroup lastGroup;
+    /** The rows that wait for a tick. In place of an asker, each has the node that has just sent it back unmoved, if one has. */
+    private Party toAsk = new Party();
 
-    private final UsualTime usual = new UsualTime();
+    private @Nullable WalkGroup lastGroup;
+    private long askAtNanos;
+    private long lookAtNanos;
+    private long readClockAtNanos;
+    private long awakeNanos;
 
     Walks(NodeContext node, LocalCopies copies, Holders holders) {
         this.node = node;
         this.holders = holders;
-        this.stalls = new Stalls(node.fibers()::now);
-        this.waiting = new Parcels(node.rpc());
+        this.laggards = new Laggards(holders);
+        this.stalls = new Stalls(node.fibers()::now, node.settings().partitions());
         this.nextNumber =
                 new AtomicLong(WalkGroup.numberIn(node.fibers().random().nextLong()) / 2);
-        this.ticker =
-                new RetryTimer(node.fibers(), this::repeatLateWalks, () -> !underWay.isEmpty() || lateNodes.length > 0);
-        this.walker = new Walker(node, copies, holders, this);
-        node.rpc().serveNoticesAside(Walked.class, (_, walked) -> receive(walked));
+        this.readClockAtNanos = node.platform().scheduler().monotonicNanos();
+        this.askAtNanos = readClockAtNanos;
+        this.lookAtNanos = readClockAtNanos;
+        this.ticks = new Ticks(node.platform().network(), node.platform().scheduler(), this::tick);
+        this.walker = new Walker(node, copies, ticks, this::takeBackOwn);
+        node.rpc().serveNoticesAside(Walked.class, (holder, walked) -> ticks.execute(() -> receive(holder, walked)));
     }
 
-    /** If rows {@code mayWait}, those that have to leave this node do so at the next {@link #depart}, which the caller sees to. */
-    CompletableFuture<Ends> follow(
-            long window, long epoch, Query query, Rows starts, boolean mayWait, Patience patience) {
+    CompletableFuture<Ends> follow(long window, long epoch, Query query, Rows starts, Patience patience) {
         Query declared =
                 walker.queryNamed(query.name()).orElseGet(() -> node.catalog().requireQuery(query.name()));
-        Gait gait = gaitOf(declared, starts.size());
-        Route route = new Route(epoch, window, query.name(), lateNodes, gait);
-        if (mayWait && gait == Gait.QUICK) {
-            return begin(route, declared, starts, waiting, departures.get(), patience);
-        }
-        Parcels out = new Parcels(node.rpc());
-        CompletableFuture<Ends> ends = begin(route, declared, starts, out, -1, patience);
-        out.send();
-        return ends;
-    }
-
-    private Gait gaitOf(Query query, int rows) {
-        int nodes = node.lineup().count();
-        if (!(query.handler() instanceof Query.BriefHandler)) {
-            return Gait.WHOLE_WAY;
-        }
-        if (nodes > MOST_NODES_WITHOUT_TOURS && rows < nodes) {
-            return Gait.TOUR;
-        }
-        return rows > MOST_ROWS_WITHOUT_BATCH ? Gait.BATCH : Gait.QUICK;
-    }
-
-    void depart() {
-        departures.incrementAndGet();
-        waiting.send();
-    }
-
-    @Override
-    public CompletableFuture<Rows> walkWholeWay(Route like, Query query, Rows row, Parcels out) {
-        Route route = new Route(like.epoch(), like.window(), like.query(), lateNodes, Gait.WHOLE_WAY);
-        return begin(route, query, row, out, -1, Patience.IF_SEATED)
-                .thenApply(ends -> ends.eachAlone().getFirst());
-    }
-
-    @Override
-    public void takeBack(long ticket, int steps, Rows rows, int row, Parcels out) {
-        WalkGroup group = groupNumbered(WalkGroup.numberIn(ticket));
-        int index = WalkGroup.indexIn(ticket);
-        if (group == null) {
-            return;
-        }
-        if (!stalls.isEmpty()) {
-            WalkGroup.Place before = group.placeOf(index);
-            if (steps > before.steps() && steps != Walked.BLOCKED) {
-                stalls.noteAnswered(before.partition());
-            }
-        }
-        if (!group.advance(index, steps, rows, row)) {
-            return;
-        }
-        if (group.ends.isDone()) {
-            underWay.remove(group.number);
-            stalls.noteEnded(group.leftAt);
-            usual.note(group.leftAt, node.fibers().now());
-        } else if (Walker.isEnd(rows, row)) {
-            return;
-        } else if (steps == Walked.BLOCKED || !group.isBrief()) {
-            goOnByCalls(group);
-        } else {
-            var _ = sendToAllHolders(group, index, /* hasMoved= */ true, out);
-        }
-    }
-
-    /** Rows of one group mostly come back one after the other. */
-    private @Nullable WalkGroup groupNumbered(long number) {
-        WalkGroup group = lastGroup;
-        if (group == null || group.number != number || group.ends.isDone()) {
-            group = underWay.get(number);
-            lastGroup = group;
-        }
-        return group;
-    }
-
-    private CompletableFuture<Ends> begin(
-            Route route, Query query, Rows starts, Parcels out, long departuresBefore, Patience patience) {
-        WalkGroup group = new WalkGroup(
-                nextNumber.getAndIncrement(),
-                route,
-                query,
-                starts,
-                node.fibers().now(),
-                departuresBefore);
-        group.patience = group.isBrief() ? patience : Patience.FULL;
-        underWay.put(group.number, group);
-        ticker.wake();
-        walker.begin(group, starts, out);
+        Route route = new Route(epoch, window, query.name());
+        WalkGroup group =
+                new WalkGroup(nextNumber.getAndIncrement(), route, declared, starts, patience, /* isScout= */ false);
+        ticks.execute(() -> begin(group));
         return group.ends;
     }
 
-    private void receive(Walked walked) {
-        Parcels out = new Parcels(node.rpc());
-        for (int row = 0; row < walked.tickets().length; row++) {
-            takeBack(walked.tickets()[row], walked.steps()[row], walked.rows(), row, out);
-        }
-        out.send();
+    /** Has the rows that wait leave now, and so in the same packets as the questions for the latest window. */
+    void hurry() {
+        ticks.execute(() -> askAtNanos = readClockAtNanos);
     }
 
-    /** Returns the nodes that it has sent the row to. */
-    private List<Integer> sendToAllHolders(WalkGroup group, int index, boolean hasMoved, Parcels out) {
-        WalkGroup.Place place = group.placeOf(index);
-        if (place.isEnd()
-                || place.steps() == Walked.BLOCKED
-                || group.isCalling.get()
-                || walker.takeShortcut(group, index, place, hasMoved, out)) {
-            return List.of();
-        }
-        Route route = group.route.with(Gait.CAREFUL);
-        List<Integer> all = holders.of(place.partition(), route.window(), route.epoch());
-        List<Integer> well = all.stream().filter(holders::seemsWell).toList();
-        // The one that seems well may lack the window.
-        List<Integer> asked = well.isEmpty() || group.repeats > 1 ? all : well;
-        asked.forEach(holder ->
-                out.addOnward(holder, route, group.ticket(index), node.id(), place.steps(), place.rows(), place.row()));
-        return asked;
-    }
-
-    /** A late row may still come back first. */
-    private void repeatLateWalks() {
-        noteLateNodes();
-        long now = node.fibers().now();
-        long lateMillis = usual.lateAfterMillis(LEAST_LATE_MILLIS);
-        Parcels out = new Parcels(node.rpc());
-        Set<Integer> suspects = new TreeSet<>();
-        long longestGap = Math.max(
-                lateMillis << (REPEATS - 1), GAP_MILLIS_PER_NODE * node.lineup().count());
-        stalls.forgetOld();
-        for (WalkGroup group : underWay.values()) {
-            if (group.departuresBefore == departures.get()) {
-                group.leftAt = now;
-                group.triedAt = now;
-            }
-            if (now - group.triedAt >= Math.min(lateMillis << Math.max(0, group.repeats - 1), longestGap)
-                    && isRepeated(group, now)) {
-                group.noteRepeat(now);
-                for (int index = 0; group.isBrief() && index < group.size(); index++) {
-                    suspects.addAll(sendToAllHolders(group, index, /* hasMoved= */ false, out));
+    private void begin(WalkGroup group) {
+        if (!group.ends.isDone()) {
+            group.leftAt = node.fibers().now();
+            underWay.put(group.number, group);
+            for (int index = 0; index < group.size(); index++) {
+                if (!group.hasEnded(index)) {
+                    goOn(group, index);
                 }
             }
         }
-        out.send();
-        suspects.forEach(node.rpc()::doubt);
     }
 
-    /** Tells whether a late group gets a further try. If not, it is left to calls or refused. */
-    private boolean isRepeated(WalkGroup group, long now) {
-        boolean isRefused;
-        if (group.isBrief() && group.route.gait() == Gait.WHOLE_WAY) {
-            isRefused = now - group.leftAt >= SHORTCUT_MILLIS;
-        } else {
-            boolean meetsStall = group.repeats > 0 && group.awaitedPartitions().anyMatch(stalls::hasStalled);
-            if (!meetsStall && group.repeats < (now - group.leftAt >= LONG_MILLIS ? 2 : REPEATS)) {
-                return true;
+    /** Has a row take a shortcut, or else wait for the next tick. */
+    private void goOn(WalkGroup group, int index) {
+        if (!takesShortcut(group, index)) {
+            group.addTo(toAsk, index, Followers.NOBODY);
+        }
+    }
+
+    private long tick(long nanos) {
+        if (!underWay.isEmpty() && nanos >= nextTickAtNanos()) {
+            long now = awakeMillis();
+            if (nanos >= lookAtNanos - Ticks.GAP_NANOS / 2) {
+                lookAtNanos = nanos + LONGEST_GAP_NANOS;
+                List.copyOf(underWay.values()).forEach(group -> lookAfter(group, now));
             }
-            if (group.patience == Patience.IF_SEATED && stalls.seat(group.ends)) {
-                group.patience = Patience.FULL;
+            long gap = (toAsk.size() - ROWS_WITHOUT_GAP) * GAP_NANOS_PER_ROW;
+            Questions questions = new Questions(node, holders, laggards, walker, now);
+            while (toAsk.size() > 0) {
+                askAll(questions);
+                walker.walkAll();
             }
-            if (group.patience == Patience.FULL) {
+            questions.send();
+            askAtNanos = nanos + Math.clamp(gap, 0, LONGEST_GAP_NANOS);
+        }
+        walker.walkAll();
+        return underWay.isEmpty() ? Ticks.NEVER : Math.max(nanos, nextTickAtNanos());
+    }
+
+    private long nextTickAtNanos() {
+        return toAsk.size() > 0 ? askAtNanos : lookAtNanos;
+    }
+
+    /** A clock that all but stands while this thread does, so that a pause of this node makes no other late. */
+    private long awakeMillis() {
+        long nanos = node.platform().scheduler().monotonicNanos();
+        awakeNanos += Math.min(nanos - readClockAtNanos, LONGEST_GAP_NANOS);
+        readClockAtNanos = nanos;
+        return TimeUnit.NANOSECONDS.toMillis(awakeNanos);
+    }
+
+    private void askAll(Questions questions) {
+        Party due = toAsk;
+        toAsk = new Party(due.size());
+        for (int member = 0; member < due.size(); member++) {
+            WalkGroup group = groupOf(due.ticket(member));
+            int index = WalkGroup.indexIn(due.ticket(member));
+            if (group == null || group.isCalling || group.hasEnded(index) || group.steps(index) != due.steps(member)) {
+                continue;
+            }
+            int partition = group.partition(index);
+            if (partition < 0 || partition >= node.settings().partitions()) {
                 goOnByCalls(group);
-                return false;
+            } else if (group.tries(index) == 0) {
+                questions.askBestHolder(group, index);
+            } else {
+                boolean hasBounced = due.asker(member) != Followers.NOBODY;
+                questions.askAgain(group, index, due.asker(member), hasBounced || group.tries(index) >= TRY_FOR_ALL);
             }
-            isRefused = meetsStall || isStuck(group);
         }
-        if (isRefused) {
-            refuse(group);
-        }
-        return !isRefused;
     }
 
-    private boolean isStuck(WalkGroup group) {
+    /** Tells whether a row has ended by a shortcut, or waits for one. */
+    private boolean takesShortcut(WalkGroup group, int index) {
+        long window = group.route.window();
+        String query = group.route.query();
+        Rows batch = group.batch(index);
+        CompletableFuture<Rows> end;
+        if (!group.isBrief() || (group.isScout && group.steps(index) == 0)) {
+            return false;
+        } else if (group.isScout || group.tries(index) > 0) {
+            // A scout that sent further ones could go round in circles without ever counting its steps.
+            end = shortcuts.begunEndOf(window, query, batch, group.row(index));
+        } else {
+            end = shortcuts.endOf(window, query, batch, group.row(index), often -> sendScout(group, often));
+        }
+        if (end != null && end.state() == Future.State.SUCCESS) {
+            endAt(group, index, end.resultNow());
+        } else if (end != null) {
+            group.noteAsked(index, Followers.NOBODY, awakeMillis());
+            var _ = end.thenAccept(found -> ticks.execute(() -> endAt(group, index, found)));
+        }
+        return end != null;
+    }
+
+    private CompletableFuture<Rows> sendScout(WalkGroup like, Rows row) {
+        WalkGroup scout = new WalkGroup(
+                nextNumber.getAndIncrement(), like.route, like.query, row, Patience.NONE, /* isScout= */ true);
+        begin(scout);
+        return scout.ends.thenApply(ends -> ends.eachAlone().getFirst());
+    }
+
+    private void endAt(WalkGroup group, int index, Rows end) {
+        if (group.advance(index, group.steps(index), end, 0)) {
+            forgetIfDone(group);
+        }
+    }
+
+    private void receive(int holder, Walked walked) {
+        long now = awakeMillis();
+        long realNow = node.fibers().now();
+        laggards.noteAnswer(holder);
+        WalkGroup first = groupOf(walked.tickets()[0]);
+        int index = WalkGroup.indexIn(walked.tickets()[0]);
+        if (first != null && first.askedNode(index) == holder) {
+            usual.note(now - first.waited(index, now), now);
+        }
+        for (int row = 0; row < walked.tickets().length; row++) {
+            takeBack(holder, walked.tickets()[row], walked.steps()[row], walked.rows(), row, realNow);
+        }
+    }
+
+    private void takeBackOwn(Party party) {
+        long realNow = node.fibers().now();
+        laggards.noteAnswer(node.id());
+        for (int member = 0; member < party.size(); member++) {
+            takeBack(
+                    node.id(),
+                    party.ticket(member),
+                    party.steps(member),
+                    party.batch(member),
+                    party.row(member),
+                    realNow);
+        }
+    }
+
+    private void takeBack(int holder, long ticket, int steps, Rows rows, int row, long realNow) {
+        WalkGroup group = groupOf(ticket);
+        int index = WalkGroup.indexIn(ticket);
+        if (group == null || group.hasEnded(index)) {
+            return;
+        }
+        int partition = group.partition(index);
+        if (!group.advance(index, steps, rows, row)) {
+            if (steps == group.steps(index) && group.askedNode(index) == holder) {
+                takeUnmoved(holder, group, index);
+            }
+        } else if (steps == Walked.BLOCKED) {
+            goOnByCalls(group);
+        } else {
+            stalls.noteAnswered(partition, realNow);
+            if (group.hasEnded(index)) {
+                forgetIfDone(group);
+            } else {
+                goOn(group, index);
+            }
+        }
+    }
+
+    /** The holder lacks the window, or has no room. The others are asked at once, but only the first time. */
+    private void takeUnmoved(int holder, WalkGroup group, int index) {
+        if (!group.isBrief()) {
+            goOnByCalls(group);
+        } else if (group.tries(index) == 0) {
+            group.noteLate(index);
+            group.addTo(toAsk, index, holder);
+        } else {
+            group.noteAsked(index, Followers.NOBODY, awakeMillis());
+        }
+    }
+
+    private void forgetIfDone(WalkGroup group) {
+        if (group.ends.isDone()) {
+            underWay.remove(group.number);
+            stalls.noteEnded(group.leftAt);
+        }
+    }
+
+    /** Rows of one group mostly come one after the other. */
+    private @Nullable WalkGroup groupOf(long ticket) {
+        long number = WalkGroup.numberIn(ticket);
+        if (lastGroup == null || lastGroup.number != number || lastGroup.ends.isDone()) {
+            lastGroup = underWay.get(number);
+        }
+        return lastGroup;
+    }
+
+    /** Has a group's late rows asked about again. An earlier answer may still come first. */
+    private void lookAfter(WalkGroup group, long now) {
+        long lateMillis = usual.lateAfterMillis(LEAST_LATE_MILLIS);
+        long longestMillis = Math.max(LONGEST_WAIT_MILLIS, 2 * lateMillis);
+        int mostTries = 0;
+        boolean meetsStall = false;
+        for (int index = 0; index < group.size() && !group.isCalling; index++) {
+            if (group.waited(index, now)
+                    >= Math.min(lateMillis << Math.min(group.tries(index), TRIES), longestMillis)) {
+                retry(group, index, now);
+                mostTries = Math.max(mostTries, group.tries(index));
+                meetsStall |= group.tries(index) > 2 && stalls.hasStalled(group.partition(index));
+            }
+        }
+        long age = mostTries < 2 ? 0 : node.fibers().now() - group.leftAt;
+        if (group.isScout ? age >= SHORTCUT_MILLIS : meetsStall || mostTries >= TRIES || age >= LONG_MILLIS) {
+            waitOrRefuse(
+                    group, meetsStall || group.isScout || age >= node.router().patienceMillis());
+        }
+    }
+
+    private void retry(WalkGroup group, int index, long now) {
+        int asked = group.askedNode(index);
+        group.noteLate(index);
+        if (!group.isBrief()) {
+            // Its step may well take long, and must not be taken twice.
+            group.noteAsked(index, asked, now);
+            return;
+        }
+        if (asked != Followers.NOBODY && laggards.noteLate(asked, now)) {
+            node.rpc().doubt(asked);
+        }
+        goOn(group, index);
+    }
+
+    /** A group whose partitions answer other rows is only slow, and a refusal would bring its callers back with the same work. */
+    private void waitOrRefuse(WalkGroup group, boolean isHopeless) {
+        if (group.patience == Patience.FULL || (group.patience == Patience.IF_SEATED && stalls.seat(group.ends))) {
+            goOnByCalls(group);
+            return;
+        }
+        int[] silent = IntStream.range(0, group.size())
+                .filter(index -> !group.hasEnded(index) && group.tries(index) > 0)
+                .map(group::partition)
+                .distinct()
+                .filter(stalls::isSilent)
+                .toArray();
+        if (isHopeless || (silent.length > 0 && isStuck(group, silent))) {
+            IntStream.of(silent).forEach(stalls::noteStalled);
+            underWay.remove(group.number);
+            group.giveUp(EngineException.unavailable(
+                    "No node answers for a partition that this lookup needs. Lookups of other accounts may succeed"));
+        }
+    }
+
+    private boolean isStuck(WalkGroup group, int[] silentPartitions) {
         Route route = group.route;
         boolean mostAnswer = 2 * node.rpc().lateNodes().count() < node.lineup().count() - 1;
         return stalls.isStuckSince(group.leftAt)
                 || (mostAnswer
-                        && group.awaitedPartitions()
+                        && IntStream.of(silentPartitions)
                                 .anyMatch(partition -> holders.of(partition, route.window(), route.epoch()).stream()
                                         .noneMatch(holders::seemsWell)));
     }
 
-    private void refuse(WalkGroup group) {
-        group.awaitedPartitions().forEach(stalls::noteStalled);
-        underWay.remove(group.number);
-        group.giveUp(EngineException.unavailable(
-                "No node answers for a partition that this lookup needs. Lookups of other accounts may succeed"));
-    }
-
-    private void noteLateNodes() {
-        int[] late = node.rpc()
-                .lateNodes()
-                .filter(other -> !node.view().isDown(other))
-                .limit(MAX_LATE_NODES)
-                .toArray();
-        if (!Arrays.equals(late, lateNodes)) {
-            lateNodes = late;
-        }
-    }
-
     private void goOnByCalls(WalkGroup group) {
-        if (group.isCalling.compareAndSet(false, true)) {
-            var _ = node.fibers().begin(() -> call(group)).whenComplete((_, failure) -> {
-                underWay.remove(group.number);
-                Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
-                if (cause instanceof RuntimeException refusal) {
-                    group.giveUp(refusal);
-                } else if (failure != null) {
-                    group.ends.completeExceptionally(failure);
-                }
-            });
+        if (group.isCalling) {
+            return;
         }
-    }
-
-    /** Each round asks each partition once, about all its rows if the handler takes a batch. */
-    private WalkGroup call(WalkGroup group) {
-        Route route = group.route;
-        Requester requester = requesterOf(group);
-        Rows[] places = new Rows[group.size()];
-        Arrays.setAll(places, index -> group.placeOf(index).copy());
-        while (true) {
-            SortedMap<Integer, List<Integer>> asked = nextRound(group, places);
-            if (asked.isEmpty() || group.ends.isDone()) {
-                return group;
-            }
-            List<PartitionRows> requests = new ArrayList<>();
-            asked.forEach((partition, indexes) -> {
-                Rows request = new Rows(places[indexes.getFirst()].width(), indexes.size());
-                indexes.forEach(index -> request.addCopy(places[index], 0));
-                requests.add(new PartitionRows(partition, request));
-            });
-            long rank = Ask.rankOf(node.id(), group.number);
-            Ask ask = new Ask(route.epoch(), route.window(), route.query(), requests, false, rank);
-            Iterator<Rows> answers = new Scatter(node, holders, ask, requester, (_, _) -> {})
-                    .run()
-                    .iterator();
-            for (List<Integer> indexes : asked.values()) {
-                Rows answer = answers.next();
-                for (int row = 0; row < indexes.size(); row++) {
-                    places[indexes.get(row)] = indexes.size() == 1 ? answer : answer.copyOf(row);
-                }
-            }
-        }
-    }
-
-    /** Hands the group the rows that have ended, and returns those to ask about, by partition. */
-    private SortedMap<Integer, List<Integer>> nextRound(WalkGroup group, Rows[] places) {
-        SortedMap<Integer, List<Integer>> asked = new TreeMap<>();
-        for (int index = 0; index < places.length; index++) {
-            if (!Walker.isEnd(places[index], 0)) {
-                places[index] = walker.awaitShortcut(group.route, places[index]);
-            }
-            if (Walker.isEnd(places[index], 0)) {
-                var _ = group.advance(index, Walked.BLOCKED, places[index], 0);
-                continue;
-            }
-            int partition = group.query
-                    .routing()
-                    .partitionOf(places[index].get(0, 0), node.settings().partitions());
-            List<Integer> ofPartition = asked.computeIfAbsent(partition, _ -> new ArrayList<>());
-            if (ofPartition.isEmpty() || group.query.handler() instanceof Query.BatchHandler) {
-                ofPartition.add(index);
-            }
-        }
-        return asked;
-    }
-
-    /** Nobody tells a walk that its client has left. A brief step that takes long is stuck, so it is given up. */
-    private Requester requesterOf(WalkGroup group) {
-        long until = node.fibers().now() + node.router().patienceMillis();
-        return () -> {
-            if (group.ends.isDone() || (group.isBrief() && node.fibers().now() >= until)) {
-                throw EngineException.unavailable("No node has answered query '" + group.query.name() + "' in time");
-            }
-        };
+        group.isCalling = true;
+        WalkCalls calls = new WalkCalls(
+                node, holders, shortcuts, group, (index, end) -> ticks.execute(() -> endAt(group, index, end)));
+        var _ = node.fibers()
+                .begin(calls::run)
+                .whenComplete((_, failure) -> ticks.execute(() -> {
+                    underWay.remove(group.number);
+                    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+                    if (cause instanceof RuntimeException refusal) {
+                        group.giveUp(refusal);
+                    } else if (failure != null) {
+                        group.ends.completeExceptionally(failure);
+                    }
+                }));
     }
 }

@@ -46,6 +46,15 @@ final class VersionedTable extends TableKeys implements Table, Part {
 
     private Version finished = Version.EMPTY;
 
+    /** No mark is later than this. */
+    private Version lastBegun = Version.EMPTY;
+
+    /** Of the window before a later pass that was read last. Lookups open a table far more often than it changes. */
+    private volatile @Nullable Extent lastRead;
+
+    /** How many rows and old values there were at the end of a window. */
+    private record Extent(long window, int size, long undoSize) {}
+
     /** What an image says of a table, beside its pages. */
     record Outline(
             int size,
@@ -72,6 +81,8 @@ final class VersionedTable extends TableKeys implements Table, Part {
 
     @Override
     public void begin(Version version) {
+        lastBegun = version;
+        lastRead = null;
         carriedSize = rows.size();
         carriedUndoSize = undoLog.size();
         rowMarks.begin(version, carriedSize);
@@ -179,6 +190,7 @@ final class VersionedTable extends TableKeys implements Table, Part {
         changedRows.clear();
         rowMarks.dropAfter(version);
         undoMarks.dropAfter(version);
+        lastRead = null;
     }
 
     @Override
@@ -234,8 +246,9 @@ final class VersionedTable extends TableKeys implements Table, Part {
 
     /** Like {@link #asOf(long)}. {@code onLongRead} is called again and again during one, and may end it by throwing. */
     TableView asOf(long window, Runnable onLongRead) {
-        int size = sizeAt(Version.endOf(window));
-        OldValues values = new OldValues(undoLog, rows, undoSizeAt(Version.endOf(window)), onLongRead);
+        Extent extent = extentOf(window);
+        int size = extent.size();
+        OldValues values = new OldValues(undoLog, rows, extent.undoSize(), onLongRead);
         return new TableKeys(rows, index) {
             @Override
             public int size() {
@@ -291,6 +304,8 @@ final class VersionedTable extends TableKeys implements Table, Part {
             rows.addAll(image.next());
         }
         undoLog.load(outline.undoLog(), image);
+        lastBegun = Version.endOf(Long.MAX_VALUE);
+        lastRead = null;
         rowMarks.load(new Marks.Saved(outline.olderRowMarks(), outline.rowMarks()), image);
         undoMarks.load(new Marks.Saved(outline.olderUndoMarks(), outline.undoMarks()), image);
     }
@@ -339,6 +354,18 @@ final class VersionedTable extends TableKeys implements Table, Part {
     int pieceEnd(int from, int limit, long textBytes) {
         long maxTextEnd = rows.textOffset(from) + textBytes;
         return from + 1 + Bisection.first(limit - from - 1, more -> rows.textOffset(from + more + 2) > maxTextEnd);
+    }
+
+    private Extent extentOf(long window) {
+        if (window >= lastBegun.window()) {
+            return new Extent(window, rows.size(), undoLog.size());
+        }
+        Extent extent = lastRead;
+        if (extent == null || extent.window() != window) {
+            extent = new Extent(window, sizeAt(Version.endOf(window)), undoSizeAt(Version.endOf(window)));
+            lastRead = extent;
+        }
+        return extent;
     }
 
     private int sizeAt(Version version) {

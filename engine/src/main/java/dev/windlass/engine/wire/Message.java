@@ -8,13 +8,8 @@ public interface Message {
         return Network.Lane.CONTROL;
     }
 
-    /** Tells whether it may be {@linkplain Network#sendLightly sent lightly}. Its loss must then be mended sooner than TCP would. */
+    /** Tells whether it may be {@linkplain Network#sendLightly sent lightly}. Its sender must then repeat it if no answer comes. */
     default boolean isLight() {
-        return false;
-    }
-
-    /** Tells whether a light message repeats one that may have been lost, or answers such a repeat. */
-    default boolean repeat() {
         return false;
     }
 }

@@ -399,11 +399,7 @@ public final class Rpc {
             return;
         }
         if (envelope.body() instanceof Message message && message.isLight()) {
-            if (message.repeat()) {
-                network.repeatLightly(node, frame.toBytes(0));
-            } else {
-                network.sendLightly(node, frame.toBytes(0));
-            }
+            network.sendLightly(node, frame.toBytes(0));
             return;
         }
         boolean aside = mayWait && frame.size() >= largeMessageBytes;

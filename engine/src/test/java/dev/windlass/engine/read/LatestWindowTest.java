@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
 import org.junit.jupiter.api.Test;
@@ -114,6 +115,11 @@ class LatestWindowTest {
             if (node == 0) {
                 framesToFirstVoter.incrementAndGet();
             }
+        }
+
+        @Override
+        public void runAmongFrames(long delayNanos, Runnable task) {
+            CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS).execute(task);
         }
 
         @Override

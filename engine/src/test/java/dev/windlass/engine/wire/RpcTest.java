@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
@@ -267,6 +268,11 @@ class RpcTest {
             awaitHeld(frames, call);
             Objects.requireNonNull(held).forEach(frame -> ends[1 - id].receiver.receive(id, frame));
             held = null;
+        }
+
+        @Override
+        public void runAmongFrames(long delayNanos, Runnable task) {
+            CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS).execute(task);
         }
 
         @Override

@@ -2,7 +2,6 @@ package dev.windlass.simulation.platform;
 
 import dev.windlass.engine.platform.Network;
 import dev.windlass.simulation.world.NodeProcess;
-import dev.windlass.simulation.world.Topology.Port;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 
@@ -15,13 +14,6 @@ record SimNetwork(Site site, NodeProcess process) implements Network {
         }
         if (site.meter().admits(lane == Lane.CONTROL ? Operation.CONTROL_FRAME : Operation.BULK_FRAME, process)) {
             site.wires().carry(process.node(), node, lane, frame.clone(), site.weather());
-        }
-    }
-
-    @Override
-    public void sendLightly(int node, byte[] frame) {
-        if (!site.topology().isCut(Port.DATAGRAMS, process.node(), node)) {
-            send(node, Lane.CONTROL, frame);
         }
     }
 

@@ -109,7 +109,7 @@ final class SimScheduler implements Scheduler {
     @Override
     public void followPulse(Pulse.Listener listener) {
         long dueAt = monotonicMillis() + Pulse.INTERVAL.toMillis();
-        runAfter(Pulse.INTERVAL.toMillis(), () -> {
+        var _ = timer(Pulse.INTERVAL.toMillis()).thenRun(() -> {
             listener.onBeat(monotonicMillis(), monotonicMillis() - dueAt);
             followPulse(listener);
         });

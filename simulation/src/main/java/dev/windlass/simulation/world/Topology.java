@@ -17,7 +17,6 @@ public final class Topology {
     public enum Port {
         CLIENTS,
         ENGINE,
-        DATAGRAMS,
         STORAGE,
         METADATA
     }

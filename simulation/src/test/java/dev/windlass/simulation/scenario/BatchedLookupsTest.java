@@ -22,6 +22,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each node gets a batch of 20 lookups of four ids every few milliseconds. */
 class BatchedLookupsTest {
@@ -65,6 +66,54 @@ class BatchedLookupsTest {
             assertThat(check()).isZero();
             assertThat(batches).anyMatch(batch -> batch.window == 0).anyMatch(batch -> batch.window == 1);
             assertThat(batches).allMatch(batch -> batch.millis < 50);
+        });
+    }
+
+    /** It pauses for 30 ms at a time, as for a long collection of its garbage, and so is never taken for unwell. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 7})
+    void aNodeThatKeepsPausingDelaysNoBatchByItsPause(int victim) {
+        run(() -> {
+            for (int pause = 0; pause < 4; pause++) {
+                s.world.after(20_000 + pause * 100_000, s.cluster.process(victim)::pause);
+                s.world.after(50_000 + pause * 100_000, s.cluster.process(victim)::resume);
+            }
+
+            lookUpFor(400, 4, victim);
+
+            assertThat(check()).isZero();
+            assertThat(batches).allMatch(batch -> batch.millis < 15);
+        });
+    }
+
+    /** Each message from or to it takes about 15 ms. */
+    @Test
+    void aSlowNodeIsPassedOver() {
+        run(() -> {
+            s.cluster.site().topology().machine(7).setSlowdown(60);
+
+            lookUpFor(400, 4, 7);
+
+            assertThat(check()).isZero();
+            assertThat(batches).allMatch(batch -> batch.millis < 15);
+        });
+    }
+
+    /** All nodes become slow at once, as when they get their full load just after their start. Each message then takes about 100 ms. */
+    @Test
+    void aClusterThatIsSlowForAllRefusesNoBatch() {
+        run(() -> {
+            s.cluster
+                    .nodes()
+                    .forEach(node -> s.cluster.site().topology().machine(node).setSlowdown(400));
+
+            lookUpFor(2_000, 20, -1);
+            s.cluster
+                    .nodes()
+                    .forEach(node -> s.cluster.site().topology().machine(node).setSlowdown(1));
+
+            assertThat(check()).isZero();
+            assertThat(batches).anyMatch(batch -> batch.millis > 400);
         });
     }
 

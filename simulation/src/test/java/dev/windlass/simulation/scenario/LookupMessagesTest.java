@@ -14,7 +14,7 @@ class LookupMessagesTest {
     private static final int RATE = Integer.getInteger("windlass.rate", 1_250);
     private static final int MILLIS = Integer.getInteger("windlass.millis", 100);
 
-    /** Each message takes 8 ms on average, as among machines that are short of processor time. */
+    /** Each message takes 8 ms on average, as among machines that are short of processor time. Without any repeat a lookup takes about 11. */
     @Test
     void aClusterThatHasBecomeSlowForAllSoonStopsRepeating() {
         Scenario s = new Scenario(1);
@@ -45,7 +45,7 @@ class LookupMessagesTest {
                 System.out.printf("Second %d: %.1f messages for each lookup%n", second, each);
             }
 
-            assertThat(each).isLessThan(9);
+            assertThat(each).isLessThan(11.5);
             assertThat(lookups.checkAndGetLongestMillis()).isLessThan(500);
         });
     }
@@ -83,7 +83,7 @@ class LookupMessagesTest {
             System.out.printf(
                     "A voter sent %d on average, the median worker %d, and the busiest %d%n",
                     voters / 5, workers[workers.length / 2], workers[workers.length - 1]);
-            assertThat(each).isLessThan(8.5);
+            assertThat(each).isLessThan(12.5);
         });
     }
 }

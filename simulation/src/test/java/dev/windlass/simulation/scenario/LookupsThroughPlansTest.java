@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.components.ComponentsJob;
 import dev.windlass.simulation.workload.Components;
-import dev.windlass.simulation.world.Topology.Port;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
@@ -68,23 +67,6 @@ class LookupsThroughPlansTest {
             });
 
             assertThat(lookups.checkAndGetLongestMillis()).isLessThan(50);
-        });
-    }
-
-    /** A few still get through, so the nodes go on sending them. The larger cluster has relays. */
-    @ParameterizedTest
-    @ValueSource(ints = {5, 40})
-    void whenNearlyAllDatagramsAreLost(int nodes) {
-        s.nodes = nodes;
-        s.partitions = nodes;
-        s.workload = new Components(ComponentsJob.CONTRACTION, ACCOUNTS);
-        s.run(() -> {
-            lookUpThrough(_ -> false, () -> {
-                s.cluster.site().topology().cutPort(Port.DATAGRAMS, s.cluster.nodes(), s.cluster.nodes());
-                s.world.sleep(3_000);
-            });
-
-            assertThat(lookups.checkAndGetLongestMillis()).isLessThan(500);
         });
     }
 

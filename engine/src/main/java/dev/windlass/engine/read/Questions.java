@@ -1,0 +1,116 @@
+package dev.windlass.engine.read;
+
+import dev.windlass.engine.protocol.Followers;
+import dev.windlass.engine.protocol.NodeContext;
+import dev.windlass.engine.read.Laggards.Prospect;
+import dev.windlass.engine.read.WalkNotices.Route;
+import dev.windlass.engine.read.WalkNotices.Walk;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** What {@link Walks} asks in one tick. It chooses the holders, and gathers each one's rows into one message. */
+final class Questions {
+    private final NodeContext node;
+    private final Holders holders;
+    private final Laggards laggards;
+    private final Walker walker;
+    private final long now;
+    private final Map<Route, OfRoute> byRoute = new LinkedHashMap<>();
+    private @Nullable OfRoute last;
+
+    Questions(NodeContext node, Holders holders, Laggards laggards, Walker walker, long now) {
+        this.node = node;
+        this.holders = holders;
+        this.laggards = laggards;
+        this.walker = walker;
+        this.now = now;
+    }
+
+    /** Asks this node's own copy if it has one, and otherwise the owner, unless another is likely to answer sooner. */
+    void askBestHolder(WalkGroup group, int index) {
+        OfRoute questions = of(group.route);
+        int holder = questions.bestHolderOf(group.partition(index));
+        if (holder != Followers.NOBODY) {
+            questions.add(holder, group, index);
+        }
+        group.noteAsked(index, holder, now);
+    }
+
+    /** Asks all holders but the one that is left out, which may be {@link Followers#NOBODY}. */
+    void askAgain(WalkGroup group, int index, int leftOut, boolean evenSilentOnes) {
+        Route route = group.route;
+        List<Integer> asked = holders.of(group.partition(index), route.window(), route.epoch()).stream()
+                .filter(holder -> holder != leftOut)
+                .filter(holder -> evenSilentOnes || laggards.of(holder, now).compareTo(Prospect.SILENT) < 0)
+                .toList();
+        asked.forEach(holder -> of(route).add(holder, group, index));
+        group.noteAsked(index, asked.size() == 1 ? asked.getFirst() : Followers.NOBODY, now);
+    }
+
+    void send() {
+        byRoute.values().forEach(OfRoute::send);
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Rows of one group come one after the other.
+    private OfRoute of(Route route) {
+        if (last == null || last.route != route) {
+            last = byRoute.computeIfAbsent(route, OfRoute::new);
+            last.route = route;
+        }
+        return last;
+    }
+
+    private final class OfRoute {
+        private static final int NOT_CHOSEN = Integer.MIN_VALUE;
+
+        Route route;
+        private final int[] bestHolders = new int[node.settings().partitions()];
+        private @Nullable Party[] byHolder = {};
+
+        OfRoute(Route route) {
+            this.route = route;
+            Arrays.fill(bestHolders, NOT_CHOSEN);
+        }
+
+        int bestHolderOf(int partition) {
+            if (bestHolders[partition] == NOT_CHOSEN) {
+                bestHolders[partition] = holders.best(partition, route.window(), route.epoch(), this::prospectOf);
+            }
+            return bestHolders[partition];
+        }
+
+        private Prospect prospectOf(int holder) {
+            return laggards.of(holder, now);
+        }
+
+        void add(int holder, WalkGroup group, int index) {
+            if (holder == node.id()) {
+                group.addTo(walker.waitingOn(route), index, holder);
+                return;
+            }
+            if (holder >= byHolder.length) {
+                byHolder = Arrays.copyOf(
+                        byHolder, Math.max(holder + 1, node.lineup().size()));
+            }
+            Party party = byHolder[holder];
+            if (party == null) {
+                party = new Party();
+                byHolder[holder] = party;
+            }
+            group.addTo(party, index, node.id());
+        }
+
+        void send() {
+            for (int holder = 0; holder < byHolder.length; holder++) {
+                Party party = byHolder[holder];
+                int to = holder;
+                if (party != null) {
+                    party.sendIn((tickets, steps, rows) -> node.rpc().tell(to, new Walk(route, tickets, steps, rows)));
+                }
+            }
+        }
+    }
+}
