@@ -34,17 +34,7 @@ A table without heights keeps the rule, so the first removal in a ring plants it
 
 ## Members, paths and histories
 
-**Members** need nothing, and are checked already. Accounts leave through the same `Departure` as today.
-
-What changes is that the hooks of a ring may name a removed link, with no bypass to say so. So a reader must ask whether a hook's link is left. It is if the link store has that pair and kind with a first sighting that is not later,
-since a removal always takes the earliest sightings. `JoiningLinks` asks nearly that today. It costs one more round, and only in a cluster that has had a retraction.
-
-- **A history** leaves out the merges whose links are not left, as the manual says.
-- **A path** follows the hooks. If all their links are left, it is today's path, with `earliest`. Otherwise it keeps the stretch from each end up to the first link that has gone. The two accounts there were firm ends, so it goes down from both until they meet.
-- **If they do not meet,** their ring has been absorbed, or its trees were dropped. The path then searches outwards from each, until it meets the other or the current tree. That is the search for shortest paths with another goal.
-  A flood follows every way that is stored, so this is needed only for a while. In an absorbed giant the search may pass its limit meanwhile, and that must be a 503 and not "too long".
-
-A ring of under 16 is joined anew as a whole, even if the removed link had joined nothing. Today that leaves it alone. So `earliest` becomes false a little more often, within what the manual allows.
+These are built. [Paths after removals](../reads/paths-after-removals.md) says how, and where that differs from what was planned here.
 
 ## The fall-back, in the background
 
