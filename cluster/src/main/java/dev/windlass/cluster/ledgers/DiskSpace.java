@@ -15,7 +15,9 @@ public record DiskSpace(LongSupplier freeBytes, long reserveBytes) {
 
     public static DiskSpace of(Path directory) {
         File file = directory.toFile();
-        return new DiskSpace(file::getUsableSpace, Math.min(MAX_RESERVE_BYTES, file.getTotalSpace() / 4));
+        return new DiskSpace(
+                new Gauge(file::getUsableSpace, System::nanoTime),
+                Math.min(MAX_RESERVE_BYTES, file.getTotalSpace() / 4));
     }
 
     /** Returns the size at which the journal is emptied. A start after a crash must have room to write it again. */
@@ -35,5 +37,33 @@ public record DiskSpace(LongSupplier freeBytes, long reserveBytes) {
     /** Sealing writes a few entries again, and must come before a ledger can be read and then deleted. */
     boolean hasRoomToSeal() {
         return freeBytes.getAsLong() >= reserveBytes / 8;
+    }
+
+    /** A bookie asks before each entry. So a reading is used again for a moment, if it is more than any disk can write in that time. */
+    static final class Gauge implements LongSupplier {
+        static final long AMPLE_BYTES = 4L << 30;
+        static final long LIFE_NANOS = 100_000_000;
+
+        private final LongSupplier freeBytes;
+        private final LongSupplier nanos;
+        private volatile Reading last = new Reading(0, 0);
+
+        private record Reading(long bytes, long atNanos) {}
+
+        Gauge(LongSupplier freeBytes, LongSupplier nanos) {
+            this.freeBytes = freeBytes;
+            this.nanos = nanos;
+        }
+
+        @Override
+        public long getAsLong() {
+            long now = nanos.getAsLong();
+            Reading reading = last;
+            if (reading.bytes() < AMPLE_BYTES || now - reading.atNanos() >= LIFE_NANOS) {
+                reading = new Reading(freeBytes.getAsLong(), now);
+                last = reading;
+            }
+            return reading.bytes();
+        }
     }
 }

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -27,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 final class Peers {
     private static final int COPIES = 3;
     private static final String BOOKIE_PREFIX = "node-";
+
+    /** BookKeeper compiles a regular expression for each id that it parses. */
+    private static final Map<Integer, BookieId> BOOKIES = new ConcurrentHashMap<>();
 
     /** A bookie that has just failed is no candidate at all, so that a writer with nowhere to go fails at once. */
     private static final Duration BARRED_FOR = Duration.ofMillis(500);
@@ -59,7 +63,7 @@ final class Peers {
 
     /** A bookie is named for its node, so that stored ledgers outlive a change of address. */
     static BookieId bookieOf(int node) {
-        return BookieId.parse(BOOKIE_PREFIX + node);
+        return BOOKIES.computeIfAbsent(node, _ -> BookieId.parse(BOOKIE_PREFIX + node));
     }
 
     static int nodeOf(BookieId bookie) {
