@@ -118,7 +118,7 @@ final class LedgerStore implements AutoCloseable {
             throw e;
         }
         refusals.remove(ledger.id());
-        return makeDurable(ledger, entry, Runnable::run);
+        return makeDurable(ledger, entry, StoreJournal.AT_ONCE);
     }
 
     /** Takes an entry of {@link Receipts}, and completes once they are durable. It is refused if a seal has asked about one of their ledgers. */

@@ -21,15 +21,20 @@ final class RecordFile {
     private final Path path;
     private final Syncer syncer;
     private final GroupCommit syncs;
+    private final Object syncTurn = new Object();
     private @Nullable FileChannel channel;
     private long end;
+
+    /** Setting it is a system call, which most appends can do without. */
+    private long channelPosition;
+
     private volatile boolean nameIsSynced;
     private volatile boolean deleted;
 
     RecordFile(Path path, Syncer syncer) {
         this.path = path;
         this.syncer = syncer;
-        this.syncs = new GroupCommit(_ -> syncer.guardInBackground(this::syncNow));
+        this.syncs = new GroupCommit(_ -> syncer.guardInBackground(this::syncInTurn));
     }
 
     Path path() {
@@ -70,12 +75,15 @@ final class RecordFile {
             position += Records.PREFIX_BYTES + body.readableBytes();
         }
         syncer.guard(() -> {
-            file.position(end);
+            if (channelPosition != end) {
+                file.position(end);
+            }
             while (parts[parts.length - 1].hasRemaining()) {
                 file.write(parts);
             }
         });
         end = position;
+        channelPosition = position;
     }
 
     void read(long position, int length, ByteBuf into) throws IOException {
@@ -85,6 +93,16 @@ final class RecordFile {
     /** Completes once all records so far are durable. */
     CompletableFuture<Void> sync() {
         return syncs.include(end);
+    }
+
+    /** Like {@link #sync}, on the calling thread, so the result is complete. Any thread may call this. */
+    CompletableFuture<Void> syncHere() {
+        try {
+            syncInTurn();
+            return CompletableFuture.completedFuture(null);
+        } catch (IOException e) {
+            return CompletableFuture.failedFuture(e);
+        }
     }
 
     void close() throws IOException {
@@ -109,8 +127,16 @@ final class RecordFile {
                 Files.createFile(path);
             }
             channel = FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE);
+            channelPosition = 0;
         }
         return channel;
+    }
+
+    /** The system reports a failed write to only one of two syncs that overlap. So the second begins once the store knows of it. */
+    private void syncInTurn() throws IOException {
+        synchronized (syncTurn) {
+            syncer.guard(this::syncNow);
+        }
     }
 
     private void syncNow() throws IOException {

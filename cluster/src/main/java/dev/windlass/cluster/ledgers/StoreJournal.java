@@ -9,27 +9,49 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes small entries of many ledgers durable with one sync, by holding a second copy of each until its ledger's own file has been
  * synced. It also knows which ledgers have changed since the last checkpoint.
+ *
+ * <p>Two shortcuts serve a disk that has nothing else to do. Entries of only one ledger have no sync to share, so their own file is synced
+ * and they are not copied. And while syncs are quick, the thread that got the entries makes the sync itself, which saves waking
+ * another thread and being woken by it.
  */
 final class StoreJournal {
     static final String SUFFIX = ".journal";
+
+    /** The writer for a caller that adds many entries in a row, and so must not wait for a sync after each. */
+    static final Executor AT_ONCE = Runnable::run;
+
+    /** A second copy of less than a block costs the disk next to nothing. */
+    static final int MIN_UNCOPIED_BYTES = 4 << 10;
 
     private final Path directory;
     private final Syncer syncer;
     private final KnownEnds ends;
     private final List<Path> leftOver;
-    private List<ByteBuf> unwritten = new ArrayList<>();
-    private CompletableFuture<Void> nextDurable = new CompletableFuture<>();
+    private Burst open = new Burst();
     private long number;
     private RecordFile file;
     private Set<StoredLedger> changed = new HashSet<>();
+
+    /** The entries that have arrived together. */
+    private static final class Burst {
+        final List<ByteBuf> entries = new ArrayList<>();
+        final CompletableFuture<Void> durable = new CompletableFuture<>();
+        long bytes;
+
+        /** The ledger of all the entries, if they have the same. */
+        @Nullable
+        StoredLedger soleLedger;
+    }
 
     StoreJournal(Path directory, Syncer syncer, KnownEnds ends) throws IOException {
         this.ends = ends;
@@ -60,39 +82,66 @@ final class StoreJournal {
     }
 
     /**
-     * Copies an entry that has just been added to its ledger, and completes once the copy is durable. All that come before {@code writer} gets
-     * to it share one write, and one sync.
+     * Completes once an entry that has just been added to its ledger is durable. All that come before {@code writer} gets to it share one
+     * sync.
      */
-    synchronized CompletableFuture<Void> append(StoredLedger ledger, ByteBuf entry, Executor writer) {
+    CompletableFuture<Void> append(StoredLedger ledger, ByteBuf entry, Executor writer) {
         noteChange(ledger);
-        return append(entry, writer);
+        return add(ledger, entry, writer);
     }
 
     /** Does the same for receipts, which the {@link KnownEnds} have just taken. */
-    synchronized CompletableFuture<Void> append(ByteBuf entry, Executor writer) {
-        CompletableFuture<Void> durable = nextDurable;
-        unwritten.add(entry.retainedSlice());
-        if (unwritten.size() == 1) {
-            writer.execute(this::writeAll);
-        }
-        return durable;
+    CompletableFuture<Void> append(ByteBuf entry, Executor writer) {
+        return add(null, entry, writer);
     }
 
-    private synchronized void writeAll() {
-        CompletableFuture<Void> durable = nextDurable;
-        List<ByteBuf> entries = unwritten;
-        nextDurable = new CompletableFuture<>();
-        unwritten = new ArrayList<>();
-        try {
-            file.append(entries);
-            var _ = file.sync()
-                    .handle((_, failure) ->
-                            failure == null ? durable.complete(null) : durable.completeExceptionally(failure));
-        } catch (IOException | RuntimeException e) {
-            durable.completeExceptionally(e);
-        } finally {
-            entries.forEach(ByteBuf::release);
+    private CompletableFuture<Void> add(@Nullable StoredLedger ledger, ByteBuf entry, Executor writer) {
+        Burst burst;
+        boolean isFirst;
+        synchronized (this) {
+            burst = open;
+            isFirst = burst.entries.isEmpty();
+            burst.soleLedger = isFirst || Objects.equals(burst.soleLedger, ledger) ? ledger : null;
+            burst.entries.add(entry.retainedSlice());
+            burst.bytes += entry.readableBytes();
         }
+        if (isFirst) {
+            writer.execute(() -> makeDurable(!writer.equals(AT_ONCE)));
+        }
+        return burst.durable;
+    }
+
+    private void makeDurable(boolean mayWait) {
+        Burst burst;
+        synchronized (this) {
+            burst = open;
+            open = new Burst();
+        }
+        try {
+            boolean isIdle = syncer.pending() == 0;
+            boolean syncsHere = mayWait && isIdle && syncer.isQuick();
+            CompletableFuture<Void> synced = isIdle && burst.soleLedger != null && burst.bytes >= MIN_UNCOPIED_BYTES
+                    ? (syncsHere ? burst.soleLedger.syncHere() : burst.soleLedger.sync())
+                    : copy(burst.entries, syncsHere);
+            var _ = synced.handle((_, failure) ->
+                    failure == null ? burst.durable.complete(null) : burst.durable.completeExceptionally(failure));
+        } catch (IOException | RuntimeException e) {
+            burst.durable.completeExceptionally(e);
+        } finally {
+            burst.entries.forEach(ByteBuf::release);
+        }
+    }
+
+    private CompletableFuture<Void> copy(List<ByteBuf> entries, boolean syncsHere) throws IOException {
+        RecordFile written;
+        synchronized (this) {
+            written = file;
+            written.append(entries);
+            if (!syncsHere) {
+                return written.sync();
+            }
+        }
+        return written.syncHere();
     }
 
     synchronized void noteChange(StoredLedger ledger) {

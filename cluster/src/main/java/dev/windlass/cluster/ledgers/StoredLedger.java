@@ -89,6 +89,11 @@ final class StoredLedger {
         return file.sync();
     }
 
+    /** Does not hold this object's lock, so reads go on meanwhile. */
+    CompletableFuture<Void> syncHere() {
+        return file.syncHere();
+    }
+
     /** Waits until all entries so far are durable, and notes that in the file. Returns the highest id among this run's, or -1. */
     long checkpoint() throws IOException, InterruptedException {
         long highestId;

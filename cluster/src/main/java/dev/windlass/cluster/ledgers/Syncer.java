@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 
 /**
@@ -15,6 +16,9 @@ import java.util.concurrent.atomic.AtomicReference;
 final class Syncer implements AutoCloseable {
     /** A file system commits the syncs that wait at the same time together. */
     private static final int THREADS = 8;
+
+    private static final long QUICK_NANOS = 1_000_000;
+    private static final int SYNCS_IN_MEAN = 8;
 
     /** Makes a file durable, or the names in a directory. */
     interface Device {
@@ -31,12 +35,23 @@ final class Syncer implements AutoCloseable {
     private final AtomicInteger pending = new AtomicInteger();
     private final Device device;
 
+    /** A moving mean of the time of a sync. A disk counts as slow until it has shown otherwise. */
+    private final AtomicLong usualNanos = new AtomicLong(2 * QUICK_NANOS);
+
     Syncer(Device device) {
         this.device = device;
     }
 
     void sync(Path path) throws IOException {
+        long startNanos = System.nanoTime();
         device.sync(path);
+        long nanos = System.nanoTime() - startNanos;
+        usualNanos.updateAndGet(usual -> usual + (nanos - usual) / SYNCS_IN_MEAN);
+    }
+
+    /** Tells whether the latest syncs were so quick that a thread with other duties may wait for one. */
+    boolean isQuick() {
+        return usualNanos.get() < QUICK_NANOS;
     }
 
     /** Runs a write, unless an earlier one has failed. */
