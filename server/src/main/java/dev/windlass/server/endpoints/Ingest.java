@@ -37,7 +37,7 @@ public record Ingest(Backend backend) {
     public static final String KEY_HEADER = "Idempotency-Key";
 
     /** Decoding a longer body would hold up the other connections of its thread. */
-    public static final int MAX_QUICK_BODY_BYTES = 6 << 10;
+    public static final int MAX_QUICK_BODY_BYTES = 48 << 10;
 
     private static final int MAX_KEY_BYTES = 128;
 
@@ -55,8 +55,8 @@ public record Ingest(Backend backend) {
     /** The commands and the Kafka source send no more than this at once. */
     private static final long SMALLEST_LIMIT_BYTES = 4 << 20;
 
-    /** What the memory of a call without a thread covers. */
-    private static final int MAX_QUICK_BATCH_BYTES = 10 << 10;
+    /** The memory that every call without a thread has covers this much of a body and its batch. */
+    private static final int COVERED_BYTES = 26 << 10;
 
     private record Received(long fingerprint, Batch batch) {}
 
@@ -104,14 +104,15 @@ public record Ingest(Backend backend) {
         reply.writeJson(verdicts);
     }
 
-    /** Like {@link #submit}, without a thread. Returns null if the screen would have to wait, or the batch needs its memory counted. */
+    /** Like {@link #submit}, without a thread. Returns null if the screen would have to wait, or the batch for its memory. */
     public <O extends Screen.Outcome> @Nullable CompletableFuture<QuickReply> submitQuickly(
             QuickCall call, Encoding encoding, Function<byte[], Batch> decoder, Screen<O> screen) {
         BatchTerms terms = termsOf(call);
         long fingerprint = encoding.fingerprint(call.body());
         Batch batch = decode(call.body(), terms.checking(decoder));
-        boolean isSmall = batch.rows().encodedBytes() + batch.invalidBytes() <= MAX_QUICK_BATCH_BYTES;
-        O now = isSmall ? screen.applyAtOnce(batch.rows()).orElse(null) : null;
+        // The body, the rows, and their frame on its way to another node.
+        long bytes = call.body().length + 2 * batch.rows().encodedBytes() + batch.invalidBytes();
+        O now = bytes <= COVERED_BYTES || call.tryTake(bytes - COVERED_BYTES) ? screen.applyAtOnce(batch.rows()).orElse(null) : null;
         if (now == null) {
             return null;
         }

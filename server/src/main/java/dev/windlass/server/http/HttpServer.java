@@ -27,7 +27,7 @@ public final class HttpServer implements AutoCloseable {
     private static final int ACCEPT_QUEUE = 1_024;
 
     /** A connection has such a buffer outside the heap while it is read, so a small node's are small. */
-    static final int MIN_READ_BUFFER_BYTES = 8 << 10;
+    private static final int MIN_READ_BUFFER_BYTES = 8 << 10;
 
     private static final int MAX_READ_BUFFER_BYTES = 64 << 10;
     private static final int READ_BUFFER_BYTES_PER_THREAD = 128;
@@ -91,12 +91,7 @@ public final class HttpServer implements AutoCloseable {
         RouteTable table = new RouteTable(routes);
         SiteGuard sites = new SiteGuard(hostNames, tls.isPresent());
         QuickCalls quickCalls = new QuickCalls(
-                () -> new QuickParser(table, http.getHttpCompliance()),
-                sites,
-                guard,
-                capacity.memory(),
-                auditedReplies,
-                observer);
+                () -> new QuickParser(table, http), sites, guard, capacity.memory(), auditedReplies, observer);
         connector = new LimitedConnector(
                 server,
                 maxConnections,

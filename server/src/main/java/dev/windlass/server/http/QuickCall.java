@@ -1,5 +1,6 @@
 package dev.windlass.server.http;
 
+import dev.windlass.engine.memory.Reservation;
 import java.util.Map;
 import java.util.function.Consumer;
 import tools.jackson.core.JsonParser;
@@ -8,13 +9,20 @@ import tools.jackson.core.JsonParser;
 public final class QuickCall extends CallHead {
     private final QuickParser.Parsed request;
     private final Guard.Visit visit;
+    private final Reservation room;
     private final Pauses pauses;
     private final StringBuilder replyHeaders;
 
-    QuickCall(QuickParser.Parsed request, Guard.Visit visit, Pauses pauses, StringBuilder replyHeaders) {
+    QuickCall(
+            QuickParser.Parsed request,
+            Guard.Visit visit,
+            Reservation room,
+            Pauses pauses,
+            StringBuilder replyHeaders) {
         super(request.match(), request.query(), request.headers());
         this.request = request;
         this.visit = visit;
+        this.room = room;
         this.pauses = pauses;
         this.replyHeaders = replyHeaders;
     }
@@ -31,6 +39,11 @@ public final class QuickCall extends CallHead {
     public void jsonFields(Map<String, Consumer<JsonParser>> readers) {
         visit.onJsonBody(body());
         parseJson(body(), readers, /* hasLongList= */ false);
+    }
+
+    /** Counts further bytes in the node's memory until the reply, and tells whether there was room at once. */
+    public boolean tryTake(long bytes) {
+        return room.tryResize(room.bytes() + bytes);
     }
 
     /** Adds a header to the reply, if that is a 200. The value must be printable. */

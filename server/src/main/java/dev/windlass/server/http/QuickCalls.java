@@ -124,7 +124,7 @@ final class QuickCalls {
             try {
                 pass = quick.lane().enterWithoutThread(sender);
                 QuickCall call =
-                        new QuickCall(request, visit, LimitedConnector.pausesOf(client.connector()), ownHeaders);
+                        new QuickCall(request, visit, room, LimitedConnector.pausesOf(client.connector()), ownHeaders);
                 call.requireOnlyParameters(quick.parameters());
                 return quick.endpoint().start(call);
             } catch (RuntimeException | Error e) {

@@ -10,6 +10,7 @@ import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpParser;
 import org.eclipse.jetty.http.HttpVersion;
+import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.util.BufferUtil;
 import org.jspecify.annotations.Nullable;
 
@@ -18,9 +19,6 @@ import org.jspecify.annotations.Nullable;
  * unusual or wrong is left to Jetty, whose own parser it uses, so the two cannot disagree about where a request ends. One thread at a time uses it.
  */
 final class QuickParser implements HttpParser.RequestHandler {
-    /** No more than Jetty's smallest buffer, which has to take the bytes over. */
-    static final int MAX_BYTES = HttpServer.MIN_READ_BUFFER_BYTES;
-
     /** These two keep a request's headers within what its call has reserved. */
     private static final int MAX_FIELDS = 32;
 
@@ -28,7 +26,7 @@ final class QuickParser implements HttpParser.RequestHandler {
     private static final byte[] NO_BODY = {};
 
     /** For the bytes to be parsed. */
-    final ByteBuffer buffer = BufferUtil.allocate(MAX_BYTES);
+    final ByteBuffer buffer;
 
     private final RouteTable routes;
     private final HttpCompliance compliance;
@@ -70,9 +68,11 @@ final class QuickParser implements HttpParser.RequestHandler {
         }
     }
 
-    QuickParser(RouteTable routes, HttpCompliance compliance) {
+    /** It reads no more at once than fits Jetty's buffer, which may have to take the bytes over. */
+    QuickParser(RouteTable routes, HttpConfiguration http) {
+        this.buffer = BufferUtil.allocate(http.getInputBufferSize());
         this.routes = routes;
-        this.compliance = compliance;
+        this.compliance = http.getHttpCompliance();
         this.parser = newParser();
     }
 
@@ -173,7 +173,7 @@ final class QuickParser implements HttpParser.RequestHandler {
     }
 
     private HttpParser newParser() {
-        HttpParser fresh = new HttpParser(this, 2 * MAX_BYTES, compliance);
+        HttpParser fresh = new HttpParser(this, 2 * buffer.capacity(), compliance);
         fresh.setHeaderCacheSize(0);
         fresh.setHeaderCacheCaseSensitive(true);
         return fresh;

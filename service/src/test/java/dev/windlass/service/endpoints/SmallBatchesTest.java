@@ -35,6 +35,13 @@ class SmallBatchesTest extends ServedInMemory {
         assertThat(engine.arriving).hasValue(0);
     }
 
+    @Test
+    void mayHaveHundredsOfLinks() throws IOException {
+        String body = "account:1,device:2,5\n".repeat(700);
+
+        assertThat(sendWithoutThread(head("", "k"), body)).contains("{\"accepted\":700,\"rejected\":[]}");
+    }
+
     private static String head(String query, String key) {
         return "POST /v1/links" + query
                 + " HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\nContent-Type: text/csv\r\nIdempotency-Key: "
