@@ -76,7 +76,17 @@ record Call(String method, String target, Map<String, String> headers, byte @Nul
     }
 
     boolean isBatch() {
-        return headers.containsKey("Idempotency-Key");
+        return key() != null;
+    }
+
+    @Nullable
+    String key() {
+        return headers.get("Idempotency-Key");
+    }
+
+    /** Tells whether it is a batch of links or of a job's records. Changes of tags and retractions have keys too. */
+    boolean isSubmission() {
+        return isBatch() && (target.startsWith("/v1/links") || target.startsWith("/v1/records"));
     }
 
     /** Tells whether a window waits for this call, and so does not allow it a longer time-out. */

@@ -28,6 +28,8 @@ final class Nodes {
     /** The node that was chosen longest ago comes first. */
     private final List<Node> nodes = new ArrayList<>();
 
+    private final KeyOwners<Node> owners = new KeyOwners<>();
+
     Nodes(List<URI> urls) {
         if (urls.isEmpty()) {
             throw new IllegalArgumentException("A client needs the URL of at least one node");
@@ -52,20 +54,28 @@ final class Nodes {
     }
 
     /**
-     * Takes the nodes in turn, but passes over those that have failed or asked for a pause while there are others.
+     * Takes the nodes in turn, but passes over those that have failed or asked for a pause while there are others. A batch goes to its key's owner
+     * if that is as good as any.
      *
      * @param failed the node that this call has just failed on, if any
+     * @param key a batch's idempotency key
      */
-    synchronized Choice choose(FailedNodes standings, @Nullable Node failed) {
+    synchronized Choice choose(FailedNodes standings, @Nullable Node failed, @Nullable String key) {
+        Node owner = key == null ? null : owners.ownerOf(key);
         long now = System.nanoTime();
         Node best = Collections.min(
                 nodes,
                 Comparator.comparing((Node node) -> standings.standingOf(node.url))
                         .thenComparing(node -> node.equals(failed))
-                        .thenComparingLong(node -> Math.max(0, node.notBeforeNanos - now)));
+                        .thenComparingLong(node -> Math.max(0, node.notBeforeNanos - now))
+                        .thenComparing(node -> !node.equals(owner)));
         nodes.remove(best);
         nodes.add(best);
         return new Choice(best, Duration.ofNanos(Math.max(0, best.notBeforeNanos - now)));
+    }
+
+    synchronized void notePartitions(Node node, String header) {
+        owners.note(node, header);
     }
 
     synchronized List<URI> urls() {

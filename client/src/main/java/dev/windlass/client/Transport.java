@@ -235,7 +235,8 @@ final class Transport implements AutoCloseable {
         boolean mayBeStored = false;
         boolean wasOverloaded = false;
         Set<Nodes.Node> strangers = new HashSet<>();
-        Nodes.Choice choice = nodes.choose(failed, null);
+        String key = attempts instanceof Unchanging(Call batch) && batch.isSubmission() ? batch.key() : null;
+        Nodes.Choice choice = nodes.choose(failed, null, key);
         Duration pause = attempts instanceof Unchanging(Call only) && only.isLookup() ? Duration.ZERO : choice.delay();
         Runnable onSuccess = () -> {};
         while (true) {
@@ -263,6 +264,11 @@ final class Transport implements AutoCloseable {
                 if (response.statusCode() / 100 == 2) {
                     onSuccess.run();
                     requireOwnCluster(response);
+                    if (key != null) {
+                        nodes.notePartitions(
+                                node,
+                                response.headers().firstValue(KeyOwners.HEADER).orElse(""));
+                    }
                     return reader.read(response);
                 }
                 if (call.isLookup()) {
@@ -306,7 +312,7 @@ final class Transport implements AutoCloseable {
                 attempt += e instanceof ConnectException ? 0 : 1;
                 timeouts += e instanceof HttpTimeoutException ? 1 : 0;
             }
-            choice = nodes.choose(failed, node);
+            choice = nodes.choose(failed, node, key);
             pause = call.isLookup() ? pause : longer(pause, choice.delay());
             if (givesUp.test(pause.plusNanos(System.nanoTime() - start))) {
                 throw WindlassException.outOfPatience(node.url.toString(), failure, refusal);

@@ -12,6 +12,11 @@ public interface BatchArrival extends AutoCloseable {
     /** Notes all that the batch holds, if its submission leaves some out. Their times tell whether its sender has a queue. */
     default void noteRead(Rows records) {}
 
+    /** Returns the partitions whose batches this node stores itself, as far as it knows. It does not block. */
+    default int[] ownPartitions() {
+        return new int[0];
+    }
+
     /** Does what {@link Engine#submit} does, once. */
     Verdict submit(Submission submission);
 

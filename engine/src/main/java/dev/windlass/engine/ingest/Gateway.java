@@ -22,6 +22,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Takes a client's submissions to the owners of their keys. Its methods are for threads that are not fibers. */
@@ -128,6 +129,13 @@ public final class Gateway {
             @Override
             public void noteRead(Rows records) {
                 read = records;
+            }
+
+            @Override
+            public int[] ownPartitions() {
+                return IntStream.range(0, node.settings().partitions())
+                        .filter(Gateway.this::isOwn)
+                        .toArray();
             }
 
             @Override

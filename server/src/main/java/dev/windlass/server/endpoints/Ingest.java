@@ -22,6 +22,7 @@ import dev.windlass.text.Times;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -38,6 +39,11 @@ public record Ingest(Backend backend) {
 
     /** Decoding a longer body would hold up the other connections of its thread. */
     public static final int MAX_QUICK_BODY_BYTES = 48 << 10;
+
+    private static final String PARTITIONS_HEADER = "Windlass-Partitions";
+
+    /** Proxies limit the size of a reply's headers. */
+    private static final int MAX_TOLD_PARTITIONS = 256;
 
     private static final int MAX_KEY_BYTES = 128;
 
@@ -98,6 +104,7 @@ public record Ingest(Backend backend) {
             int copies = now.denied().isEmpty() ? 2 : 3;
             call.room().holdOnly(copies * call.room().account().sizeOf(batch.rows()) + batch.invalidBytes());
             verdict = arrival.submit(terms.submissionOf(received.fingerprint(), batch, now));
+            tellPartitions(arrival, reply::header);
         }
         Consumer<JsonGenerator> verdicts = verdictsOn(terms, batch, screen, now, verdict);
         reply.header(KEY_HEADER, terms.key());
@@ -112,7 +119,9 @@ public record Ingest(Backend backend) {
         Batch batch = decode(call.body(), terms.checking(decoder));
         // The body, the rows, and their frame on its way to another node.
         long bytes = call.body().length + 2 * batch.rows().encodedBytes() + batch.invalidBytes();
-        O now = bytes <= COVERED_BYTES || call.tryTake(bytes - COVERED_BYTES) ? screen.applyAtOnce(batch.rows()).orElse(null) : null;
+        O now = bytes <= COVERED_BYTES || call.tryTake(bytes - COVERED_BYTES)
+                ? screen.applyAtOnce(batch.rows()).orElse(null)
+                : null;
         if (now == null) {
             return null;
         }
@@ -120,10 +129,24 @@ public record Ingest(Backend backend) {
         Submission submission = terms.submissionOf(fingerprint, batch, now);
         BatchArrival arrival = expect(terms);
         arrival.noteRead(batch.rows());
+        tellPartitions(arrival, call::replyHeader);
         return CompletableFuture.completedFuture(submission)
                 .thenCompose(arrival::begin)
                 .whenComplete((_, _) -> arrival.close())
                 .thenApply(verdict -> QuickReply.json(verdictsOn(terms, batch, screen, now, verdict)));
+    }
+
+    /** Lets a client send each batch straight to its key's owner. */
+    private void tellPartitions(BatchArrival arrival, BiConsumer<String, String> header) {
+        int[] own = arrival.ownPartitions();
+        int all = backend.settings().partitions();
+        if (own.length > 0 && own.length < all) {
+            StringBuilder list = new StringBuilder();
+            for (int place = 0; place < Math.min(own.length, MAX_TOLD_PARTITIONS); place++) {
+                list.append(place == 0 ? "" : ",").append(own[place]);
+            }
+            header.accept(PARTITIONS_HEADER, list.append('/').append(all).toString());
+        }
     }
 
     private BatchTerms termsOf(CallHead call) {

@@ -1,0 +1,76 @@
+package dev.windlass.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which node stores the batches of each idempotency key, as far as the nodes' replies have told. Any node takes any batch, but all others
+ * have to pass it on. So wrong knowledge costs only that hop, and the reply corrects it. One thread at a time uses it.
+ *
+ * @param <N> a node
+ */
+final class KeyOwners<N> {
+    static final String HEADER = "Windlass-Partitions";
+
+    private static final Pattern NUMBERS = Pattern.compile("(?:[0-9]{1,6},){0,255}+[0-9]{1,6}/[1-9][0-9]{0,5}");
+
+    private final Map<N, String> lastHeaders = new HashMap<>();
+    private final Map<Integer, N> owners = new HashMap<>();
+    private int partitions = 1;
+
+    /** Takes the header of a node's reply to a batch, such as {@code 3,8,13/40}. An empty or malformed one says that it owns nothing. */
+    void note(N node, String header) {
+        if (header.equals(lastHeaders.get(node))) {
+            return;
+        }
+        forget(node);
+        lastHeaders.put(node, header);
+        if (NUMBERS.matcher(header).matches()) {
+            String[] numbers = header.split("[,/]", -1);
+            partitions = Integer.parseInt(numbers[numbers.length - 1]);
+            for (int place = 0; place < numbers.length - 1; place++) {
+                // The former owner may get it back, and then send the very header that it sent last.
+                N former = owners.put(Integer.valueOf(numbers[place]), node);
+                if (former != null) {
+                    lastHeaders.remove(former);
+                }
+            }
+        }
+    }
+
+    void forget(N node) {
+        lastHeaders.remove(node);
+        owners.values().removeIf(node::equals);
+    }
+
+    @Nullable
+    N ownerOf(String key) {
+        return owners.get(partitionOf(key, partitions));
+    }
+
+    /** This is the nodes' own rule, which is part of their stored format and so never changes. The client shares no code with them. */
+    static int partitionOf(String key, int partitions) {
+        ByteBuffer bytes = ByteBuffer.wrap(key.getBytes(UTF_8)).order(ByteOrder.LITTLE_ENDIAN);
+        long hash = mix(bytes.remaining());
+        while (bytes.remaining() >= Long.BYTES) {
+            hash = mix(hash ^ bytes.getLong());
+        }
+        long tail = 0;
+        while (bytes.hasRemaining()) {
+            tail = tail << Byte.SIZE | Byte.toUnsignedLong(bytes.get());
+        }
+        return (int) (((mix(mix(hash ^ tail)) >>> Integer.SIZE) * partitions) >>> Integer.SIZE);
+    }
+
+    private static long mix(long value) {
+        long mixed = (value ^ (value >>> 30)) * 0xbf58476d1ce4e5b9L;
+        mixed = (mixed ^ (mixed >>> 27)) * 0x94d049bb133111ebL;
+        return mixed ^ (mixed >>> 31);
+    }
+}
