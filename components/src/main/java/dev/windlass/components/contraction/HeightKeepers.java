@@ -42,6 +42,10 @@ final class HeightKeepers {
         return of(ForestPhase.live(finish, context.window())).lackedRoom();
     }
 
+    boolean needsAnotherPass() {
+        return forests.stream().anyMatch(forest -> of(forest).needsAnotherPass());
+    }
+
     private HeightKeeper of(ForestPhase forest) {
         return keepers.computeIfAbsent(
                 forest.generation(), generation -> new HeightKeeper(context, generation, sliceEntries));

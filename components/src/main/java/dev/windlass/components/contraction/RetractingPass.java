@@ -260,8 +260,13 @@ final class RetractingPass implements Loop {
         return step.number() == 0 && Register.SUSPENDED_REPAIR.get(step) != 0 && !repair.isUnderWay();
     }
 
-    private static boolean hasTimeForRepair(Superstep step) {
-        return Background.hasTime(step)
+    /** Work that waits for a flood gains nothing from a pass that has no more room for that. */
+    private boolean hasTime(Superstep step) {
+        return Background.hasTime(step) && (step.number() < SUPERSTEPS_PER_HOLD || !heights.needsAnotherPass());
+    }
+
+    private boolean hasTimeForRepair(Superstep step) {
+        return hasTime(step)
                 || step.number()
                         < Math.min(Repair.superstepsOwed(step), step.headroom().supersteps());
     }
@@ -438,7 +443,7 @@ final class RetractingPass implements Loop {
             }
         }
         RebuildPlan.Stage stage = roundStages.current();
-        if (isInDoubt || (stage != null && (Background.hasTime(step) || roundPlan.mustGoOn(stage, step)))) {
+        if (isInDoubt || (stage != null && (hasTime(step) || roundPlan.mustGoOn(stage, step)))) {
             step.voteToContinue();
         }
     }

@@ -6,6 +6,7 @@ import dev.windlass.api.JobPlan;
 import dev.windlass.api.Rows;
 import dev.windlass.components.contraction.removal.RetractionReader;
 import dev.windlass.components.contraction.removal.RetractionRows;
+import dev.windlass.components.contraction.split.Effort;
 import dev.windlass.components.link.AccountId;
 import dev.windlass.components.link.LinkRows;
 import dev.windlass.components.link.RowType;
@@ -31,7 +32,7 @@ class LateWindowsTest {
     private static final int USUAL_SUPERSTEPS = 8;
 
     private final LocalRunner runner = new LocalRunner(
-            JobPlan.of(new Contraction(), Map.of()),
+            JobPlan.of(new Contraction().with(new Effort(16, 100_000, 1_000)), Map.of()),
             Harness.REPEATABLE.withPartitions(2).withWindowMillis(WINDOW_MILLIS));
     private long window;
     private int retractions;
@@ -74,7 +75,7 @@ class LateWindowsTest {
         runner.setSpare(spare(12, /* isBehind= */ false));
         runWithRemoval();
         while (applied() == 0) {
-            assertThat(window).isLessThan(20);
+            assertThat(window).isLessThan(40);
             run(List.of());
         }
         fallBehind(0);

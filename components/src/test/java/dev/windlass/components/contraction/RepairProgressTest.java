@@ -15,6 +15,7 @@ import dev.windlass.knownbugs.KnownBug;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -218,36 +219,39 @@ class RepairProgressTest {
         }
     }
 
+    /** The rows of all accounts would take 160,000 bytes in each partition. */
+    @ParameterizedTest
+    @CsvSource({"1000, 0", "40000, 0", "40000, 20000"})
+    void cutsNeedNoMemoryForTheHeightsOfAllAccounts(int ringSize, long memoryBytes) {
+        try (RetractingRun run = new RetractingRun(new Contraction().with(new Effort(16, 100_000, 1_000)), OPTIONS)) {
+            spareMemory(run, memoryBytes);
+            LongStream.range(2, 40_000).forEach(account -> run.link(account, account < ringSize ? account / 2 : -1));
+            for (long account = ringSize - 1L; account > ringSize / 2; account -= ringSize / 7) {
+                run.retractPair(AccountId.of(account), AccountId.of(account / 2), null);
+                assertAppliedWithin(run, 4);
+            }
+        }
+    }
+
+    /** It is a long band, whose far end no search reaches before the flood has come near. */
     @Test
-    void aCutInAGiantWaitsForTheMemoryOfItsHeightsAndSaysSo() {
-        try (RetractingRun run = giantWithoutMemoryForHeights()) {
-            run.retractPair(AccountId.of(3_000), AccountId.of(1_500), null);
-            IntStream.range(0, 30).forEach(_ -> run.close(3));
+    void aCutThatNeedsManyHeightsWaitsForTheirMemoryAndSaysSo() {
+        try (RetractingRun run = new RetractingRun(new Contraction().with(new Effort(16, 2_000, 1_000)), OPTIONS)) {
+            spareMemory(run, 0);
+            Random random = new Random(1);
+            LongStream.range(0, 24_000).forEach(link -> run.link(link / 3, link / 3 + 1 + random.nextInt(200)));
+            Stream.of(run.links.getFirst(), run.links.getLast())
+                    .forEach(link -> run.retractPair(link.src(), link.dst(), null));
+            IntStream.range(0, 10).forEach(_ -> run.close(3));
 
             assertThat(run.hasPending()).isTrue();
             assertThat(run.close(1).supersteps()).isLessThan(12);
             assertThat(run.runner.open(run.window() - 1).total(Rebuild.LACKING_MEMORY))
-                    .isBetween(1L, 6_100L * HeightKeeper.MEMORY_PER_ACCOUNT);
+                    .isBetween(1L, 8_200L * HeightKeeper.MEMORY_PER_ACCOUNT);
             // A rebuild would need more.
-            spareMemory(run, 30_000);
+            spareMemory(run, 40_000);
             assertAppliedWithin(run, 3);
         }
-    }
-
-    @Test
-    void aCutInASmallerRingNeedsNone() {
-        try (RetractingRun run = giantWithoutMemoryForHeights()) {
-            LongStream.range(2, 100).forEach(account -> run.link(-account, -(account / 2)));
-            run.retractPair(AccountId.of(-60), AccountId.of(-30), null);
-            assertAppliedWithin(run, 6);
-        }
-    }
-
-    private static RetractingRun giantWithoutMemoryForHeights() {
-        RetractingRun run = new RetractingRun(new Contraction().with(new Effort(16, 100_000, 1_000)), OPTIONS);
-        spareMemory(run, 1_000);
-        LongStream.range(2, 6_000).forEach(account -> run.link(account, account / 2));
-        return run;
     }
 
     private static void spareMemory(RetractingRun run, long bytes) {

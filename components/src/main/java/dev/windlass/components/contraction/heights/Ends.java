@@ -243,6 +243,10 @@ final class Ends {
         return ends.size();
     }
 
+    int unsettled() {
+        return unsettled.size();
+    }
+
     int losses() {
         return losses.size();
     }

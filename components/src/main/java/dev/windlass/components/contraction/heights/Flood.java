@@ -53,7 +53,9 @@ final class Flood {
             "flood-turns", name -> Channel.byAddress(name, WIDTH).asTrailing());
 
     private static final int LEAST_LARGE_CLASS = 17;
-    private static final int FIRST_LIMIT = 9;
+
+    /** The entries that an account's first turn reads. */
+    static final int FIRST_LIMIT = 9;
 
     /** The room above an anchor, into which the paths near it are stored. */
     private static final long FIRST_LEVEL = 16 * Heights.GAP;
@@ -101,6 +103,11 @@ final class Flood {
                         phase,
                         queue,
                         phase.archive(HeightParts.FLOOD_QUEUES.get(queue)).size()));
+    }
+
+    /** Tells whether some bits of {@link #waiting} have that of the large rings. */
+    static boolean hasLargeRings(long waiting) {
+        return (waiting & 2) != 0;
     }
 
     /** Returns 1 or 2, which stands for the queue of a tree's turns. */

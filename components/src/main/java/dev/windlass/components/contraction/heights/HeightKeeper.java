@@ -64,9 +64,9 @@ public final class HeightKeeper {
     private static final long IS_FLOODING = 3;
 
     private static final long IS_SENDING = 4;
-    private static final long LACKS_ROWS = 8;
+    private static final long LACKS_MEMORY = 8;
     private static final long IS_WORKING_HARD = 16;
-    private static final long LACKS_MEMORY = 32;
+    private static final long IS_OUT_OF_ROOM = 32;
 
     /** Adding an empty row takes a fraction of the time of reading an entry. */
     private static final int ROWS_PER_ENTRY = 4;
@@ -75,14 +75,15 @@ public final class HeightKeeper {
      * A superstep gets a whole slice only with so many to spare, and otherwise its share. Slices make supersteps longer, and so leave fewer to
      * spare. That keeps them as small as the windows need.
      */
-    private static final int SPARE_FOR_WHOLE_SLICE = 32;
+    private static final int SPARE_FOR_WHOLE_SLICE = 16;
 
-    private static final int LEAST_SPARE_IF_WANTED = 4;
+    /** The same while a proof waits for the flood. */
+    private static final int SPARE_FOR_WANTED_SLICE = 8;
 
     /** A flood that a proof waits for reads so many entries in a pass, however little room there is. */
     private static final int LEAST_ENTRIES = 256;
 
-    /** A flood that takes so many turns in one partition and superstep is held up by its size, and not by a long thin ring. */
+    /** A flood that takes so many turns in one partition and superstep, or its whole slice, is held up by its size, and not by a long thin ring. */
     private static final int MANY_TURNS = 64;
 
     /** A changed row and its turn, in the pass's changes and in their two copies on the way to the journal. */
@@ -90,8 +91,17 @@ public final class HeightKeeper {
 
     private static final int DISK_BYTES_PER_WRITE = 64;
 
-    /** What the heights of one forest take for each account, from its first tree on. */
+    /** What the heights of one forest take for each account, once a large ring has a tree. */
     public static final int MEMORY_PER_ACCOUNT = 8;
+
+    /** Twice what a sparse row takes with its index, so that a pass leaves half of the spare memory to others. */
+    private static final int MEMORY_PER_SPARSE_ROW = 96;
+
+    /** So many need no spare memory, since a budget leaves more slack than that. */
+    private static final int FREE_SPARSE_ROWS = 512;
+
+    /** With more sparse rows than that, all accounts get a row. */
+    private static final int ACCOUNTS_PER_SPARSE_ROW = 64;
 
     /**
      * What a superstep allows a flood.
@@ -179,35 +189,46 @@ public final class HeightKeeper {
     /** Returns whether this partition has a flood to go on with. */
     public boolean send(ForestPhase step, Allowance allowance) {
         Heights heights = new Heights(step, context.partition());
-        long missingBytes = missingBytes(step, heights);
-        boolean lacksRows = missingBytes > 0;
-        boolean lacksMemory = missingBytes > step.headroom().memoryBytes();
         counts.add(Count.WRITES, lowered.size());
-        int entries = allowance.mayFlood ? entriesFor(step.headroom(), allowance.isWanted) : 0;
-        boolean floods = entries > 0;
-        if (allowance.mayFlood && !floods && !counts.is(Count.WRITES)) {
+        int allowed = allowance.mayFlood ? entriesFor(step.headroom(), allowance.isWanted) : 0;
+        long missingBytes = missingBytes(step, heights);
+        boolean wantsRows = missingBytes > 0 && wantsRows(step, heights);
+        boolean grows =
+                allowed > 0 && wantsRows && missingBytes <= step.headroom().memoryBytes();
+        int entries = allowed;
+        if (grows) {
+            heights.growTo(heights.size() + ROWS_PER_ENTRY * allowed);
+            counts.add(Count.WRITES, allowed);
+        } else if (missingBytes > 0) {
+            // Where those do not fit, a tree grows only until the searches meet it.
+            entries = wantsRows && !allowance.isWanted
+                    ? 0
+                    : Math.clamp(sparseRoom(step, heights) - counts.get(Count.WRITES), 0, allowed);
+        }
+        if (allowance.mayFlood && entries == 0 && !counts.is(Count.WRITES)) {
             counts.set(Count.LACKED_ROOM, true);
         }
-        boolean grows = floods && lacksRows && !lacksMemory && (allowance.isWanted || heights.size() > 0);
-        if (grows) {
-            heights.growTo(heights.size() + ROWS_PER_ENTRY * entries);
-            counts.add(Count.WRITES, entries);
-        }
+        boolean floods = entries > 0;
         int turns = 0;
         long queues = Flood.waiting(step) | (grows ? IS_FLOODING : 0);
-        if (floods && Flood.waiting(step) != 0) {
+        if (floods && !grows && Flood.waiting(step) != 0) {
             Flood flood = new Flood(step, context, heights, offers::add);
             turns = flood.advance(entries, allowance.joinedBefore);
             flood.store();
         }
+        boolean lacksMemory = queues != 0 && lackingMemory(step) > 0;
         boolean isSending = turns > 0 || !offers.isEmpty() || !news.isEmpty();
         step.contribute(
                 wires.state,
                 (isSending ? IS_SENDING : 0)
                         | queues
-                        | (lacksRows ? LACKS_ROWS : 0)
+                        | (queues != 0 && allowance.isWanted && !floods && !lacksMemory ? IS_OUT_OF_ROOM : 0)
                         | (lacksMemory ? LACKS_MEMORY : 0)
-                        | (grows || turns >= MANY_TURNS || (queues != 0 && !floods) ? IS_WORKING_HARD : 0));
+                        | (grows
+                                        || turns >= Math.clamp(entries / Flood.FIRST_LIMIT, 1, MANY_TURNS)
+                                        || (queues != 0 && !floods)
+                                ? IS_WORKING_HARD
+                                : 0));
         flush(offers, step.outbox(wires.offers));
         flush(news, step.outbox(wires.news));
         lowered.clear();
@@ -230,17 +251,22 @@ public final class HeightKeeper {
                 || phase.archive(HeightParts.UNSENT_NEWS).size() > 0;
     }
 
+    /** Tells whether a proof waits for a flood that has used up this pass's room in some partition. */
+    public boolean needsAnotherPass() {
+        return (stateOfAll & IS_OUT_OF_ROOM) != 0;
+    }
+
     /** Tells whether this pass has had no room for any of the flood. */
     public boolean lackedRoom() {
         return counts.is(Count.LACKED_ROOM);
     }
 
-    /** Returns the bytes that this partition lacks before any tree can be planted. */
+    /** Returns the bytes that this partition lacks for its rows, if it has none for sparse ones either. */
     long lackingMemory(Superstep step) {
-        return Math.max(
-                0,
-                missingBytes(step, new Heights(step, context.partition()))
-                        - step.headroom().memoryBytes());
+        Heights heights = new Heights(step, context.partition());
+        return sparseRoom(step, heights) > 0
+                ? 0
+                : Math.max(0, missingBytes(step, heights) - step.headroom().memoryBytes());
     }
 
     /** Tells whether it has heard from the other partitions in this pass. */
@@ -248,7 +274,7 @@ public final class HeightKeeper {
         return knowsOthers;
     }
 
-    /** Tells whether any partition lacks the memory for heights. */
+    /** Tells whether a flood stands still for lack of memory in any partition. */
     boolean lacksMemory() {
         return (stateOfAll & LACKS_MEMORY) != 0;
     }
@@ -295,7 +321,21 @@ public final class HeightKeeper {
         return (stateOfAll & IS_WORKING_HARD) != 0;
     }
 
-    /** A write adds all rows up to its own, which must not be millions at once. So rows are added beforehand, unless few are missing. */
+    private boolean wantsRows(LoopPhase phase, Heights heights) {
+        return heights.size() > 0
+                || (knowsOthers && Flood.hasLargeRings(stateOfAll))
+                || Flood.hasLargeRings(Flood.waiting(phase))
+                || heights.sparseRows()
+                        > Math.max(
+                                FREE_SPARSE_ROWS, phase.table(Forest.ACCOUNTS).size() / ACCOUNTS_PER_SPARSE_ROW);
+    }
+
+    /** Returns how many sparse rows a pass may add. */
+    private static long sparseRoom(Superstep step, Heights heights) {
+        return Math.max(FREE_SPARSE_ROWS - heights.sparseRows(), step.headroom().memoryBytes() / MEMORY_PER_SPARSE_ROW);
+    }
+
+    /** Returns what the rows of all further accounts would take, or 0 if they are so few that a write may simply add those up to its own. */
     private long missingBytes(LoopPhase phase, Heights heights) {
         long missing = phase.table(Forest.ACCOUNTS).size() - (long) heights.size();
         return missing > (long) ROWS_PER_ENTRY * sliceEntries ? missing * MEMORY_PER_ACCOUNT : 0;
@@ -303,11 +343,8 @@ public final class HeightKeeper {
 
     private int entriesFor(Headroom room, boolean isWanted) {
         long writes = Math.min(room.heapBytes() / HEAP_BYTES_PER_WRITE, room.diskBytes() / DISK_BYTES_PER_WRITE);
-        long byTime = Math.ceilDiv(
-                (long) sliceEntries
-                        * Math.clamp(
-                                room.spareSupersteps(), isWanted ? LEAST_SPARE_IF_WANTED : 1, SPARE_FOR_WHOLE_SLICE),
-                SPARE_FOR_WHOLE_SLICE);
+        int whole = isWanted ? SPARE_FOR_WANTED_SLICE : SPARE_FOR_WHOLE_SLICE;
+        long byTime = Math.ceilDiv((long) sliceEntries * Math.clamp(room.spareSupersteps(), 1, whole), whole);
         return Math.clamp(Math.max(writes, isWanted ? LEAST_ENTRIES : 0) - counts.get(Count.WRITES), 0, (int) byTime);
     }
 
@@ -319,9 +356,7 @@ public final class HeightKeeper {
                 TableView nodes = ForestPhase.nodes(step);
                 int root = Keys.addressIndex(batch.get(row, 0));
                 long anchor = batch.get(row, 3);
-                if ((stateOfAll & LACKS_ROWS) == 0
-                        && Forest.isRoot(nodes, root)
-                        && plantings.treesOf(root).current() == tree) {
+                if (Forest.isRoot(nodes, root) && plantings.treesOf(root).current() == tree) {
                     long planted =
                             plantings.plant(batch.get(row, 0), Forest.size(nodes, root), anchor, batch.get(row, 4));
                     offer(anchor, planted, 0, anchor);
@@ -343,8 +378,10 @@ public final class HeightKeeper {
         Rows local = new Rows(TIME + 1);
         Flood flood = new Flood(phase, context, heights, local::add);
         flood.receive();
+        boolean addsRows = missingBytes(phase, heights) == 0;
         Consumer<Rows> take = batch -> {
             for (int row = 0; row < batch.size(); row++) {
+                heights.growTo(addsRows ? Keys.addressIndex(batch.get(row, 0)) + 1 : 0);
                 if (binding.admits(Keys.addressIndex(batch.get(row, 0)), batch.get(row, TIME))) {
                     takeOffer(heights, flood, batch, row);
                 }

@@ -1,5 +1,6 @@
 package dev.windlass.components.contraction.heights;
 
+import dev.windlass.api.KeyedRows;
 import dev.windlass.api.Keys;
 import dev.windlass.api.LoopPhase;
 import dev.windlass.api.Table;
@@ -35,6 +36,7 @@ public final class Heights {
 
     private final int partition;
     private final Table rows;
+    private final Table sparse;
     private final Table codes;
     private long lastTree = Tree.NONE;
     private long lastCode;
@@ -42,6 +44,7 @@ public final class Heights {
     Heights(LoopPhase phase, int partition) {
         this.partition = partition;
         rows = phase.table(HeightParts.ROWS);
+        sparse = phase.table(HeightParts.SPARSE_ROWS);
         codes = phase.table(HeightParts.CODES);
     }
 
@@ -62,17 +65,17 @@ public final class Heights {
     }
 
     long treeOf(int slot) {
-        long stored = slot < rows.size() ? rows.get(slot, TREE) : Tree.NONE;
+        long stored = get(slot, TREE);
         return isCode(stored) ? codes.get((int) stored, TREE) : stored;
     }
 
     /** Like {@link #downOf}, it means nothing for an account without a tree. */
     long levelOf(int slot) {
-        return slot < rows.size() ? rows.get(slot, PLACE) >>> HeightParts.ADDRESS_BITS : 0;
+        return get(slot, PLACE) >>> HeightParts.ADDRESS_BITS;
     }
 
     long downOf(int slot) {
-        return HeightParts.lengthen(rows.get(slot, PLACE));
+        return HeightParts.lengthen(get(slot, PLACE));
     }
 
     long heightIn(Trees trees, int slot) {
@@ -92,31 +95,57 @@ public final class Heights {
         if (before > tree || (before == tree && levelOf(slot) < level)) {
             return false;
         }
-        growTo(slot + 1);
-        long stored = rows.get(slot, TREE);
+        long stored = get(slot, TREE);
         if (before != tree) {
             count(stored, -1);
             stored = codeOf(tree);
             count(stored, 1);
         }
-        rows.setPair(slot, TREE, stored, level << HeightParts.ADDRESS_BITS | HeightParts.shorten(down));
+        set(slot, stored, level << HeightParts.ADDRESS_BITS | HeightParts.shorten(down));
         return true;
     }
 
     void clear(int slot) {
-        if (slot < rows.size() && rows.get(slot, TREE) != Tree.NONE) {
-            count(rows.get(slot, TREE), -1);
-            rows.setPair(slot, TREE, Tree.NONE, 0);
+        if (get(slot, TREE) != Tree.NONE) {
+            count(get(slot, TREE), -1);
+            set(slot, Tree.NONE, 0);
         }
     }
 
+    /** Counts the slots that have a row, whether or not they have a height. */
     int size() {
         return rows.size();
     }
 
+    int sparseRows() {
+        return sparse.size();
+    }
+
+    /** A sparse row is not read again once its slot has a row. */
     void growTo(int size) {
-        while (rows.size() < size) {
-            rows.insert(rows.size());
+        for (int slot = rows.size(); slot < size; slot++) {
+            long tree = get(slot, TREE);
+            long place = tree == Tree.NONE ? 0 : get(slot, PLACE);
+            rows.insert(slot);
+            if (tree != Tree.NONE) {
+                set(slot, tree, place);
+            }
+        }
+    }
+
+    private long get(int slot, int field) {
+        if (slot < rows.size()) {
+            return rows.get(slot, field);
+        }
+        int row = sparse.size() == 0 ? KeyedRows.ABSENT : sparse.find(slot);
+        return row == KeyedRows.ABSENT ? 0 : sparse.get(row, field);
+    }
+
+    private void set(int slot, long tree, long place) {
+        if (slot < rows.size()) {
+            rows.setPair(slot, TREE, tree, place);
+        } else {
+            sparse.setPair(sparse.insert(slot), TREE, tree, place);
         }
     }
 

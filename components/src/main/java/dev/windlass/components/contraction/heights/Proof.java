@@ -43,6 +43,7 @@ public final class Proof {
     private static final long IS_SEARCHING = 1;
     private static final long HAS_PARKED = 2;
     private static final long IS_HELD_BACK = 4;
+    private static final long AWAITS_MEMORY = 8;
 
     /** All that it sends and contributes. */
     public static final List<Declaration> DECLARATIONS = List.of(
@@ -61,11 +62,18 @@ public final class Proof {
     /** Parked ends are tried again after so many supersteps without any search. That is time for a new tree to be heard of. */
     private static final int PAUSE = 2;
 
-    private static final int PAUSE_FOR_FLOOD = 16;
+    /** During a flood they wait one superstep for each of them, within these bounds. Many searches would cost more than the flood, and delay it. */
+    private static final int LEAST_PAUSE_FOR_FLOOD = 16;
+
+    private static final int MOST_PAUSE_FOR_FLOOD = 128;
+
+    /** By then an end has searched as far as it will, and a flood that cannot grow is of no further help. */
+    private static final int TRIES_WITHOUT_MEMORY = 8;
 
     private enum Term {
         QUIET_SUPERSTEPS,
-        IS_WAITING
+        IS_WAITING,
+        AWAITS_MEMORY
     }
 
     private final int partition;
@@ -224,7 +232,7 @@ public final class Proof {
 
     /** Returns the bytes that this partition lacks for heights, while an end waits for those. */
     public long lackingMemory(Superstep step) {
-        return isWaiting() ? keeper.lackingMemory(step) : 0;
+        return terms.is(Term.AWAITS_MEMORY) ? keeper.lackingMemory(step) : 0;
     }
 
     /** Tells whether this partition has found that the proof cannot be had within its {@link Reach}. */
@@ -264,9 +272,16 @@ public final class Proof {
     private void advance(Superstep step) {
         long stateOfAll = step.aggregated(STATE);
         terms.set(Term.IS_WAITING, (stateOfAll & HAS_PARKED) != 0);
-        terms.set(Term.QUIET_SUPERSTEPS, stateOfAll == HAS_PARKED ? terms.get(Term.QUIET_SUPERSTEPS) + 1 : 0);
+        terms.set(
+                Term.AWAITS_MEMORY, isWaiting() && (terms.is(Term.AWAITS_MEMORY) || (stateOfAll & AWAITS_MEMORY) != 0));
+        terms.set(
+                Term.QUIET_SUPERSTEPS,
+                (stateOfAll & ~AWAITS_MEMORY) == HAS_PARKED ? terms.get(Term.QUIET_SUPERSTEPS) + 1 : 0);
         boolean retries = keeper.knowsOthers()
-                && terms.get(Term.QUIET_SUPERSTEPS) >= (keeper.isFlooding() ? PAUSE_FOR_FLOOD : PAUSE);
+                && terms.get(Term.QUIET_SUPERSTEPS)
+                        >= (keeper.isFlooding()
+                                ? Math.clamp(ends.unsettled(), LEAST_PAUSE_FOR_FLOOD, MOST_PAUSE_FOR_FLOOD)
+                                : PAUSE);
         Heights heights = new Heights(step, partition);
         long[] state = {0};
         ends.settle(end -> {
@@ -292,7 +307,10 @@ public final class Proof {
         if (state == Ends.State.LEAVING || ends.isFirm(heights, ends.treesOf(heights, end), ends.slotOf(end))) {
             return rings.isFresh(ends.ringOf(end)) ? 0 : IS_SEARCHING;
         }
-        if (state == Ends.State.PARKED && (!retries || searches.awaitsMemory(heights, end))) {
+        if (state == Ends.State.PARKED && keeper.lacksMemory() && ends.timesParked(end) >= TRIES_WITHOUT_MEMORY) {
+            return HAS_PARKED | AWAITS_MEMORY;
+        }
+        if (state == Ends.State.PARKED && !retries) {
             return HAS_PARKED;
         }
         if (state == Ends.State.PARKED) {

@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
  * <ul>
  *   <li>It reaches an account that is lower than its start, with room for the way between. That way is stored, which makes the start firm.
  *   <li>It runs out of links. All that it has reached is cut off, and is told to leave.
- *   <li>It has seen too much. Its start is then probably on the ring's larger side, and becomes the anchor of a new tree.
+ *   <li>It has seen too much. Its start is then probably on the ring's larger side, which gets the anchor of a new tree.
  *   <li>It is parked, since another search or a flood is doing its work.
  * </ul>
  *
@@ -35,6 +35,12 @@ final class Searches {
 
     /** For how many supersteps it has run without being held back. */
     private static final int AGE = 6;
+
+    /** The furthest account that it has reached: how far that is, its address and its tree. */
+    private static final int DEPTH = 7;
+
+    private static final int FURTHEST = 8;
+    private static final int TREE_OF_FURTHEST = 9;
 
     /** A search has so many probes under way, or a quarter as many as it has seen accounts. */
     private static final int LEAST_WIDTH = 32;
@@ -100,7 +106,7 @@ final class Searches {
         this.rings = rings;
         this.ends = ends;
         visits = new Visits(context);
-        searches = context.rows("searches", AGE + 1);
+        searches = context.rows("searches", TREE_OF_FURTHEST + 1);
         counts = new Variables<>(context, "search-counts");
     }
 
@@ -154,13 +160,6 @@ final class Searches {
         return counts.is(Count.IS_HELD_BACK);
     }
 
-    /** Tells whether a further search from an end would be in vain, since its ring needs a tree that there is no memory for. */
-    boolean awaitsMemory(Heights heights, int end) {
-        return keeper.lacksMemory()
-                && treesFor(heights, end).current() == Tree.NONE
-                && rings.sizeOf(ends.ringOf(end)) > reach.firstVisits();
-    }
-
     long greatestAge() {
         return counts.get(Count.GREATEST_AGE);
     }
@@ -199,6 +198,11 @@ final class Searches {
         long tree = reports.get(row, Probes.TREE);
         long level = reports.get(row, Probes.LEVEL);
         visits.reach(search, account, from, distance);
+        if (distance >= searches.get(search, DEPTH)) {
+            searches.set(search, DEPTH, distance);
+            searches.set(search, FURTHEST, account);
+            searches.set(search, TREE_OF_FURTHEST, tree);
+        }
         if (account != startOf(search)
                 && Probes.isLowEnough(treesOf(search), ceilingOf(heights, search), tree, level, distance)) {
             storeWay(heights, search, account, tree, level);
@@ -267,11 +271,10 @@ final class Searches {
         boolean isRanked = ceilingOf(heights, search) != Trees.UNRANKED;
         long growth = 1L << Math.min(Integer.SIZE, 2 * ends.timesParked(end));
         long yieldsFrom = growth * (isRanked ? VISITS_BEFORE_YIELDING_IF_RANKED : VISITS_BEFORE_YIELDING);
-        long waitsFrom = Math.min(reach.firstVisits(), growth * VISITS_BEFORE_WAITING);
+        long waitsFrom = Math.min(
+                keeper.lacksMemory() ? reach.mostVisits() : reach.firstVisits(), growth * VISITS_BEFORE_WAITING);
         int ring = ends.ringOf(end);
-        // Without the memory for a tree, a larger ring leaves as a whole too.
-        long leastForTree = Math.max(reach.smallRing(), keeper.lacksMemory() ? reach.firstVisits() + 1 : 0);
-        boolean isMostOfRing = rings.sizeOf(ring) >= leastForTree && seen > rings.sizeOf(ring) / 2;
+        boolean isMostOfRing = rings.sizeOf(ring) >= reach.smallRing() && seen > rings.sizeOf(ring) / 2;
         boolean hasNoTree = rings.isKnown(ring) && treesOf(search).current() == Tree.NONE;
         boolean isPreviousAnchor = heights.isAnchorOf(treesOf(search).previous(), ends.slotOf(end));
         long current = treesOf(search).current();
@@ -287,7 +290,8 @@ final class Searches {
         } else if (isPreviousAnchor && seen > reach.mostVisits()) {
             counts.set(Count.IS_STUCK, true);
             stop(search, Ends.State.PARKED);
-        } else if (awaitsFlood && (isMostOfRing || seen > (isRanked ? reach.mostVisits() : waitsFrom))) {
+        } else if (awaitsFlood
+                && ((isMostOfRing && !keeper.lacksMemory()) || seen > (isRanked ? reach.mostVisits() : waitsFrom))) {
             stop(search, Ends.State.PARKED);
         } else if (hasNoTree
                 && !isOldest
@@ -296,20 +300,23 @@ final class Searches {
                 && rings.sizeOf(ring) > reach.firstVisits()) {
             // The oldest search of each partition goes on, to choose the anchor.
             stop(search, Ends.State.PARKED);
-        } else if (isMostOfRing || seen > (hasNoTree ? reach.firstVisits() : reach.mostVisits())) {
+        } else if ((isMostOfRing && !awaitsFlood) || seen > (hasNoTree ? reach.firstVisits() : reach.mostVisits())) {
             plant(heights, search);
         }
         return isRunning(search);
     }
 
+    /** Searches beside a hub see much soonest. An anchor at their start would leave with that hub, and the whole ring need another flood. */
     private void plant(Heights heights, int search) {
         int end = endOf(search);
+        long current = treesOf(search).current();
+        boolean goesFar = current == Tree.NONE && searches.get(search, DEPTH) > 0;
         if (rings.isKnown(ends.ringOf(end))) {
             keeper.plant(
                     rings.rootOf(ends.ringOf(end)),
-                    treesOf(search).current(),
-                    startOf(search),
-                    heights.treeOf(ends.slotOf(end)));
+                    current,
+                    goesFar ? searches.get(search, FURTHEST) : startOf(search),
+                    goesFar ? searches.get(search, TREE_OF_FURTHEST) : heights.treeOf(ends.slotOf(end)));
         }
         stop(search, Ends.State.PARKED);
     }

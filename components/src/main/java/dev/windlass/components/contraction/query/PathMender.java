@@ -6,7 +6,6 @@ import dev.windlass.api.PublishedWindow;
 import dev.windlass.api.Query;
 import dev.windlass.api.Routing;
 import dev.windlass.api.Rows;
-import dev.windlass.api.TableView;
 import dev.windlass.components.contraction.near.Follow;
 import dev.windlass.components.contraction.near.ShortestPath;
 import dev.windlass.components.contraction.query.Hook.StoredLink;
@@ -211,11 +210,11 @@ final class PathMender implements AutoCloseable {
     }
 
     private static Rows downs(Rows request, PartitionView state) {
-        TableView heights = state.table(HeightParts.ROWS);
+
         Rows answer = new Rows(2);
         for (int row = 0; row < request.size(); row++) {
             long account = request.get(row, 0);
-            HeightParts.downOf(heights, Keys.addressIndex(account)).stream()
+            HeightParts.downOf(state, Keys.addressIndex(account)).stream()
                     .filter(down -> down != account)
                     .forEach(down -> answer.add(down, account));
         }

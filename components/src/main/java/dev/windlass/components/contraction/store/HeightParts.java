@@ -1,7 +1,9 @@
 package dev.windlass.components.contraction.store;
 
 import dev.windlass.api.ArchiveSpec;
+import dev.windlass.api.KeyedRows;
 import dev.windlass.api.Keys;
+import dev.windlass.api.PartitionView;
 import dev.windlass.api.TableSpec;
 import dev.windlass.api.TableView;
 import java.util.List;
@@ -23,6 +25,9 @@ public final class HeightParts {
             .packedBy(HeightPacking::new)
             .numbered();
 
+    /** The same for the slots beyond those, as far as they have a height. So a few small trees, or a cluster that is short of memory, need no row for every account. */
+    public static final TableSpec SPARSE_ROWS = new TableSpec("sparse-heights", 3).startingEmpty();
+
     /** By code: its tree, and how many rows have it. A code is free again once none has. Code 0 is not used. */
     public static final TableSpec CODES = new TableSpec("tree-codes", 3).startingEmpty();
 
@@ -39,15 +44,18 @@ public final class HeightParts {
     /** The news for roots that the finish of a pass could not send or act on. The next pass sends it. */
     public static final ArchiveSpec UNSENT_NEWS = new ArchiveSpec("unsent-tree-news", 5);
 
-    static final List<TableSpec> TABLES = List.of(ROWS, CODES, PLANTINGS, FLOOD_TAKEN);
+    static final List<TableSpec> TABLES = List.of(ROWS, SPARSE_ROWS, CODES, PLANTINGS, FLOOD_TAKEN);
     static final List<ArchiveSpec> ARCHIVES = List.of(FLOOD_QUEUES.getFirst(), FLOOD_QUEUES.getLast(), UNSENT_NEWS);
 
     private HeightParts() {}
 
     /** Returns the account that is down from one, if it has a row. That row's tree may count no more. */
-    public static OptionalLong downOf(TableView rows, int slot) {
-        return slot < rows.size() && rows.get(slot, TREE) != 0
-                ? OptionalLong.of(lengthen(rows.get(slot, PLACE)))
+    public static OptionalLong downOf(PartitionView state, int slot) {
+        TableView dense = state.table(ROWS);
+        TableView rows = slot < dense.size() ? dense : state.table(SPARSE_ROWS);
+        int row = slot < dense.size() ? slot : rows.find(slot);
+        return row != KeyedRows.ABSENT && rows.get(row, TREE) != 0
+                ? OptionalLong.of(lengthen(rows.get(row, PLACE)))
                 : OptionalLong.empty();
     }
 

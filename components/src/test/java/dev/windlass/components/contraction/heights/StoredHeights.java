@@ -3,6 +3,7 @@ package dev.windlass.components.contraction.heights;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.api.Job;
+import dev.windlass.api.KeyedRows;
 import dev.windlass.api.Keys;
 import dev.windlass.api.PartitionView;
 import dev.windlass.api.PublishedWindow;
@@ -83,16 +84,21 @@ public final class StoredHeights {
     }
 
     private static Rows rows(Rows request, PartitionView state) {
-        TableView stored = state.table(HeightParts.ROWS);
+        TableView dense = state.table(HeightParts.ROWS);
         TableView codes = state.table(HeightParts.CODES);
         Rows answer = new Rows(5);
-        for (int slot = 0; slot < stored.size(); slot++) {
+        for (int slot = 0; slot < state.table(Forest.ACCOUNTS).size(); slot++) {
+            TableView stored = slot < dense.size() ? dense : state.table(HeightParts.SPARSE_ROWS);
+            int at = slot < dense.size() ? slot : stored.find(slot);
+            if (at == KeyedRows.ABSENT) {
+                continue;
+            }
             int row = AccountLayout.addKey(state.table(Forest.ACCOUNTS), slot, answer);
-            long tree = stored.get(slot, 1);
+            long tree = stored.get(at, 1);
             answer.set(row, 1, Keys.address(state.partition(), slot));
             answer.set(row, 2, tree != Tree.NONE && tree < codes.size() ? codes.get((int) tree, 1) : tree);
-            answer.set(row, 3, stored.get(slot, 2) >>> HeightParts.ADDRESS_BITS);
-            answer.set(row, 4, HeightParts.lengthen(stored.get(slot, 2)));
+            answer.set(row, 3, stored.get(at, 2) >>> HeightParts.ADDRESS_BITS);
+            answer.set(row, 4, HeightParts.lengthen(stored.get(at, 2)));
         }
         return answer;
     }
