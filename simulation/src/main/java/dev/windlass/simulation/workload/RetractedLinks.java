@@ -61,6 +61,7 @@ public final class RetractedLinks implements Workload {
     private final Set<Long> beforeMoves = new HashSet<>();
     private Effort effort = Effort.DEFAULT;
     private BindingModel.Rules rules = BindingModel.Rules.NONE;
+    private boolean readsPaths;
     private long serials = 1_000;
 
     /** For {@code remainderEdges} see {@link JoiningLinks}. */
@@ -73,6 +74,12 @@ public final class RetractedLinks implements Workload {
     /** With little effort, small graphs need rebuilds too. */
     public RetractedLinks with(Effort lower) {
         effort = lower;
+        return this;
+    }
+
+    /** Has each read also follow some paths and a history. */
+    public RetractedLinks withPaths() {
+        readsPaths = true;
         return this;
     }
 
@@ -153,6 +160,9 @@ public final class RetractedLinks implements Workload {
         }
         if (window.total(Finish.BEFORE_INPUT) < Long.MAX_VALUE) {
             beforeMoves.add(window.window());
+        }
+        if (readsPaths) {
+            facts.addAll(CitedLinks.read(window, listed()));
         }
         RetractionReader reader = new RetractionReader(window);
         for (List<Retraction> page = reader.through(Long.MAX_VALUE, 40);
@@ -349,7 +359,12 @@ public final class RetractedLinks implements Workload {
             components.apply(reached, joined);
             Model ownLinks = OwnLinks.modelOf(listed());
             ownLinks.apply(reached, left);
-            return Stream.of(components.facts(), ownLinks.facts(), binding.facts(listed()), factsOfRequests())
+            return Stream.of(
+                            components.facts(),
+                            ownLinks.facts(),
+                            binding.facts(listed()),
+                            factsOfRequests(),
+                            readsPaths ? CitedLinks.facts(joined) : List.<String>of())
                     .flatMap(List::stream)
                     .toList();
         }

@@ -59,6 +59,21 @@ class RetractedRunTest {
         assertThat(applied).isGreaterThan(5 * SEEDS);
     }
 
+    @Test
+    void pathsAndHistoriesCiteOnlyLinksThatAreLeftAndBind() {
+        int applied = LongStream.rangeClosed(2_001, 2_000 + SEEDS / 3)
+                .parallel()
+                .mapToInt(seed -> {
+                    var workload =
+                            (seed % 3 == 0 ? RetractedLinks.withBindingRules(seed) : workloadOf(seed)).withPaths();
+                    var _ = new RandomRun(new World(seed)).run(workload);
+                    return workload.applied();
+                })
+                .sum();
+
+        assertThat(applied).isGreaterThan(SEEDS);
+    }
+
     private static RetractedLinks workloadOf(long seed) {
         return new RetractedLinks(seed % 2 == 0 ? 30 : 200, seed % 3 == 0 ? 16_384 : 2, Map.of());
     }
