@@ -35,9 +35,10 @@ final class InputShelf {
         return place;
     }
 
+    /** Frees all places. A scan that is under way may still ask for their rows. */
     void close() {
-        current.shelf.close();
-        draining.shelf.close();
+        current.clear();
+        draining.clear();
     }
 
     private void drain(long bytes) {
@@ -60,6 +61,13 @@ final class InputShelf {
 
         Board(Scratch scratch) {
             this.shelf = new Shelf(scratch);
+        }
+
+        void clear() {
+            places.clear();
+            shelf.close();
+            usedBytes = 0;
+            freedBytes = 0;
         }
     }
 
@@ -92,8 +100,7 @@ final class InputShelf {
             board.usedBytes -= ticket.bytes();
             board.freedBytes += ticket.bytes();
             if (board.places.isEmpty()) {
-                board.shelf.close();
-                board.freedBytes = 0;
+                board.clear();
             }
         }
 
