@@ -391,6 +391,12 @@ class BudgetTest {
                 writeWindow();
             }
             s.world.sleep(SETTLE_MILLIS);
+            // At rest it falls by about a tenth, which can still end below the mark.
+            while (status().reserves().rooms().getFirst().share() < 0.75) {
+                requireTimeLeft();
+                writeWindow();
+                s.world.sleep(SETTLE_MILLIS);
+            }
             double before = status().reserves().rooms().getFirst().share();
 
             s.cluster.crash((status().coordinator() + (isCoordinator ? 0 : 1)) % s.nodes);
