@@ -100,11 +100,9 @@ final class Outward {
         if (goesOn()) {
             busy.set(account, visit.isBusy);
             linksRead += visit.linksRead();
-            for (Visit.Neighbour neighbour : visit.neighbours) {
-                reached.offer(account, neighbour);
-            }
+            reached.offerAll(account, visit.neighbours);
             // One more than there is room for shows that the search is not complete.
-            if (reached.candidates() > 2 * bounds.limit()) {
+            if (reached.candidates() > 2 * (room() + 1)) {
                 reached.keepLeastCandidates(room() + 1);
             }
         }

@@ -27,6 +27,10 @@ final class Reached {
 
     private final Table accounts = new Table();
     private Table candidates = new Table();
+
+    /** No candidate with a greater address can be among the least that are kept. */
+    private long greatestUseful = Long.MAX_VALUE;
+
     private int frontier;
     private int distance;
 
@@ -113,7 +117,13 @@ final class Reached {
         return candidates.rows.get(candidate, TIME);
     }
 
-    /** Takes a link of one of the frontier's accounts. */
+    /** Takes the links of one of the frontier's accounts, which are in the order of their addresses. */
+    void offerAll(int parent, List<Neighbour> links) {
+        for (int i = 0; i < links.size() && links.get(i).address() <= greatestUseful; i++) {
+            offer(parent, links.get(i));
+        }
+    }
+
     void offer(int parent, Neighbour link) {
         if (find(link.address()) != KeyedRows.ABSENT) {
             return;
@@ -135,6 +145,9 @@ final class Reached {
     void keepLeastCandidates(int count) {
         Table kept = new Table();
         kept.addLeast(candidates, count);
+        if (count > 0 && kept.rows.size() == count) {
+            greatestUseful = kept.rows.get(count - 1, 0);
+        }
         candidates = kept;
     }
 
@@ -148,6 +161,7 @@ final class Reached {
     void advance(int most) {
         frontier = size();
         distance++;
+        greatestUseful = Long.MAX_VALUE;
         accounts.addLeast(candidates, most);
         candidates = new Table();
     }

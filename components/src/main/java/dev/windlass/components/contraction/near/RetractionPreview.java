@@ -82,19 +82,7 @@ public final class RetractionPreview {
     }
 
     private Outcome run(List<AccountId> accounts, List<Pair> namedPairs) {
-        Map<AccountId, Long> addresses = locate(Stream.concat(
-                        accounts.stream(), namedPairs.stream().flatMap(pair -> Stream.of(pair.src, pair.dst)))
-                .distinct()
-                .toList());
-        accounts.stream().map(addresses::get).filter(Objects::nonNull).forEach(named::insert);
-        for (Pair pair : namedPairs) {
-            Long src = addresses.get(pair.src);
-            Long dst = addresses.get(pair.dst);
-            if (src != null && dst != null) {
-                pairs.add(Distinct.of(src, dst, pair.kind));
-            }
-        }
-        heap.add((long) BYTES_PER_LINK * pairs.size());
+        findAddresses(accounts, namedPairs);
         search.removeAccounts(IntStream.range(0, named.size())
                 .mapToLong(row -> named.get(row, 0))
                 .toArray());
@@ -112,9 +100,26 @@ public final class RetractionPreview {
                 search.accountsLeft() - pieces.stream().mapToLong(Piece::size).sum());
     }
 
+    private void findAddresses(List<AccountId> accounts, List<Pair> namedPairs) {
+        List<AccountId> ids = Stream.concat(
+                        accounts.stream(), namedPairs.stream().flatMap(pair -> Stream.of(pair.src, pair.dst)))
+                .distinct()
+                .toList();
+        heap.add((long) BYTES_PER_LINK * ids.size());
+        Map<AccountId, Long> addresses = locate(ids);
+        accounts.stream().map(addresses::get).filter(Objects::nonNull).forEach(named::insert);
+        for (Pair pair : namedPairs) {
+            Long src = addresses.get(pair.src);
+            Long dst = addresses.get(pair.dst);
+            if (src != null && dst != null) {
+                pairs.add(Distinct.of(src, dst, pair.kind));
+            }
+        }
+        heap.add((long) BYTES_PER_LINK * (named.size() + pairs.size() - ids.size()));
+    }
+
     /** Leaves out the ids that are unseen. */
     private Map<AccountId, Long> locate(List<AccountId> ids) {
-        heap.add((long) BYTES_PER_LINK * ids.size());
         Map<AccountId, Long> addresses = new HashMap<>();
         for (int from = 0; from < ids.size(); from += SLICE) {
             List<Visit> visits = IntStream.range(from, Math.min(ids.size(), from + SLICE))
