@@ -2,7 +2,8 @@ package dev.windlass.engine.sets;
 
 import dev.windlass.api.Keys;
 import java.util.List;
-import java.util.stream.LongStream;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 
 /**
  * Tells of nearly all keys that a {@link Run} lacks them, as a Bloom filter with one word for each key. The young runs are many, and each
@@ -11,7 +12,7 @@ import java.util.stream.LongStream;
  * <p>A filter is never stored. A run gets one once such reads have cost as much as making it does, so a store that nobody reads has none.
  */
 final class KeyFilter {
-    /** What the filters of one store may take. The youngest runs get them first. */
+    /** A store makes no further filter once its younger runs' take so much. */
     private static final long MAX_STORE_BYTES = 1 << 20;
 
     /** Reading such a run whole takes a few milliseconds. Larger ones are few. */
@@ -22,12 +23,8 @@ final class KeyFilter {
 
     private final long[] words;
 
-    private KeyFilter(long[] keys) {
-        words = new long[1 + keys.length / KEYS_PER_WORD];
-        for (long key : keys) {
-            long hash = Keys.mix(key);
-            words[wordOf(hash)] |= bitsOf(hash);
-        }
+    private KeyFilter(int keys) {
+        words = new long[1 + keys / KEYS_PER_WORD];
     }
 
     /** Makes the filters that have become worth it, and drops the oldest runs' if they take too much. Any thread may call this. */
@@ -38,7 +35,7 @@ final class KeyFilter {
             if (filter == null
                     && bytes < MAX_STORE_BYTES
                     && run.blocks() <= MAX_BLOCKS
-                    && run.keyReads > run.blocks()) {
+                    && run.keyReads > 2 * run.blocks()) {
                 run.keyReads = 0;
                 filter = of(store, run);
                 run.filter = filter;
@@ -60,14 +57,22 @@ final class KeyFilter {
         return (long) words.length * Long.BYTES;
     }
 
+    /** It reads the run twice, since a list of the keys would take heap that no account has. */
     private static KeyFilter of(RunStore store, Run run) {
-        LongStream.Builder keys = LongStream.builder();
         try (RunStore.Reader reader = store.new Reader(run)) {
-            for (int block = 0; block < run.blocks(); block++) {
-                new KeysOfBlock(reader.read(block, block + 1), new Texts()).forEachKey(keys);
-            }
+            IntFunction<KeysOfBlock> blocks = block -> new KeysOfBlock(reader.read(block, block + 1), new Texts());
+            KeyFilter filter = new KeyFilter(IntStream.range(0, run.blocks())
+                    .map(block -> blocks.apply(block).keys())
+                    .sum());
+            IntStream.range(0, run.blocks())
+                    .forEach(block -> blocks.apply(block).forEachKey(filter::add));
+            return filter;
         }
-        return new KeyFilter(keys.build().toArray());
+    }
+
+    private void add(long key) {
+        long hash = Keys.mix(key);
+        words[wordOf(hash)] |= bitsOf(hash);
     }
 
     private int wordOf(long hash) {

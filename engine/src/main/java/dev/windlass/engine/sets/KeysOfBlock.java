@@ -40,6 +40,10 @@ final class KeysOfBlock {
         stepCount = hasStep.countOnes(count);
     }
 
+    int keys() {
+        return 1 + stepCount;
+    }
+
     /** Hands over all keys, and leaves none to be unpacked. */
     void forEachKey(LongConsumer consumer) {
         consumer.accept(key);
