@@ -10,7 +10,7 @@ import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ParseResult;
 
 /**
- * Refuses an unknown option that the parser has taken for a value, as it takes --dry-run behind a list of ids. The parser's own setting for this
+ * Refuses an unknown option that the parser has taken for a value, as it takes a misspelt --dry-run behind a list of ids. The parser's own setting for this
  * also refuses {@code --add=-x}, which would leave such an id no way in.
  */
 final class UnknownOptions {

@@ -10,10 +10,11 @@ import picocli.CommandLine.ParseResult;
 class UnknownOptionsTest {
     @ParameterizedTest
     @CsvSource({
-        "retract --account a, --dry-run",
+        "retract --account a, --preview",
         "retract --account a, -n",
         "retract --account a, --before=5",
         "retract --account a, \u2014deny",
+        "retract --link a, --preview",
         "retract --link a, --dry-run",
         "retract --seen-to 5 --reason, --dry-run",
         "tag t --add a, --delete",
