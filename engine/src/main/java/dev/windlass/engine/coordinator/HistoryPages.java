@@ -20,6 +20,7 @@ final class HistoryPages {
     private final Metadata metadata;
     private final int pageCommits;
     private final LinkedHashMap<Long, List<Commit>> cache = new LinkedHashMap<>(16, 0.75f, true);
+    private long cachedTotals;
 
     HistoryPages(Fibers fibers, Metadata metadata, int pageCommits) {
         this.pageCommits = pageCommits;
@@ -39,7 +40,7 @@ final class HistoryPages {
         long firstPage = stored.firstPage();
         while (firstPage < stored.nextPage() && lastWindowIn(firstPage) < stored.firstKept()) {
             fibers.await(metadata.delete(key(firstPage)));
-            cache.remove(firstPage++);
+            forget(firstPage++);
         }
         long nextPage = stored.nextPage();
         List<Commit> recent = stored.recent();
@@ -97,7 +98,7 @@ final class HistoryPages {
 
     /** Returns the commits that the page has now. A coordinator of another release may have ended it elsewhere. */
     private List<Commit> store(long number, List<Commit> commits) {
-        cache.remove(number);
+        forget(number);
         if (fibers.await(metadata.compareAndSet(key(number), Metadata.ABSENT, new HistoryPage(commits).encode()))) {
             remember(number, commits);
             return commits;
@@ -124,11 +125,16 @@ final class HistoryPages {
     }
 
     private void remember(long number, List<Commit> page) {
+        forget(number);
         cache.put(number, page);
-        long totals = cache.values().stream().mapToLong(HistoryPages::totalsIn).sum();
-        while (cache.size() > CACHED_PAGES || (cache.size() > 1 && totals > CACHED_TOTALS)) {
-            totals -= totalsIn(Objects.requireNonNull(cache.pollFirstEntry()).getValue());
+        cachedTotals += totalsIn(page);
+        while (cache.size() > CACHED_PAGES || (cache.size() > 1 && cachedTotals > CACHED_TOTALS)) {
+            forget(cache.sequencedKeySet().getFirst());
         }
+    }
+
+    private void forget(long number) {
+        cachedTotals -= totalsIn(Objects.requireNonNullElse(cache.remove(number), List.of()));
     }
 
     private static long totalsIn(List<Commit> page) {
