@@ -16,6 +16,11 @@ public record Submit(int partition, Submission submission) implements Request<Ve
     }
 
     @Override
+    public boolean isBrief() {
+        return true;
+    }
+
+    @Override
     public Network.Lane lane() {
         return Network.Lane.BULK;
     }
