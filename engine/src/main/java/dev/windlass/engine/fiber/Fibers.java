@@ -69,20 +69,6 @@ public final class Fibers {
         scheduler.runInTurn(task);
     }
 
-    /** See {@link Scheduler#carry}. Any thread may call this. */
-    public void carry(Runnable action) {
-        scheduler.carry(action);
-    }
-
-    /** Returns a future with the same outcome. The thread that completes the first may {@linkplain #carry carry} the fibers that wait. */
-    public <T> CompletableFuture<T> carrying(CompletableFuture<T> future) {
-        CompletableFuture<T> carried = new CompletableFuture<>();
-        var _ = future.whenComplete((value, failure) -> carry(() -> {
-            var _ = failure == null ? carried.complete(value) : carried.completeExceptionally(failure);
-        }));
-        return carried;
-    }
-
     /** Runs a call on a fiber, for a thread that is not one, and blocks until it returns or throws. */
     public <T> T enter(Supplier<T> call) {
         requireOutsideFibers();

@@ -198,7 +198,7 @@ public final class Gateway {
 
     private CompletableFuture<Verdict> inTurn(Supplier<CompletableFuture<Verdict>> call) {
         CompletableFuture<CompletableFuture<Verdict>> begun = new CompletableFuture<>();
-        node.fibers().carry(() -> turns.add(() -> begun.complete(call.get())));
+        turns.add(() -> begun.complete(call.get()));
         return begun.thenCompose(verdict -> verdict);
     }
 

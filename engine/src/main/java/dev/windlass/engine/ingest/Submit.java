@@ -16,11 +16,6 @@ public record Submit(int partition, Submission submission) implements Request<Ve
     }
 
     @Override
-    public boolean isBrief() {
-        return true;
-    }
-
-    @Override
     public Network.Lane lane() {
         return Network.Lane.BULK;
     }

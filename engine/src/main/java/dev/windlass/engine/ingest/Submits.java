@@ -17,11 +17,6 @@ public record Submits(List<Submit> all) implements Request<Submits.Outcomes> {
     }
 
     @Override
-    public boolean isBrief() {
-        return true;
-    }
-
-    @Override
     public Network.Lane lane() {
         return Network.Lane.BULK;
     }

@@ -143,7 +143,7 @@ final class Appender {
     private void sendWaiting() {
         while (ledger != null && !rollWanted && !unsent.isEmpty()) {
             Append append = unsent.remove();
-            unconfirmed.add(new Sent(append, fibers.carrying(Fragments.append(storage, ledger, append.record()))));
+            unconfirmed.add(new Sent(append, Fragments.append(storage, ledger, append.record())));
             segmentBytes += append.record().length;
             rollWanted = segmentBytes >= manifest.value().nextSegmentBytes(storage.segmentBytes());
         }

@@ -1,7 +1,5 @@
 package dev.windlass.engine.platform;
 
-import java.util.Objects;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -22,7 +20,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class FiberThread {
     private static final long MAX_DELAY_MILLIS = TimeUnit.DAYS.toMillis(36_500);
-    private static final int MAX_TURNS_OF_STAND_IN = 8;
 
     private final Queue<Runnable> ready = new ConcurrentLinkedQueue<>();
     private final ConcurrentNavigableMap<Deadline, CompletableFuture<Void>> timers = new ConcurrentSkipListMap<>();
@@ -30,12 +27,6 @@ final class FiberThread {
     private final long startNanos = System.nanoTime();
     private final Executor others = Executors.newWorkStealingPool();
     private final Thread thread = Thread.ofPlatform().name("fibers").daemon().unstarted(this::run);
-
-    /** The thread that is in {@link #standInFor}, the fiber that it carries just now, and the fibers that wait for it. */
-    private final AtomicReference<@Nullable Thread> standIn = new AtomicReference<>();
-
-    private volatile @Nullable Thread onStandIn;
-    private final Queue<Seat> forStandIn = new ConcurrentLinkedQueue<>();
 
     /** A timer for before this has to wake the thread. It is 0 while that is awake. */
     private volatile long asleepUntilNanos;
@@ -53,40 +44,7 @@ final class FiberThread {
 
     /** A JVM that was not started by the launcher may allow only its own carriers. Those cost more, and are as right. */
     void start(Runnable fiber) {
-        Seat seat = new Seat();
-        Thread virtual = Carriers.on(seat).orElseGet(Thread::ofVirtual).unstarted(fiber);
-        seat.virtual = virtual;
-        virtual.start();
-    }
-
-    /**
-     * Runs an action. If this thread is asleep, the caller then carries the fibers that the action has started or woken, and those that they
-     * wake in turn. It never gets other fibers, whose turns may be long, and it passes on what is left after a few turns.
-     */
-    void standInFor(Runnable action) {
-        Thread caller = Thread.currentThread();
-        if (caller.isVirtual() || asleepUntilNanos == 0 || !standIn.compareAndSet(null, caller)) {
-            action.run();
-            return;
-        }
-        try {
-            action.run();
-            for (int turns = 0; turns < MAX_TURNS_OF_STAND_IN && forStandIn.poll() instanceof Seat seat; turns++) {
-                onStandIn = seat.virtual;
-                Objects.requireNonNull(seat.fiber).run();
-                onStandIn = null;
-            }
-        } finally {
-            while (forStandIn.poll() instanceof Seat seat) {
-                resume(Objects.requireNonNull(seat.fiber));
-            }
-            standIn.set(null);
-        }
-    }
-
-    private boolean isOnStandIn() {
-        Thread current = Thread.currentThread();
-        return current.equals(standIn.get()) || current.equals(onStandIn);
+        Carriers.on(new Seat()).orElseGet(Thread::ofVirtual).start(fiber);
     }
 
     CompletableFuture<Void> timer(long delayMillis) {
@@ -146,23 +104,16 @@ final class FiberThread {
     /** One fiber's scheduler. Any virtual thread that the fiber starts inherits it, and must not hold the fibers up. */
     private final class Seat implements Executor {
         private @Nullable Runnable fiber;
-        private @Nullable Thread virtual;
 
         @Override
         public void execute(Runnable continuation) {
             if (fiber == null) {
                 fiber = continuation;
             }
-            if (!fiber.equals(continuation)) {
-                others.execute(continuation);
-            } else if (isOnStandIn()) {
-                forStandIn.add(this);
-                // A fiber that the stand-in has just left may be running elsewhere already, and the stand-in be gone by now.
-                if (!isOnStandIn() && forStandIn.remove(this)) {
-                    resume(continuation);
-                }
-            } else {
+            if (fiber.equals(continuation)) {
                 resume(continuation);
+            } else {
+                others.execute(continuation);
             }
         }
     }

@@ -48,14 +48,6 @@ public interface Scheduler {
         spawn(task);
     }
 
-    /**
-     * Runs an action that starts or wakes fibers. The calling thread may then give those their next turns itself, which saves waking another
-     * thread. So their turns must be short.
-     */
-    default void carry(Runnable action) {
-        action.run();
-    }
-
     /** Tells whether the calling thread is known to hold the turn. */
     default boolean isInTurn() {
         return false;

@@ -84,17 +84,6 @@ public final class ThreadScheduler implements Scheduler {
     }
 
     @Override
-    public void carry(Runnable action) {
-        if (turn.isLocked() || OFF) {
-            action.run();
-        } else {
-            fiberThread.standInFor(action);
-        }
-    }
-
-    static final boolean OFF = Boolean.getBoolean("x.nocarry");
-
-    @Override
     public boolean isInTurn() {
         return turn.isHeldByCurrentThread();
     }

@@ -12,11 +12,6 @@ public interface Request<R extends Record> extends Message {
         return false;
     }
 
-    /** Tells whether its handler and its caller take only short turns, so that the network's thread may carry their fibers. */
-    default boolean isBrief() {
-        return false;
-    }
-
     /** The answer to a request that has nothing to report. */
     record Done() {}
 

@@ -55,7 +55,7 @@ public final class Rpc {
     private IntConsumer crashWatcher = _ -> {};
     private long nextCall;
 
-    private record OpenCall(int node, boolean isBrief, Consumer<Record> onArrival, CompletableFuture<Record> answer) {}
+    private record OpenCall(int node, Consumer<Record> onArrival, CompletableFuture<Record> answer) {}
 
     /** {@code firstCall} is random, so that an answer to an earlier process on this node matches no call. */
     public Rpc(int self, Fibers fibers, Network network, long firstCall, int largeMessageBytes) {
@@ -99,20 +99,7 @@ public final class Rpc {
     /** Starts receiving. All handlers must be in place. */
     public void listen() {
         network.watchCrashes(node -> fibers.spawn(() -> noteCrash(node)));
-        network.listen((sender, frame) -> {
-            Envelope envelope = Envelope.decode(frame);
-            if (isBrief(envelope)) {
-                fibers.carry(() -> receive(sender, envelope));
-            } else {
-                receive(sender, envelope);
-            }
-        });
-    }
-
-    private boolean isBrief(Envelope envelope) {
-        return envelope.kind() == Envelope.Kind.ANSWER
-                ? openCalls.get(envelope.call()) instanceof OpenCall open && open.isBrief()
-                : envelope.body() instanceof Request<?> request && request.isBrief();
+        network.listen((sender, frame) -> receive(sender, Envelope.decode(frame)));
     }
 
     /** Handles each notice of a class, with its sender, on a fiber of its own. */
@@ -257,7 +244,7 @@ public final class Rpc {
                     if (fibers.now() - start >= LINE_DOUBT_MILLIS) {
                         bulkLines.watch(self, node);
                     }
-                    openCalls.put(call, new OpenCall(node, /* isBrief= */ false, _ -> {}, back));
+                    openCalls.put(call, new OpenCall(node, _ -> {}, back));
                     Envelope chaser = new Envelope(
                             Envelope.Kind.REQUEST, call, new Transit.Chaser(request.outlastsTimeOut() ? number : null));
                     send(node, Network.Lane.BULK, chaser, /* mayWait= */ false);
@@ -280,7 +267,7 @@ public final class Rpc {
             int node, long call, Q request, long timeoutMillis, BooleanSupplier stillWanted, Consumer<R> onArrival) {
         long start = fibers.now();
         CompletableFuture<Record> answer = new CompletableFuture<>();
-        openCalls.put(call, new OpenCall(node, request.isBrief(), body -> onArrival.accept((R) body), answer));
+        openCalls.put(call, new OpenCall(node, body -> onArrival.accept((R) body), answer));
         try {
             send(node, request.lane(), new Envelope(Envelope.Kind.REQUEST, call, request), /* mayWait= */ true);
             while (!fibers.awaitDone(answer, Math.min(POLL_MILLIS, request.doubtAfterMillis()))) {
@@ -305,7 +292,7 @@ public final class Rpc {
         try {
             requests.forEach((node, request) -> {
                 long call = nextCall++;
-                OpenCall open = new OpenCall(node, /* isBrief= */ false, _ -> {}, new CompletableFuture<>());
+                OpenCall open = new OpenCall(node, _ -> {}, new CompletableFuture<>());
                 calls.put(call, open);
                 openCalls.put(call, open);
                 send(node, request.lane(), new Envelope(Envelope.Kind.REQUEST, call, request), /* mayWait= */ false);
