@@ -90,10 +90,6 @@ final class Forwarder {
         if (before != null && fibers.now() < before.sentAt + MAX_GATHERING_MILLIS) {
             fibers.awaitDone(before.ended, before.sentAt + MAX_GATHERING_MILLIS - fibers.now());
         }
-        long round = Long.getLong("x.round", 0);
-        if (round > 0) {
-            fibers.sleep(round - node.platform().scheduler().wallMillis() % round);
-        }
         group.isSent = true;
         group.sentAt = fibers.now();
         if (group.members.size() == 1) {
