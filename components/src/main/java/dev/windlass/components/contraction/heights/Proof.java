@@ -107,7 +107,7 @@ public final class Proof {
         this.scope = scope;
         rings = new Rings(context, keeper);
         ends = new Ends(context, rings, scope.isOfStaged);
-        searches = new Searches(context, reach, keeper, rings, ends);
+        searches = new Searches(context, reach, keeper, rings, ends, scope.isOfStaged);
         probes = new Probes(partition, ends);
         leavers = new Leavers(context, ends, scope.isOfStaged ? Long.MAX_VALUE : scope.joinedBefore, links);
         terms = new Variables<>(context, "proof-terms");

@@ -92,6 +92,7 @@ final class Searches {
 
     private final int partition;
     private final Reach reach;
+    private final boolean isOfSlice;
     private final HeightKeeper keeper;
     private final Rings rings;
     private final Ends ends;
@@ -99,7 +100,8 @@ final class Searches {
     private final Rows searches;
     private final Variables<Count> counts;
 
-    Searches(LoopContext context, Reach reach, HeightKeeper keeper, Rings rings, Ends ends) {
+    Searches(LoopContext context, Reach reach, HeightKeeper keeper, Rings rings, Ends ends, boolean isOfSlice) {
+        this.isOfSlice = isOfSlice;
         this.partition = context.partition();
         this.reach = reach;
         this.keeper = keeper;
@@ -321,10 +323,14 @@ final class Searches {
         stop(search, Ends.State.PARKED);
     }
 
-    /** Shares the probes out that the pass has time for. The oldest search is never held back. */
+    /**
+     * Shares the probes out that the pass has time for. The oldest search is never held back. A slice of a large removal gets one more for each
+     * of its searches. Those are thousands, and with few probes at a time each would unpack a block of the store by itself.
+     */
     private void probeAll(Superstep step, Heights heights, Rows own) {
         long allowed =
                 (long) PROBES_PER_SPARE_SUPERSTEP * Math.max(step.headroom().spareSupersteps(), LEAST_SPARE)
+                        + (isOfSlice ? counts.get(Count.RUNNING) : 0)
                         - IntStream.range(0, searches.size())
                                 .filter(this::isRunning)
                                 .mapToLong(search -> searches.get(search, UNANSWERED))
