@@ -33,7 +33,7 @@ class LargeRemovalTest {
 
     @Test
     void manyLinksThatJoinedNothingCostTheSameBesideAGiantOfAnySize() {
-        assertThat(messagesToRemoveChords(8_000)).isLessThan(2 * messagesToRemoveChords(400));
+        assertThat(messagesToRemoveChords(20_000)).isLessThan(2 * messagesToRemoveChords(200));
     }
 
     @Test
