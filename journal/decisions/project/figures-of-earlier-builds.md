@@ -354,3 +354,60 @@ Each figure is one window's lag in seconds, with its [wait for retries](../../..
 | all killed, and started at once | 32 to 55 | 130, bound by the voters' cores |
 
 Loading the accounts took 622 and 721 s on 25 machines, and 572 s on 200. The journal has [the likely reasons](../cluster/why-more-nodes-load-no-faster.md).
+
+## Release 0.5.0 beside 0.4.0
+
+These comparisons stood in the manual until 0.7.0. It still has the columns of 0.5.0, with the command and the machine of each table. The releases ran in turn.
+
+[Lookups](../../../docs/performance.md#lookups):
+
+| Three runs each | Goal | 0.4.0 | 0.5.0 |
+|---|---|---|---|
+| One id, 100,000 asked a second: µs of processor time | a third | 88; 95; 77 | 56; 58; 57 |
+| Thousands answered a second | all | 67; 57; 79 | all |
+| p99, ms | 10 | 2,015; 2,617; 1,266 | 36; 40; 21 |
+| p99 at half that rate | | 76; 379; 55 | 14; 20; 19 |
+| Four ids, 100,000 asked a second: µs | twice one id | 1,570; 1,776; 1,503 | 70; 72; 71 |
+| Thousands answered a second | | 4.1; 3.5; 4.3 | 90; 87; 93 |
+| p99 at half that rate, ms | | overloaded | 213; 38; 20 |
+| One id, 20,000 a second: p99 in the 5 s in which another node is killed | 50 | 162; 192; 125 | 16; 36; 22 |
+| The same if it is paused | 50 | 83; 89; 41 | 19; 10; 18 |
+| `windlass lookup` of a million accounts and times in 20 windows, s | 10 | no such command | 12.9; 9.9; 8.8 |
+| The same a second time | 10 | | 8.4; 9.1; 7.5 |
+
+[Processor time for a link](../../../docs/performance.md#processor-time-for-a-link):
+
+| Three runs each | 0.4.0 | 0.5.0 | Share, by the medians |
+|---|---|---|---|
+| A link with `--link-store off`, ns | 5,755; 6,184; 6,671 | 2,810; 3,042; 4,305 | 49% |
+| With default settings | 5,667; 6,162; 6,688 | 3,527; 3,534; 5,294 | 57% |
+| UUIDs with `--link-store off`: `--ids uuid --preload 0 --windows 7 --warm-up 3` | 14,979; 15,232; 18,349 | 7,218; 8,180; 10,351 | 54% |
+| A request of five links, µs, alone and unprofiled, at `2f872da4`: `--batch 5 --producers 1000` | 1,185; 1,249; 1,279 | 181; 189; 213 | 15% |
+
+The host was busy in the worst runs, and on another day the first three shares were 62, 73 and 59%.
+
+[Seconds for a window of 2.4 million links](../../../docs/performance.md#one-machine):
+
+| | 0.4.0 | 0.5.0 |
+|---|---|---|
+| `payments` | 1.48; 1.57; 1.86 | 1.11; 1.11; 1.42 |
+| `hub` | 1.39; 1.53; 1.77 | 1.17; 1.21; 1.36 |
+| `bridge` | 1.51; 1.55; 1.80 | 1.06; 1.09; 1.28 |
+
+Acknowledgement p99 was 0.19 to 0.26 s, against 0.27 to 0.40 s with 0.4.0.
+
+[The same with the default memory, beside the first cluster](../../../docs/performance.md#one-machine):
+
+| | The first cluster, `77d8d65` | 0.5.0 |
+|---|---|---|
+| Default settings, which then meant `propagation` | 2.35; 2.42; 3.56 | 0.99; 1.04; 1.21 |
+| `contraction` without a link store | 1.41; 1.48; 2.78 | 0.87; 0.89; 1.01 |
+
+[Kafka](../../../docs/performance.md#kafka):
+
+| Three runs each, from the start of the process | 0.4.0 | 0.5.0 |
+|---|---|---|
+| Source, million links a second | 0.82; 0.82; 0.86 | 1.02; 1.05; 1.07 |
+| The same after the first quarter | | 1.30; 1.34; 1.36 |
+| Its processor time, s | 71; 75; 76 | 86; 89; 91 |
+| Sink, million changes a second | | 0.53; 0.74; 0.76 |
