@@ -107,6 +107,18 @@ class HeightRepairTest {
         }
     }
 
+    @Test
+    void aHubWithAMajorShareOfAllLinksGoesToARebuildUnsearched() {
+        Effort effort = new Effort(16, 20_000, 1 << 17, 8_192, 1_000_000);
+        Giant giant = new Giant(Giant.Kind.HUB, 200_000, BATCH, 1);
+        try (RemovalCosts costs = new RemovalCosts(effort, RemovalCosts.Graph.of(giant), OPTIONS.withPartitions(1))) {
+            assertThat(costs.removeKeystone().log())
+                    .anyMatch(line -> line.startsWith("A rebuild begins"))
+                    .noneMatch(line -> line.startsWith("A slice"));
+            assertThat(costs.check()).isGreaterThan(150_000);
+        }
+    }
+
     /** The rings are equally large, so the tree of an absorbed one may be the stronger, and take the other's accounts over. */
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2, 3, 4, 5})

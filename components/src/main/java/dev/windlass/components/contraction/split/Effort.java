@@ -52,6 +52,12 @@ public record Effort(int smallRing, int mostForRepair, int mostForSlice, int mos
     /** A window that is longer than this may wait longer in proportion, since it is still open then. */
     private static final int SHORT_WINDOW_MILLIS = 8_000;
 
+    /** A removed link's search, with the accounts that it cuts off, costs as much as rebuilding so many accounts. */
+    private static final int REBUILT_ACCOUNTS_PER_NOTE = 16;
+
+    /** A rebuild's fixed cost is that of so many accounts in each partition. */
+    private static final int FIXED_ACCOUNTS_OF_REBUILD = 1 << 16;
+
     private static final int FLOOD_SUPERSTEPS_PER_SLICE = 4;
 
     public Effort {
@@ -102,6 +108,16 @@ public record Effort(int smallRing, int mostForRepair, int mostForSlice, int mos
 
     private static long shortWindowsIn(LoopContext context) {
         return Math.max(1, context.windowMillis() / SHORT_WINDOW_MILLIS);
+    }
+
+    /**
+     * Returns by how much preparing the retractions by name would cost this partition more than a rebuild. All later ones wait for either. Those by time are
+     * left out, since they can be overtaken, and a rebuild for each expiry would fill the disk.
+     */
+    static long savedByRebuild(Superstep step) {
+        return (long) REBUILT_ACCOUNTS_PER_NOTE * Removed.countByName(step)
+                - step.table(Forest.ACCOUNTS).size()
+                - FIXED_ACCOUNTS_OF_REBUILD;
     }
 
     /** A few partitions have the longest searches, and may use heap that the others on their node leave. */

@@ -122,6 +122,11 @@ public final class Removed implements RemovalListener {
                 && row < phase.archive(archiveOf(lane)).size();
     }
 
+    /** Counts the notes of retractions by name, some of which may have taken effect. */
+    static int countByName(LoopPhase phase) {
+        return phase.archive(QUICK).size();
+    }
+
     /** Tells whether a cut has retracted an account. From then on, that exists only while it has a link. */
     static boolean isRetracted(LoopPhase phase, int slot, Cut cut) {
         TableView accounts = phase.table(ACCOUNTS);

@@ -51,10 +51,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Repair {
     private static final Aggregate SPENT = Aggregate.sum("entries-spent");
+    private static final Aggregate SAVED_BY_REBUILD = Aggregate.sum("saved-by-rebuild");
 
     /** What its stages send, apart from the proof and the loop that joins anew. */
     public static final List<Declaration> DECLARATIONS = List.of(
             SPENT,
+            SAVED_BY_REBUILD,
             Survey.NOTES,
             RepairLog.MOST_SPENT,
             RepairLog.LEAVING,
@@ -327,7 +329,7 @@ public final class Repair {
                 yield null;
             }
             case GIVING_UP -> {
-                end(recover(forest));
+                end(recover(forest, signals));
                 yield null;
             }
         };
@@ -337,7 +339,8 @@ public final class Repair {
     public Loop loopOf(Stage stage, LoopContext own, Supplier<Loop> rejoining) {
         Loop loop = switch (stage) {
             case SEARCH -> survey().searching();
-            case WAITING, GIVING_UP -> (LocalStage) _ -> {};
+            case WAITING -> (LocalStage) _ -> {};
+            case GIVING_UP -> (LocalStage) this::weighRebuild;
             case KEEPING -> (LocalStage) this::weighMove;
             case CHECK -> survey().checking();
             case LABEL_SEARCH -> new LabelSearch(own, this);
@@ -609,6 +612,13 @@ public final class Repair {
         raise(Rebuild.wouldFit(step) ? 0 : CANNOT_REBUILD);
     }
 
+    private void weighRebuild(Superstep step) {
+        if (isLive) {
+            step.contribute(SAVED_BY_REBUILD, Effort.savedByRebuild(step));
+            raise(Rebuild.wouldFit(step) ? 0 : CANNOT_REBUILD);
+        }
+    }
+
     private Outcome keepSlice(ForestPhase forest, long signals) {
         Slice slice = survey().slice();
         boolean hasMore = (signals & HAS_MORE_SLICES) != 0;
@@ -629,10 +639,13 @@ public final class Repair {
     }
 
     /** Decides what follows a repair that is given up. If it was only too large, what it has found is kept, and the next takes less. */
-    private Outcome recover(ForestPhase forest) {
+    private Outcome recover(ForestPhase forest, long signals) {
         Set<Obstacle> met = RepairLog.obstaclesIn(forest);
         if (!isLive || !OF_SIZE.containsAll(met)) {
             return PASSING.containsAll(met) ? Outcome.REBUILD_PREFERRED : Outcome.REBUILD_NEEDED;
+        }
+        if (task() == Task.WHOLE && forest.aggregated(SAVED_BY_REBUILD) > 0 && (signals & CANNOT_REBUILD) == 0) {
+            return Outcome.REBUILD_PREFERRED;
         }
         Slice slice = survey().slice();
         slice.keepFindings(forest);
