@@ -1,6 +1,8 @@
 # Removal by heights: the stored format and the plan
 
-[Heights](removal-by-heights.md) are built and switched off. This entry settles what is stored, also for expiry and for freeing rows, and divides the remaining work. **Only what is marked as built has run.**
+This entry settled what [heights](removal-by-heights.md) store, also for expiry and for freeing rows, and divided the work while they were still switched off. It is kept as it was written.
+What was built differs for [the second forest and for memory](removal-by-heights.md#switching-it-on), for [late windows](windows-before-repairs.md) and for [large removals](preparing-a-large-removal.md).
+Of the list at its end, two repairs at once, a flood in the store's order, a full id's binding neighbours and the log's double count are still open.
 
 ## What is stored
 

@@ -4,8 +4,8 @@
 900,000 messages. Repairs then fall behind, grow, and are given up for a rebuild of all labels. `bench whole` hid that, because its retractions cut off only small pieces.
 With removals from all of a giant (`d59cc673`), 0.6.0 takes a median of 32 to 35 s, and its windows are up to 6 s late meanwhile.
 
-**Outcome.** A search by *heights* takes 2.6 s there, and its cost does not follow the ring's size. It is in the tree (`b0139040`) and runs on real clusters, but **it is switched off** (`Effort.byHeights`), because paths and
-histories cannot use it yet. It does not help a long cycle, two giants that part, or a hub whose pieces exceed the heap. [The plan](removal-by-heights-plan.md) has the stored format and the remaining work.
+**Outcome.** A search by *heights* takes 2.6 s there, and its cost does not follow the ring's size. It was built beside the races (`b0139040`), and has replaced them (`a69e7e27`). The races are last in that commit's parent, which is also where
+`RemovalCosts` can compare the two. It does not help a long cycle or two giants that part. [Switching it on](#switching-it-on) has the latest figures, and [the plan](removal-by-heights-plan.md) the stored format.
 
 ## The design
 
@@ -105,6 +105,39 @@ all 131,032 answers were exact, and removals took a median of 2.6 s and at worst
 0.6.0 had six rebuilds there, and reached 1,706 MB.
 
 Nothing has run on separate machines, or with more than 5 million accounts.
+
+## Switching it on
+
+FIGURES
+
+### The second forest
+
+Retractions by name go on beside a rebuild, so its forest has to be repaired too. The races did that after every eight slices.
+
+| Option | Why, or why not |
+|---|---|
+| Heights of its own from the start, as planned | Until it has all links, its rings are mere parts of the true ones. A flood follows stored links, so each part's tree would overrun its neighbours', and those would be planted again without end. We saw that on paper. |
+| One table, which the second forest takes over at the end | It saves 8 bytes an account. But the live forest could not be repaired during the whole flood, and its paths would lose their way. |
+| **Heights of its own, and one repair once it has all links** | Its trees stay when it takes over, so that flood is not wasted. |
+
+The live forest has to wait while the second is checked, since the store drops links that have been removed. But the first search is long, as it waits for the flood. So the live forest goes on during that one, which is then thrown away but for its ways.
+A second forest also no longer goes ahead of a live one that is stuck. What has piled up takes one repair after the switch.
+
+### Memory
+
+We had planned a row for every account from the first tree on. A cluster that was 70% full then could not remove a link from a ring of 1,000, which 0.6.0 could. Joining such a ring anew as a whole was tried first. It left giants stuck,
+and failed even there, since a pass does not know at its entry that memory is short. Heights now start in a keyed table (`0314b127`), and get a row for every account only for a large ring, and only if that fits.
+Otherwise a flood goes on only while a search waits for it, and searches go further. So a cluster whose caps keep rings small never pays the 8 bytes.
+
+### Falling back early
+
+- A hub with more than one link for 16 accounts goes straight to a rebuild, where that has room. Retractions by time do not, since each rebuild costs disk and others can overtake them.
+- A search may follow a chain for one superstep for each 500 accounts of a partition, between 400 and 2,500. Giving up after 400 is right where a rebuild takes 10 s, and wrong where it takes an hour.
+
+### Data of 0.6.0
+
+Three nodes of 0.6.0 with 500,000 accounts and stored bypasses were killed during a rebuild, once while it joined and once while it counted, with retractions by name pending. The new build went on from there under further removals.
+All labels and 30 paths were exact in the last old window, in the first new one with a retraction, at the switch and at the end.
 
 ## What each part gains
 

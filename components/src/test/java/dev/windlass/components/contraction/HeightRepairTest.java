@@ -119,6 +119,47 @@ class HeightRepairTest {
         }
     }
 
+    /** A bad feed takes a rebuild, while each window removes a link of the giant and adds another. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void theSecondForestIsRepairedOnceAndKeepsItsTrees(int seed) {
+        Random random = new Random(seed);
+        int accounts = 400;
+        meter.start();
+        Job job = StoredHeights.around(new Contraction().with(new Effort(16, 4_000, 200)));
+        try (RetractingRun run =
+                new RetractingRun(meter.around(JobPlan.of(job, Map.of())), OPTIONS.withPartitions(2))) {
+            IntStream.range(0, 2 * accounts).forEach(link -> run.link(link / 2, random.nextInt(accounts)));
+            run.close(1);
+            IntStream.range(0, 3_000).forEach(link -> run.link(-1 - link, random.nextInt(accounts)));
+            run.retractSeen(RetractingRun.WINDOW_MILLIS, 2 * RetractingRun.WINDOW_MILLIS);
+            List<String> log = new ArrayList<>();
+            while (log.stream().noneMatch(line -> line.startsWith("The rebuilt forest takes over"))) {
+                assertThat(run.window()).isLessThan(200);
+                run.spare(run.window() % 2 == 0 ? 10 : 100);
+                run.close(4);
+                log.addAll(meter.takeLog());
+                Link link = run.links.get(random.nextInt(2 * accounts));
+                run.retractPair(link.src(), link.dst(), null);
+                run.link(random.nextInt(accounts), random.nextInt(accounts));
+            }
+
+            assertThat(log)
+                    .filteredOn(line -> line.startsWith("A rebuild begins"))
+                    .hasSize(1);
+            assertThat(log)
+                    .filteredOn(line -> line.startsWith("A repair of the second forest"))
+                    .singleElement()
+                    .asString()
+                    .doesNotContain("given up");
+            int last = run.window() - 1;
+            SplitChecks.assertExact(run, last, random);
+            assertThat(StoredHeights.assertInvariant(
+                            run.runner.open(last), run.truth(last).links()))
+                    .isPositive();
+        }
+    }
+
     /** The rings are equally large, so the tree of an absorbed one may be the stronger, and take the other's accounts over. */
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2, 3, 4, 5})
