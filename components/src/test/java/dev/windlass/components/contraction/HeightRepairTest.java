@@ -126,16 +126,16 @@ class HeightRepairTest {
         Random random = new Random(seed);
         int accounts = 400;
         meter.start();
-        Job job = StoredHeights.around(new Contraction().with(new Effort(16, 4_000, 200)));
+        Job job = StoredHeights.around(new Contraction().with(new Effort(16, 1_500, 200)));
         try (RetractingRun run =
                 new RetractingRun(meter.around(JobPlan.of(job, Map.of())), OPTIONS.withPartitions(2))) {
             IntStream.range(0, 2 * accounts).forEach(link -> run.link(link / 2, random.nextInt(accounts)));
             run.close(1);
-            IntStream.range(0, 3_000).forEach(link -> run.link(-1 - link, random.nextInt(accounts)));
+            IntStream.range(0, 3_000).forEach(link -> run.link(-1 - link % 300, random.nextInt(accounts)));
             run.retractSeen(RetractingRun.WINDOW_MILLIS, 2 * RetractingRun.WINDOW_MILLIS);
             List<String> log = new ArrayList<>();
             while (log.stream().noneMatch(line -> line.startsWith("The rebuilt forest takes over"))) {
-                assertThat(run.window()).isLessThan(200);
+                assertThat(run.window()).as("after %s", log).isLessThan(200);
                 run.spare(run.window() % 2 == 0 ? 10 : 100);
                 run.close(4);
                 log.addAll(meter.takeLog());

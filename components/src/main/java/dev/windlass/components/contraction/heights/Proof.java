@@ -45,9 +45,13 @@ public final class Proof {
     private static final long IS_HELD_BACK = 4;
     private static final long AWAITS_MEMORY = 8;
 
+    /** The most ends that any partition has yet to settle. */
+    private static final Aggregate UNSETTLED = Aggregate.max("unsettled-ends");
+
     /** All that it sends and contributes. */
     public static final List<Declaration> DECLARATIONS = List.of(
             STATE,
+            UNSETTLED,
             Ends.REMOVED,
             Rings.QUESTIONS,
             Rings.ANSWERS,
@@ -62,10 +66,10 @@ public final class Proof {
     /** Parked ends are tried again after so many supersteps without any search. That is time for a new tree to be heard of. */
     private static final int PAUSE = 2;
 
-    /** During a flood they wait one superstep for each of them, within these bounds. Many searches would cost more than the flood, and delay it. */
+    /** During a flood they wait one superstep for each of them in a partition, within these bounds. Many searches would cost more than the flood, and delay it. */
     private static final int LEAST_PAUSE_FOR_FLOOD = 16;
 
-    private static final int MOST_PAUSE_FOR_FLOOD = 128;
+    private static final int MOST_PAUSE_FOR_FLOOD = 64;
 
     /** By then an end has searched as far as it will, and a flood that cannot grow is of no further help. */
     private static final int TRIES_WITHOUT_MEMORY = 8;
@@ -277,10 +281,11 @@ public final class Proof {
         terms.set(
                 Term.QUIET_SUPERSTEPS,
                 (stateOfAll & ~AWAITS_MEMORY) == HAS_PARKED ? terms.get(Term.QUIET_SUPERSTEPS) + 1 : 0);
+        // All partitions pause equally long, since one's tries would make the others' pauses begin again.
         boolean retries = keeper.knowsOthers()
                 && terms.get(Term.QUIET_SUPERSTEPS)
                         >= (keeper.isFlooding()
-                                ? Math.clamp(ends.unsettled(), LEAST_PAUSE_FOR_FLOOD, MOST_PAUSE_FOR_FLOOD)
+                                ? Math.clamp(step.aggregated(UNSETTLED), LEAST_PAUSE_FOR_FLOOD, MOST_PAUSE_FOR_FLOOD)
                                 : PAUSE);
         Heights heights = new Heights(step, partition);
         long[] state = {0};
@@ -293,6 +298,7 @@ public final class Proof {
         state[0] |= searches.isBusy() || rings.isWaiting() ? IS_SEARCHING : 0;
         state[0] |= searches.isHeldBack() ? IS_HELD_BACK : 0;
         step.contribute(STATE, state[0]);
+        step.contribute(UNSETTLED, ends.unsettled());
         if (state[0] != 0 || isWaiting()) {
             step.voteToContinue();
         }
