@@ -5,7 +5,6 @@ import dev.windlass.components.ComponentsJob;
 import dev.windlass.components.common.LabelQueries;
 import dev.windlass.components.contraction.Contraction;
 import dev.windlass.components.contraction.caps.BindingRules;
-import dev.windlass.components.contraction.heights.HeightKeeper;
 import dev.windlass.components.contraction.removal.RetractionReader;
 import dev.windlass.components.contraction.split.Rebuild;
 import dev.windlass.components.link.AccountIds;
@@ -159,7 +158,7 @@ public final class Components implements JobService {
             return Optional.empty();
         }
         long fitting = switch (resource) {
-            case MEMORY -> spare.memoryBytes() / (Rebuild.MEMORY_PER_ACCOUNT + HeightKeeper.MEMORY_PER_ACCOUNT);
+            case MEMORY -> spare.memoryBytes() / Rebuild.MEMORY_PER_ACCOUNT;
             case DISK -> spare.diskBytes() / Rebuild.DISK_PER_ACCOUNT;
             case ROWS, METADATA -> Long.MAX_VALUE;
         };

@@ -284,10 +284,12 @@ final class Searches {
                 && !hasNoTree
                 && heights.treeOf(ends.slotOf(end)) != current
                 && keeper.isFlooding(current);
+        // Where there is no tree yet, the oldest search of each partition goes on until it can choose an anchor.
+        boolean choosesAnchor = isOldest && (hasNoTree || current == Probes.ANY_TREE);
         if (searches.get(search, UNANSWERED) == 0 && !visits.hasLeads(search) && !isMostOfRing) {
             visits.forEachReached(search, step.outbox(Leavers.ORDERS)::send);
             stop(search, Ends.State.IDLE);
-        } else if (searches.get(search, HAS_MET_SENIOR) != 0 && seen > yieldsFrom) {
+        } else if (searches.get(search, HAS_MET_SENIOR) != 0 && seen > yieldsFrom && !choosesAnchor) {
             stop(search, Ends.State.PARKED);
         } else if (isPreviousAnchor && seen > reach.mostVisits()) {
             counts.set(Count.IS_STUCK, true);
@@ -296,11 +298,11 @@ final class Searches {
                 && ((isMostOfRing && !keeper.lacksMemory()) || seen > (isRanked ? reach.mostVisits() : waitsFrom))) {
             stop(search, Ends.State.PARKED);
         } else if (hasNoTree
-                && !isOldest
+                && !choosesAnchor
                 && !isMostOfRing
                 && seen > waitsFrom
                 && rings.sizeOf(ring) > reach.firstVisits()) {
-            // The oldest search of each partition goes on, to choose the anchor.
+
             stop(search, Ends.State.PARKED);
         } else if ((isMostOfRing && !awaitsFlood) || seen > (hasNoTree ? reach.firstVisits() : reach.mostVisits())) {
             plant(heights, search);

@@ -19,8 +19,8 @@ public record Effort(int smallRing, int mostForRepair, int mostForSlice, int mos
     /** Reading the links of so many accounts takes under a second, even from the disk. */
     private static final int READ_AT_ONCE = 8_192;
 
-    /** Moving so many takes one thread up to about 2 s. */
-    private static final int MOVED_AT_ONCE = 300_000;
+    /** Moving so many takes one thread 2 s or more. */
+    private static final int MOVED_AT_ONCE = 150_000;
 
     public static final Effort DEFAULT = new Effort(16, 1 << 20, 1 << 17, READ_AT_ONCE, MOVED_AT_ONCE);
 
