@@ -26,7 +26,17 @@ A restored cluster has no keys, and its replay runs the same command again. My f
 | The links | 250 | 465 |
 | With a million tags | 217 | 663 |
 
-The goal is at most a fifth longer. The elapsed times say little, since the load fell between the runs. The processor time grew by 43%, for 34% more rows, so the goal is probably missed on a quiet machine. I did not profile it.
+The goal is at most a fifth longer. The elapsed times say little, since the load fell between the runs. The processor time grew by 43%, for 34% more rows, so I guessed that the goal would be missed on a quiet machine.
+
+That guess was wrong. On eight cores that nothing else used, with a profiler running, and with no change to the code for tags:
+
+| Payments, and windows | The links: seconds, and the nodes' processor seconds | With as many tags as payments |
+|---|---|---|
+| 100,000 in 12,960 | 13.2; 67 | 14.6; 71 |
+| 1,000,000 in 129,600 | 136.6; 588 | 141.8; 676 |
+
+So tags add 4 to 11% to the time, and 6 to 15% to the processor time. The 43% was mostly the other work on those cores. In the profile the code for tags is 2 to 3% of the samples, and nothing of it stands out.
+Both loads pay for windows, not for rows: 4.5 ms of processor time for each window of 22 links. On the coordinator's node a tenth of the samples are in `HistoryPages.totalsIn`, and on each node about 5% are in sums over `Backlog`.
 
 ## `lookup`
 
@@ -44,4 +54,21 @@ They held 22 MB for seconds, and a refusal half-way wasted all of a call. My gue
 The command now also waits ten minutes for a call, as `ingest` does. All four million sizes and counts of tags matched a union-find in Python.
 They also did with windows of an hour, after `ingest` was killed and run again and a node was killed beside the second run. That lookup took 27 s.
 
-The goal is 30 s. The nodes took 202 processor seconds and the command 58, which is 33 s on eight cores. So more concurrency cannot reach it. The next step is to read a call's windows together, with one message for each node and step.
+The goal is 30 s. The nodes took 202 processor seconds and the command 58, which is 33 s on eight cores. So more concurrency cannot reach it.
+
+### Reading a call's windows together
+
+The questions to find, to climb and for tags now take a window in each row, and a partition answers each run of one window from `asOf`. So 4,096 queries take the same four or five rounds however many windows they have.
+Reading walks together was the other option. Walks keep shortcuts that hold for one window, and that code was being changed for batches, so I left it alone.
+
+The same million rows, on eight cores that nothing else used:
+
+| | Seconds | The nodes' processor seconds | The command's |
+|---|---|---|---|
+| Before, on shared cores | 58 | 202 | 58 |
+| Windows together, in calls of 1,024 ids: the nodes' first run, and a later one | 27.8; 45.1 | 82; 124 | 59; 100 |
+| Also calls of 4,096, and blocks of 131,072 ids, each written while the next is asked for | 13.0; 8.7 | 43; 27 | 40; 26 |
+| The same with the rows shuffled | 14.1 | 51 | 35 |
+
+I cannot explain the 45.1 s. The machine's other cores were overloaded then, and that version's heap grows to hold all four million answers, which made a third of its time the kernel's.
+All four million labels, sizes and counts of tags matched a union-find in Python. In the nodes, a quarter of the samples now go on finding a table's size in an old window, which is done anew for each table and window.
