@@ -27,6 +27,13 @@ Moving the watermark is a separate promise, `in_order=True`, because the package
 Time-outs of urllib3 are for each read of the socket, so they bound no call. One attempt after the other, each with a share of the deadline, would also fail every lookup that needs more than its share.
 So attempts run on a pool of threads, a further one starts after a third of the deadline, and the first answer counts.
 
+## Speed
+
+The goals were 500,000 integer links a second from a frame, and a million exported rows. The first version met both, with 3.3 to 4.8 million acknowledged and 5 million exported, so I tuned nothing.
+A frame never becomes Python objects: numpy packs integer links, and pyarrow writes the CSV for text ids, which gave 1.3 million a second. The program used 0.6 s of processor time for 5 million links.
+
+`lookup_frame` is the slow call, at 51 s for four million ids, and 91 s with 16 smaller calls at once on an overloaded machine. The command takes 9 to 14 s. I did not profile it. It makes and reads a JSON object for each id, so a reply in columns is what I would try.
+
 ## Tests and tools
 
 Debian has no pyarrow, so the tools come from conda-forge: 750 MB, installed in 7 s from a nearby cache, and kept in the user's cache under a hash of `environment.yml`. A failed download is tried four times.

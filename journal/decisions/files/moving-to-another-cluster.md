@@ -23,3 +23,12 @@ The links go through `ingest`'s usual sorting, keys and watermarks, but not thro
 No row of input makes an account without making a link. A link to itself does it, and stays visible among that account's links. Retracting it afterwards would hide it, but would need windows after the export's last.
 
 Tags are plain changes in the export's last window, since the store has no times for them. The deny-list comes last, because it may name accounts whose earlier links still count.
+
+## Checks
+
+Sixteen million links took 10.5 and 9.8 s on eight cores, or 1.5 million a second against a goal of one. That includes the search for accounts without a link, which reads the store a second time.
+
+On four nodes with one-second windows and live traffic, a node was killed 2.5 s after the command began. All 739,584 links had the first and last times that pandas worked out from what was sent, and a new cluster got the same labels.
+The command only had to reconnect, so that run did not repeat a file.
+
+`ExportIT` still passed when I switched the restoring of last times off, although it exports an earlier window. I take it that its cluster had not merged those runs yet. The property test of sets now reads that view too, and all its seeds fail without it.

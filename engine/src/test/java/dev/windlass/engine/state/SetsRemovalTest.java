@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -252,10 +253,20 @@ class SetsRemovalTest {
     }
 
     private void assertExact(CarriedState copy, int window, boolean isLatest, SplittableRandom random) {
-        NavigableMap<Member, LongSummaryStatistics> expected = expectedAt(window);
         int limit = 1 + random.nextInt(40);
-        Rows rows = copy.read(
-                window, view -> random.nextBoolean() ? inPages(view.sets(SETS), limit) : byKey(view.sets(SETS), limit));
+        boolean readsByKey = !random.nextBoolean();
+        Function<SetsView, Rows> read = sets -> readsByKey ? byKey(sets, limit) : inPages(sets, limit);
+        assertRowsAreExact(copy.read(window, view -> read.apply(view.sets(SETS))), window, isLatest);
+        if (!isLatest) {
+            assertRowsAreExact(
+                    copy.read(window, view -> read.apply(view.setsWithLastTimes(SETS))),
+                    window,
+                    /* withLastTimes= */ true);
+        }
+    }
+
+    private void assertRowsAreExact(Rows rows, int window, boolean withLastTimes) {
+        NavigableMap<Member, LongSummaryStatistics> expected = expectedAt(window);
         List<Member> found = new ArrayList<>();
         for (int row = 0; row < rows.size(); row++) {
             if (rows.get(row, SetsView.FIRST_TIME) == SetsView.REMOVED) {
@@ -268,7 +279,7 @@ class SetsRemovalTest {
             LongSummaryStatistics times = expected.getOrDefault(found.getLast(), new LongSummaryStatistics());
             long last = rows.get(row, SetsView.LAST_TIME);
             assertThat(rows.get(row, SetsView.FIRST_TIME)).isEqualTo(times.getMin());
-            if (isLatest || SetsView.isKnown(last)) {
+            if (withLastTimes || SetsView.isKnown(last)) {
                 assertThat(last).isEqualTo(times.getMax());
             } else {
                 assertThat(~last).isGreaterThanOrEqualTo(times.getMax());
