@@ -15,7 +15,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -31,17 +30,11 @@ final class SharedRounds {
     /** A larger request is worth messages of its own, and its search would hold the others up. */
     private static final int MAX_REQUEST_ROWS = 256;
 
-    /** A party of so many leaves at least this much time between two rounds, or it would use all idle cores to save a few milliseconds. */
-    private static final int CROWD = 3;
-
-    private static final long LEAST_ROUND_NANOS = Long.getLong("pace", 0);
-
     private final Duration maxWait;
     private final Map<Long, Party> parties = new HashMap<>();
 
     private static final class Party {
         int members;
-        long lastSentNanos = System.nanoTime();
         Round next = new Round();
 
         /** Tells the sender to go if nobody is missing. */
@@ -118,7 +111,6 @@ final class SharedRounds {
             List<List<Rows>> answers = List.of();
             try {
                 awaitOthers(round);
-                pace(joined);
                 synchronized (SharedRounds.this) {
                     joined.next = new Round();
                 }
@@ -127,15 +119,6 @@ final class SharedRounds {
             } finally {
                 round.answers.complete(answers);
             }
-        }
-
-        private void pace(Party joined) {
-            long waitNanos;
-            synchronized (SharedRounds.this) {
-                waitNanos = joined.members < CROWD ? 0 : joined.lastSentNanos + LEAST_ROUND_NANOS - System.nanoTime();
-                joined.lastSentNanos = System.nanoTime() + Math.max(0, waitNanos);
-            }
-            LockSupport.parkNanos(waitNanos);
         }
 
         private void awaitOthers(Round round) {
