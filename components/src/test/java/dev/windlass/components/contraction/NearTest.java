@@ -194,6 +194,32 @@ class NearTest {
     }
 
     @Test
+    void aPreviewLeavesOutAnAccountThatWasRetractedOnceAndWouldLoseItsLastLink() {
+        try (RetractingRun run = new RetractingRun(new Contraction(), Harness.REPEATABLE.withPartitions(3))) {
+            run.link(1, 2);
+            run.link(5, 6);
+            run.retractAccount(AccountId.of(1));
+            run.retractAccount(AccountId.of(5));
+            do {
+                run.close(1);
+            } while (run.hasPending());
+            run.link(1, 3);
+            run.link(5, 3);
+            run.link(5, 5);
+            run.close(1);
+            PublishedWindow window = run.runner.open(run.window() - 1L);
+
+            assertThat(RetractionPreview.of(
+                            window,
+                            Contraction.reader(window),
+                            List.of(AccountId.of(3)),
+                            List.of(),
+                            PieceSearch.Bounds.DEFAULT))
+                    .isEqualTo(new RetractionPreview.Outcome(2, List.of(new Piece(AccountId.of(5), 1)), 0));
+        }
+    }
+
+    @Test
     void aPreviewOfAHubOfAGiantCountsWhatItCannotList() {
         try (Harness harness = new Harness(new Contraction(), Contraction::reader, 4, /* restore= */ false)) {
             harness.run(IntStream.rangeClosed(1, 110_000)
@@ -240,7 +266,11 @@ class NearTest {
         Oracle after = new Oracle();
         after.addAll(truth.links().stream().filter(matches.negate()).toList());
         after.addAll(left.stream().map(id -> new Link(id, id, 0, "")).toList());
+        Predicate<AccountId> vanishes = id -> run.wasRetractedBy(window, id)
+                && stored.links(id, null, LinkReader.MAX_LINKS, null).orElseThrow().links().stream()
+                        .allMatch(link -> matches.test(new Link(id, link.neighbour(), 0, link.kind())));
         List<Piece> pieces = left.stream()
+                .filter(vanishes.negate())
                 .map(after.components()::get)
                 .distinct()
                 .map(ring -> new Piece(ring.label(), ring.size()))
@@ -257,9 +287,10 @@ class NearTest {
                 .isSortedAccordingTo(Comparator.comparingLong(piece -> -piece.size()));
         assertThat(outcome.rest()
                         + outcome.pieces().stream().mapToLong(Piece::size).sum())
-                .isEqualTo(left.size());
+                .isBetween(pieces.stream().mapToLong(Piece::size).sum(), (long) left.size());
         if (left.size() <= bounds.wholeAccounts()) {
             assertThat(outcome.rest()).isZero();
+            assertThat(outcome.pieces()).hasSameSizeAs(pieces);
         } else if (2 * matched.size() * (bounds.smallPiece() + 1) <= 2 * bounds.wholeAccounts()) {
             assertThat(outcome.pieces())
                     .containsAll(pieces.stream()

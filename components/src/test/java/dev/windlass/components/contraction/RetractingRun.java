@@ -219,6 +219,13 @@ final class RetractingRun implements AutoCloseable {
                 .clear();
     }
 
+    /** Tells whether a retraction of an account has taken effect by a window. */
+    boolean wasRetractedBy(int window, AccountId account) {
+        return sent.stream()
+                .anyMatch(each ->
+                        each.accounts.contains(account) && each.id.window() <= window && isApplied(each, window));
+    }
+
     boolean hasPending() {
         return !sent.stream().allMatch(each -> isApplied(each, window() - 1));
     }

@@ -109,6 +109,7 @@ public final class NeighbourQuery {
 
     public static void declareIn(Dataflow flow) {
         ForestView.declare(flow, QUERY);
+        flow.declare(RetractionPreview.ONCE_RETRACTED);
     }
 
     /** Joins the requests of several searches into one, has that asked, and returns the answers of each. */

@@ -1,10 +1,17 @@
 package dev.windlass.components.contraction.near;
 
 import dev.windlass.api.KeyedRows;
+import dev.windlass.api.Keys;
+import dev.windlass.api.PartitionView;
 import dev.windlass.api.PublishedWindow;
+import dev.windlass.api.Query;
+import dev.windlass.api.Routing;
+import dev.windlass.api.Rows;
+import dev.windlass.components.contraction.split.Removed;
 import dev.windlass.components.link.AccountId;
 import dev.windlass.components.read.ComponentsReader;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -17,6 +24,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Works out what a retraction of some accounts and pairs would do to a window. It reads the links that match, and starts a {@link PieceSearch} at their ends. */
 public final class RetractionPreview {
+    /** From addresses to those of them whose accounts have been retracted before. */
+    static final Query ONCE_RETRACTED =
+            new Query("once-retracted", Routing.BY_ADDRESS, RetractionPreview::onceRetracted);
+
     /** The count of links goes no further. */
     private static final int MAX_COUNTED_LINKS = 100_000;
 
@@ -94,10 +105,52 @@ public final class RetractionPreview {
                 .distinct()
                 .toList());
         List<Piece> pieces = search.run();
-        return new Outcome(
-                counted.size() > MAX_COUNTED_LINKS ? null : counted.size(),
-                pieces,
-                search.accountsLeft() - pieces.stream().mapToLong(Piece::size).sum());
+        long rest =
+                search.accountsLeft() - pieces.stream().mapToLong(Piece::size).sum();
+        return new Outcome(counted.size() > MAX_COUNTED_LINKS ? null : counted.size(), withoutVanishing(pieces), rest);
+    }
+
+    /** An account that has been retracted before exists only while it has a link, whether that binds or not. */
+    private List<Piece> withoutVanishing(List<Piece> pieces) {
+        List<AccountId> alone = pieces.stream()
+                .filter(piece -> piece.size == 1)
+                .map(Piece::label)
+                .toList();
+        Set<AccountId> vanishing = new HashSet<>();
+        for (int from = 0; from < alone.size(); from += SLICE) {
+            Map<Long, AccountId> ids = new HashMap<>();
+            locate(alone.subList(from, Math.min(alone.size(), from + SLICE)))
+                    .forEach((id, address) -> ids.put(address, id));
+            Rows request = new Rows(1, ids.size());
+            ids.keySet().forEach(request::add);
+            List<Visit> visits = new ArrayList<>();
+            for (Rows answer : window.ask(ONCE_RETRACTED, request)) {
+                for (int row = 0; row < answer.size(); row++) {
+                    visits.add(Visit.of(visits.size(), window.window(), answer.get(row, 0), Visit.EVERY_LINK));
+                }
+            }
+            BitSet keepsLink = new BitSet();
+            reads.stream(
+                    visits,
+                    visit -> !keepsLink.get(visit.number),
+                    (visit, link) ->
+                            keepsLink.set(visit.number, keepsLink.get(visit.number) || !matches(visit.address, link)),
+                    _ -> {});
+            visits.stream()
+                    .filter(visit -> !keepsLink.get(visit.number))
+                    .forEach(visit -> vanishing.add(Objects.requireNonNull(ids.get(visit.address))));
+        }
+        return pieces.stream().filter(piece -> !vanishing.contains(piece.label)).toList();
+    }
+
+    private static Rows onceRetracted(Rows request, PartitionView state) {
+        Rows answer = new Rows(1);
+        for (int row = 0; row < request.size(); row++) {
+            if (Removed.isRetracted(state, Keys.addressIndex(request.get(row, 0)))) {
+                answer.add(request.get(row, 0));
+            }
+        }
+        return answer;
     }
 
     private void findAddresses(List<AccountId> accounts, List<Pair> namedPairs) {

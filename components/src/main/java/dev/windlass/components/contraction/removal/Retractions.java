@@ -3,6 +3,7 @@ package dev.windlass.components.contraction.removal;
 import dev.windlass.api.Dataflow;
 import dev.windlass.api.Finish;
 import dev.windlass.api.LoopPhase;
+import dev.windlass.api.PartitionView;
 import dev.windlass.components.contraction.store.LinkStore;
 
 /**
@@ -41,6 +42,10 @@ public final class Retractions {
 
     public static Cut applied(LoopPhase phase) {
         return Progress.APPLIED.cut(phase.table(Progress.TABLE));
+    }
+
+    public static Cut applied(PartitionView state) {
+        return Progress.APPLIED.cut(state.table(Progress.TABLE));
     }
 
     /** Makes marked retractions take effect in this window. Every partition must do so in the same pass. */

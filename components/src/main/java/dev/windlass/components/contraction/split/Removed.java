@@ -8,6 +8,7 @@ import dev.windlass.api.KeyedRows;
 import dev.windlass.api.Keys;
 import dev.windlass.api.LoopContext;
 import dev.windlass.api.LoopPhase;
+import dev.windlass.api.PartitionView;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
 import dev.windlass.api.Table;
@@ -129,7 +130,15 @@ public final class Removed implements RemovalListener {
 
     /** Tells whether a cut has retracted an account. From then on, that exists only while it has a link. */
     static boolean isRetracted(LoopPhase phase, int slot, Cut cut) {
-        TableView accounts = phase.table(ACCOUNTS);
+        return isRetracted(phase.table(ACCOUNTS), slot, cut);
+    }
+
+    /** Tells the same of the retractions that have taken effect in a window. */
+    public static boolean isRetracted(PartitionView state, int slot) {
+        return isRetracted(state.table(ACCOUNTS), slot, Retractions.applied(state));
+    }
+
+    private static boolean isRetracted(TableView accounts, int slot, Cut cut) {
         int row = accounts.find(slot);
         return row != KeyedRows.ABSENT
                 && Arrays.stream(Lane.values())
