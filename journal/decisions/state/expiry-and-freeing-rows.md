@@ -6,8 +6,8 @@
 
 ## What an expiry costs now
 
-A random graph of 600,000 accounts and 900,000 links on three nodes got 37,500 links an hour, with an age of 24 hours, and all windows kept. Thirteen expiries took no rebuild, and the disks grew from 176 to 438 MB. One run.
-Each expiry moved about 5,000 accounts. The growth came in steps, probably with the floods that give the giant new heights after every few expiries. The run ended just before the moves would have started a rebuild that tidies.
+A random graph of 600,000 accounts and 900,000 links on three nodes got 37,500 links an hour, with an age of 24 hours, and all windows kept. Thirteen expiries took no rebuild, and the disks grew from 176 to 438 MB, and in a second run from 165 to 446 MB.
+Each expiry moved about 5,000 accounts. The growth came in steps, probably with the floods that give the giant new heights after every few expiries. The first run ended just before the moves would have started a rebuild that tidies.
 
 On eight cores, [900,000 links of 7.5 million](preparing-a-large-removal.md#on-a-cluster) went in 30 s, and 180,000 in 9.4 s, while windows stayed on time. That is 2,400 to 3,700 links a second for each core.
 The target of 100,000 a second on 400 cores needs 250. But those stores were in the page cache, and at the target each read of a search goes to a disk. That has not been measured.

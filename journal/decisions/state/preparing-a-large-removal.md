@@ -107,9 +107,9 @@ With that layout forced, the same hub took 239 supersteps and 14 messages for ea
 
 ## Checked
 
-`PreparedRemovalTest` mixes hubs and ranges of time with links, tags, caps, small retractions, backlogs, lost heaps and restores, and compares every read and every height with an oracle. `PreparedRemovalFaultsTest` kills one simulated node, or all, at
-every few supersteps of each phase. Two runs of a fuzzer against real nodes, with heaps of `600m`, kills or expiry, had 13 prepared removals and no wrong answer. Rules were left out in turn. `LargeRemovalTest` fails without the anchors, without reading again after a new link, if an overtaking way may use an expiring link, and if its leavers are not staged. Sixteen random seeds missed the third, which is why it has a case of its own.
-**No test needs the rule** that a flood does not go on from a staged account. Two more were not tried that way with the random seeds: that a slice keeps the running window's links in a cluster with caps, and that a root which has been attached since is replaced.
+`PreparedRemovalTest` mixes hubs and ranges of time with links, tags, caps, small retractions, backlogs, lost heaps and restores, and compares every read and every height with an oracle. It runs 16 seeds, and 294 more passed once. `PreparedRemovalFaultsTest` kills one simulated node, or all, at
+every few supersteps of each phase. Three runs of a fuzzer against real nodes of `600m`, with kills, expiry or both, had 20 prepared removals and no wrong answer. Rules were left out in turn. `LargeRemovalTest` fails without the anchors, without reading again after a new link, if an overtaking way may use an expiring link, if its leavers are not staged, and if a move goes by a root that has been attached since. Sixteen random seeds missed the third, which is why it has a case of its own.
+**No test needs the rule** that a flood does not go on from a staged account. Another was not tried that way: that a slice keeps the running window's links in a cluster with caps.
 
 ## What is left
 
