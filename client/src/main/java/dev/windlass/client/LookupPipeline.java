@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * <p>It turns to the next node when its node ends the connection, says "try again", or is silent for longer than usual. The lookups that are under way
  * are then sent there too, and the first answer counts. It keeps a connection to that next node ready. A cluster that is slow for all must not get
  * everything twice, so only a few of a silent node's lookups are sent again until another node has answered some.
+ *
+ * <p>A node that answers slowly is left too, as when failures have brought it too many clients. While it is slow, a lookup is now and then also sent
+ * to the next node as a <em>trial</em>. The pipeline turns to that node once it has been far quicker several times in a row.
  */
 public final class LookupPipeline implements AutoCloseable {
     private static final long WATCH_MILLIS = 2;
@@ -40,6 +43,15 @@ public final class LookupPipeline implements AutoCloseable {
 
     /** A lookup leaves a silent node after this part of its time at the latest. */
     private static final int PARTS_OF_DEADLINE = 3;
+
+    /** A node is slow if its usual time is above this. A busy one takes about a quarter of it. */
+    private static final long SLOW_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    /** Together the trials last longer than the work at a window's end, which slows every busy node down. */
+    private static final long TRIAL_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+
+    private static final int TRIALS_TO_WIN = 5;
+    private static final int TIMES_QUICKER_TO_WIN = 3;
 
     private static final long DEAD_AFTER_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final long RECONNECT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -61,6 +73,8 @@ public final class LookupPipeline implements AutoCloseable {
     private @Nullable Line current;
     private @Nullable URI lastChosen;
     private long usualNanos;
+    private long triedAtNanos = System.nanoTime();
+    private int trialsWon;
 
     /** When the latest lookup that has got its values was sent. */
     private long lastAnsweredWasSentAtNanos = System.nanoTime();
@@ -128,9 +142,30 @@ public final class LookupPipeline implements AutoCloseable {
             turnToNextNode();
         }
         if (current != null) {
-            current.send(lookup);
+            current.send(lookup, /* isTrial= */ false);
+            tryNextNodeIfSlow(lookup);
         } else {
             retryLater(lookup);
+        }
+    }
+
+    private void tryNextNodeIfSlow(PendingLookup lookup) {
+        if (usualNanos < SLOW_NANOS) {
+            trialsWon = 0;
+        } else if (System.nanoTime() - triedAtNanos >= TRIAL_GAP_NANOS) {
+            triedAtNanos = System.nanoTime();
+            Line spare = lineAfter(lastChosen);
+            if (spare != null && spare.sent.isEmpty()) {
+                spare.send(lookup, /* isTrial= */ true);
+            }
+        }
+    }
+
+    private void judgeTrial(boolean hasValues, long nanos) {
+        trialsWon = hasValues && TIMES_QUICKER_TO_WIN * nanos < usualNanos ? trialsWon + 1 : 0;
+        if (trialsWon == TRIALS_TO_WIN) {
+            usualNanos = nanos;
+            turnToNextNode();
         }
     }
 
@@ -144,6 +179,7 @@ public final class LookupPipeline implements AutoCloseable {
         Line next = lineAfter(lastChosen);
         if (next != null) {
             current = next;
+            trialsWon = 0;
             lastChosen = next.node;
             Line spare = lineAfter(lastChosen);
             lines.values().stream()
@@ -236,7 +272,7 @@ public final class LookupPipeline implements AutoCloseable {
         return (one, other) -> Long.signum(nanos.applyAsLong(one) - nanos.applyAsLong(other));
     }
 
-    private record Sent(PendingLookup lookup, long nanos) {}
+    private record Sent(PendingLookup lookup, long nanos, boolean isTrial) {}
 
     /** One connection, and the lookups that it owes a reply. The pipeline's lock guards its fields. */
     private final class Line implements RespLine.Listener {
@@ -259,8 +295,8 @@ public final class LookupPipeline implements AutoCloseable {
             this.connection = new RespLine(node, login, this);
         }
 
-        void send(PendingLookup lookup) {
-            sent.add(new Sent(lookup, System.nanoTime()));
+        void send(PendingLookup lookup, boolean isTrial) {
+            sent.add(new Sent(lookup, System.nanoTime(), isTrial));
             connection.send(lookup.command);
         }
 
@@ -315,14 +351,14 @@ public final class LookupPipeline implements AutoCloseable {
                     if (equals(current)) {
                         turnToNextNode();
                     }
-                    if (!reply.isHandedOn) {
+                    if (!reply.isElsewhereToo) {
                         retryLater(reply.lookup);
                     }
                 }
             }
         }
 
-        private record Reply(PendingLookup lookup, boolean isHandedOn) {}
+        private record Reply(PendingLookup lookup, boolean isElsewhereToo) {}
 
         /** Returns null for the reply to the greeting. */
         private @Nullable Reply takeReply(boolean hasValues) {
@@ -334,13 +370,15 @@ public final class LookupPipeline implements AutoCloseable {
                     return null;
                 }
                 Sent first = sent.remove();
-                Reply reply = new Reply(first.lookup, handedOn > 0);
+                Reply reply = new Reply(first.lookup, handedOn > 0 || first.isTrial);
                 if (hasValues && first.nanos - lastAnsweredWasSentAtNanos > 0) {
                     lastAnsweredWasSentAtNanos = first.nanos;
                 }
-                if (reply.isHandedOn) {
+                if (handedOn > 0) {
                     handedOn--;
-                } else if (hasValues) {
+                } else if (first.isTrial) {
+                    judgeTrial(hasValues, heardAtNanos - first.nanos);
+                } else if (hasValues && equals(current)) {
                     usualNanos += (heardAtNanos - first.nanos - usualNanos) / USUAL_WEIGHT;
                 }
                 return reply;

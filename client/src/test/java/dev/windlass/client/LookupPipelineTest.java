@@ -13,9 +13,12 @@ import java.net.Socket;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -53,6 +56,44 @@ class LookupPipelineTest {
             assertThat(answers.get(id).join())
                     .isEqualTo(new LatestAccounts(7L, List.of(new WindowReader.Account("id" + id, "ring", 2))));
         }
+    }
+
+    /** The slow node answers a lookup every 2 ms, so it is never silent, and has 200 of them to do. */
+    @Test
+    void aNodeThatAnswersSlowlyIsLeftForAQuickOne() throws IOException, InterruptedException {
+        AtomicInteger moreAtQuickNode = new AtomicInteger();
+        URI slow = node(id -> {
+            LockSupport.parkNanos(2_000_000);
+            moreAtQuickNode.decrementAndGet();
+            return answerTo(id);
+        });
+        LookupPipeline pipeline = pipelineTo(slow, node(id -> {
+            moreAtQuickNode.incrementAndGet();
+            return answerTo(id);
+        }));
+
+        Semaphore room = new Semaphore(200);
+        while (moreAtQuickNode.get() < 1_000) {
+            room.acquire();
+            var _ = pipeline.lookUp(List.of("a"), LONG).thenRun(room::release);
+        }
+
+        assertThat(pipeline.lookUp(List.of("b"), LONG).join().accounts())
+                .containsExactly(new WindowReader.Account("b", "ring", 2));
+    }
+
+    @Test
+    void aReplyKeepsItsTagsAndItsUnseenIdsInOrder() throws IOException {
+        String json = """
+                {"window":7,"later":{"a":[1]},"account":"é","label":"r","size":3,"tags":{"x":1,"y":2},"full":true}""";
+        String reply = "*2\r\n$-1\r\n$" + json.getBytes(UTF_8).length + "\r\n" + json + "\r\n";
+
+        assertThat(pipelineTo(node(_ -> reply)).lookUp(List.of("a", "é"), LONG).join())
+                .isEqualTo(new LatestAccounts(
+                        7L,
+                        List.of(
+                                new WindowReader.Account("a", null, 0),
+                                new WindowReader.Account("é", "r", 3, Map.of("x", 1L, "y", 2L), /* full= */ true))));
     }
 
     @Test

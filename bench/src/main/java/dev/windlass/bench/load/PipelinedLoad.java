@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
@@ -46,6 +47,8 @@ public final class PipelinedLoad implements AutoCloseable {
         for (int number = 0; number < count; number++) {
             List<URI> order = new ArrayList<>(nodes);
             Collections.rotate(order, -number);
+            // With one order for all, clients that had once met at a node would stay together.
+            Collections.shuffle(order.subList(1, order.size()), new Random(number));
             clients.add(new Client(new LookupPipeline(() -> order, login), answers.get(), new AtomicLong()));
         }
     }
