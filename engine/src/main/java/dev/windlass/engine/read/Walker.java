@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,10 @@ final class Walker {
     /** A larger row would hold up the small messages that share its lane. */
     private static final int MAX_ROW_BYTES = 32 << 10;
 
+    /** Nobody has reserved memory here for other nodes' rows. Beyond this they are dropped, and their nodes ask again. */
+    private static final long MOST_UNREAD_BYTES = 2 << 20;
+
+    private final AtomicLong unreadBytes = new AtomicLong();
     private final NodeContext node;
     private final LocalCopies copies;
     private final Ticks thread;
@@ -45,7 +50,7 @@ final class Walker {
         this.copies = copies;
         this.thread = thread;
         this.toOwnWalks = toOwnWalks;
-        node.rpc().serveNoticesAside(Walk.class, (asker, walk) -> thread.execute(() -> take(asker, walk)));
+        node.rpc().serveNoticesAside(Walk.class, this::receive);
     }
 
     /** Returns the rows of a route that wait for {@link #walkAll}. The caller may add to them. */
@@ -78,7 +83,16 @@ final class Walker {
         return query;
     }
 
+    /** This alone runs on whichever thread has read the message. */
+    private void receive(int asker, Walk walk) {
+        if (unreadBytes.get() < MOST_UNREAD_BYTES) {
+            unreadBytes.addAndGet(walk.rows().encodedBytes());
+            thread.execute(() -> take(asker, walk));
+        }
+    }
+
     private void take(int asker, Walk walk) {
+        unreadBytes.addAndGet(-walk.rows().encodedBytes());
         Party party = waitingOn(walk.route());
         for (int row = 0; row < walk.tickets().length; row++) {
             party.add(walk.tickets()[row], walk.steps()[row], asker, walk.rows(), row);

@@ -130,9 +130,12 @@ final class Walks {
         }
     }
 
-    /** Has a row take a shortcut, or else wait for the next tick. */
+    /** Has a row take a shortcut, or else wait for the next tick. A call brings the error for an address that does not exist. */
     private void goOn(WalkGroup group, int index) {
-        if (!takesShortcut(group, index)) {
+        int partition = group.partition(index);
+        if (partition < 0 || partition >= node.settings().partitions()) {
+            goOnByCalls(group);
+        } else if (!takesShortcut(group, index)) {
             group.addTo(toAsk, index, Followers.NOBODY);
         }
     }
@@ -178,10 +181,7 @@ final class Walks {
             if (group == null || group.isCalling || group.hasEnded(index) || group.steps(index) != due.steps(member)) {
                 continue;
             }
-            int partition = group.partition(index);
-            if (partition < 0 || partition >= node.settings().partitions()) {
-                goOnByCalls(group);
-            } else if (group.tries(index) == 0) {
+            if (group.tries(index) == 0) {
                 questions.askBestHolder(group, index);
             } else {
                 boolean hasBounced = due.asker(member) != Followers.NOBODY;
