@@ -89,3 +89,26 @@ I had expected priorities to be the cure. They lowered the share above 10 ms in 
 
 Half of a busy node's messages were too large for a datagram anyway. Datagrams also spared a walk TCP's 200 ms after a lost packet, and the other holder does that now. **Both runs were on loopback.** Between machines TCP adds about one bare
 acknowledgement for every two messages. If that turns out to matter, send an answer back on its question's connection.
+
+## Under faults, and at the edges
+
+The first run with faults had a p99 of 230 to 590 ms. **It stayed bad in the calm step after a pause,** with a median of 40 ms. The host was taking cores away then, so the cause is not proved. But all of the benchmark's clients tried the nodes
+in the same order, so two that had met stayed together, and the Java client left only a silent node and never an overloaded one. Each client now has its own order, as `WindlassClient` always had, and leaves a slow node after five trials
+of the next. Those two changes were not timed apart. With both, the p99 is 32 to 35 ms with a pause and 27 to 69 with a kill. [Performance](../../../docs/performance.md#pipelined-lookups) has the runs.
+
+These ran once each, with tags, before those two changes:
+
+| | Result |
+|---|---|
+| Twelve cold nodes on eight cores get the full rate after 1 s | None was refused. They answered 157,000, 246,000 and 250,000 a second in three steps of 4 s. The old code had ended in `TRYAGAIN` there, even after 32 s. |
+| A zone of four nodes is killed, in the run that had the clients together | No lookup failed, at a p99 of 234 ms. That run's answers were not checked, since its ingest had ended early. |
+| 200 clients with 500 lookups a second each | 107 to 111 µs, and a p99 of 35 to 41 ms. Nearly every lookup then has its own packets. A client that went to the owners would need about five times as many, so gathering in the nodes is the only design for small clients. |
+| One HTTP request for each lookup, five nodes | 55 µs on eight cores, where they had taken 75 to 78 and fallen behind. On sixteen cores an earlier build took 80, with twice the threads and with ticks between the rounds. |
+
+## Next
+
+1. Find what stretches the 80 ms after a commit, and spread it. It is most of the p99.
+2. Keep a partition's view open from one tick to the next. With tags a step opens ten tables, which is a tenth of the network thread's time. Then overlap the cache misses of a step's rows, which are a further tenth.
+3. All of a node's walks share one thread, which 31,000 lookups a second keep two thirds busy. Larger nodes need one for each group of partitions.
+4. Above 16 nodes a round goes through a relay, and waits 10 ms or more if that pauses.
+5. HTTP's 45 µs: the socket takes nearly half of the HTTP thread, and no other part has over a tenth.
