@@ -36,7 +36,7 @@ A ring gets a new tree when a removal finds that its size has passed a power of 
 
     scripts/test HeightPackingTest    # builds it, and writes the class path
     java -cp components/target/classes:components/target/test-classes:$(cat components/target/test-classpath) \
-        dev.windlass.components.contraction.RemovalCosts heights random 5000000 1000 5
+        dev.windlass.components.contraction.RemovalCosts random 5000000 1000 5
 
 A batch removes 1,000 random links, and in the generated graphs but the cycle adds as many. Its figures include setting the tombstones and the window's own links, which alone take about 11 supersteps.
 *Lookups* are sets of links and single hooks that were fetched, which on a cluster are reads from disk. *Writes* are rows set or appended. *Heap* is the most loop state, without messages.
@@ -98,7 +98,7 @@ Windows lasted a second, with 1,000 removals in each. Every answer and count was
 
 - The goal for the random giant was a median of 2.5 s and a worst of 6 s. A request comes in the middle of its window, and shows two windows later, so 2.55 s is the floor of this schedule.
 - In the last three rows, the other removals wait behind the hard case. By the medians heights take 1.0, 1.3 and 1.25 times as long as 0.6.0, where 1.5 was allowed.
-- **On the cycle, windows are later than in 0.6.0.** We have not found out why.
+- **On the cycle, windows are later than in 0.6.0.** The cause is [below](#switching-it-on).
 
 Two more runs had `b0139040` with the switch on, on eight busy cores and a random giant of a million. Four nodes had three kills and three pauses in 90 s, two of them the coordinator's:
 all 131,032 answers were exact, and removals took a median of 2.6 s and at worst 7.7 s. Three nodes had 1,000 removals a second for two minutes with no rebuild, and their disks grew from 275 to 488 MB, of which about 125 MB came with the first flood.
@@ -108,7 +108,27 @@ Nothing has run on separate machines, or with more than 5 million accounts.
 
 ## Switching it on
 
-FIGURES
+These are single runs of [the same command](#on-a-cluster) on an idle machine, with the five shapes side by side. Every answer was exact. The columns are not three alternating runs each, since the machine was short of time.
+Each cell is the median and the worst until published, and then the p99 until a link was readable, in seconds.
+
+| | 0.6.0 | `a69e7e27`, just switched on | `abc4cd0e`, with [windows first](windows-before-repairs.md) | The same, beside the run with 50 million |
+|---|---|---|---|---|
+| Random | 29.5; 38.5; 6.2 | 2.55; 3.8; 2.1 | **2.55; 3.6; 1.2** | |
+| Barely connected | 48.5; 57.5; 6.2 | 3.7; 7.9; 1.4 | **2.56; 4.9; 1.2** | 6.0; 10.2; 1.8 |
+| With the hub | 26.5; 35.5; 4.5 | 34.6; 42.5; 3.9 | 21.5; 29.5; 3.4 | 26.5; 32.5; 5.5 |
+| With the bridge | 26.5; 35.5; 4.6 | 22.8; 28.8; 3.8 | 23.5; 28.5; 3.0 | 25.5; 31.5; 3.1 |
+| A cycle | 29.5; 38.5; 1.6 | 32.5; 41.5; 4.9 | 34.5; 43.5; 4.3 | 43.5; 52.5; 5.8 |
+| Random, 50 million accounts, 60 windows | | 5.0; 18.8; 4.4 | **30.2; 59.1; 1.7** | |
+
+- **Why windows are later on the cycle.** It is the rebuild, in both releases. 0.6.0 spent the measured windows in a vain repair, with a lag of 0.6 s, and its rebuild then had up to 2.4 s after the links had stopped. Heights give up sooner, so their rebuild falls within the measured windows.
+- **Ten times the accounts missed the goal of 1.5 times as long.** The first removal waited 60 s and 784 supersteps, and all others behind it. After that a repair took 17 to 22 supersteps, as with 5 million. By the code there were two causes, which are mended since:
+  each partition's retries restarted the others' pauses, and the search that should choose the first anchor gave way to ends that then waited for it. The second cost 120 of 148 supersteps in a ring of 2,000. **That size has not been run again.**
+  The first flood still grows with the ring, and on eight cores it goes on for minutes behind the first removal.
+- **The real graphs** take 25 supersteps and 21,000 messages for 1,000 links, where races took 45 to 49 and 48,000 to 59,000. Their first batch takes 39 to 45, and up to 400,000.
+
+With both mended (`f83b8345`), the first removal among 5 million took 4.5 s and 73 supersteps in one run, against 10 s and 125. Its median was 2.54 s, and the worst 2.58 s.
+
+**Ten minutes** of the random giant, just before the second of those fixes, had no rebuild, and all 796,888 answers were exact. The cores were shared with builds and tests. The median was 2.54 s, and the worst 12.6 s, at the start, behind the first flood.
 
 ### The second forest
 
