@@ -45,6 +45,7 @@ Two things may have hidden a gain: cores that are three quarters full gather by 
 
 ## What to try next
 
+[A later entry](fewer-hops-for-a-batch.md) tried most of these.
 Each figure is the step's share in the profile, and so the most that it can gain.
 
 | Step | At most |
