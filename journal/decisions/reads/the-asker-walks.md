@@ -102,7 +102,7 @@ These ran once each, with tags, before those two changes:
 |---|---|
 | Twelve cold nodes on eight cores get the full rate after 1 s | None was refused. They answered 157,000, 246,000 and 250,000 a second in three steps of 4 s. The old code had ended in `TRYAGAIN` there, even after 32 s. |
 | A zone of four nodes is killed, in the run that had the clients together | No lookup failed, at a p99 of 234 ms. That run's answers were not checked, since its ingest had ended early. |
-| 200 clients with 500 lookups a second each | 107 to 111 µs, and a p99 of 35 to 41 ms. Nearly every lookup then has its own packets. A client that went to the owners would need about five times as many, so gathering in the nodes is the only design for small clients. |
+| 200 clients with 500 lookups a second each | 107 to 111 µs, and a p99 of 35 to 41 ms. Nearly every lookup then has its own packets. A client that went to the owners would by my sum send about five times as many, which I have not run. |
 | One HTTP request for each lookup, five nodes | 55 µs on eight cores, where they had taken 75 to 78 and fallen behind. On sixteen cores an earlier build took 80, with twice the threads and with ticks between the rounds. |
 
 ## Next
