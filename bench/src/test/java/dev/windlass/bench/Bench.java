@@ -12,6 +12,7 @@ import java.util.List;
 /** Runs {@code windlass bench}, which fails on any wrong count, lookup or label. */
 final class Bench {
     private static final int MAX_NODES = 16;
+    private static final String PROGRESS_FILE = "err";
 
     private Bench() {}
 
@@ -27,7 +28,7 @@ final class Bench {
         command.addAll(List.of("--scratch", scratch.toString()));
         command.addAll(List.of("--port", Integer.toString(FreePorts.forNodes(MAX_NODES))));
         Path out = scratch.resolve("out");
-        Path err = scratch.resolve("err");
+        Path err = scratch.resolve(PROGRESS_FILE);
         Process process = new ProcessBuilder(command)
                 .redirectOutput(out.toFile())
                 .redirectError(err.toFile())
@@ -40,5 +41,10 @@ final class Bench {
             process.destroy();
             process.onExit().join();
         }
+    }
+
+    /** Returns what the last run in that folder wrote to standard error. */
+    static String progressIn(Path scratch) throws IOException {
+        return Files.readString(scratch.resolve(PROGRESS_FILE));
     }
 }
