@@ -79,7 +79,7 @@ public final class ScreenedLinks implements Screen.Outcome {
     }
 
     private static String refusalOf(LinkEnd end, String id) {
-        return "%s %s %s. If it is an account, start the cluster with --allow-id"
+        return "%s %s %s. If it is an account, start the cluster with --allow-id and this whole id"
                 .formatted(
                         end.name().toLowerCase(Locale.ROOT),
                         Excerpts.quote(id),
