@@ -46,6 +46,7 @@ class WholeIT {
 
         assertThat(report)
                 .contains("exact: the label, size and tags in ")
-                .containsPattern("loop: index probes +[0-9.]+ cores");
+                .containsPattern("loop: index probes +[0-9.]+ cores")
+                .containsPattern("loop: [^0-9]+ [0-9.]*[1-9][0-9.]* cores");
     }
 }
