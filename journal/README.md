@@ -11,19 +11,25 @@ and names classes as they were then. One that is superseded says so at its top. 
 | [The contraction loop](decisions/loop/contraction-loop.md) | How do hubs and merging giants stay cheap? |
 | [The links that joined](decisions/loop/the-links-that-joined.md) | Which links explain a ring, whatever order they came in? |
 | [A backlog in one loop](decisions/loop/a-backlog-in-one-loop.md) | How do waiting windows share supersteps without mixing? |
+| [History in short windows](decisions/loop/history-in-short-windows.md) | What does a window of thirty links cost, and why? |
 | [Passes that stay done](decisions/loop/passes-that-stay-done.md) | How can a window be larger than memory, and a failure cost one pass? |
 | [Where the time goes](decisions/loop/where-the-time-goes.md) | What do windows wait for on twelve machines and on fifty, and what is the limit? |
+| [Twelve machines with heights](decisions/loop/twelve-machines-with-heights.md) | What do they wait for once links are removed from inside a giant? |
 | [Closing by delays](decisions/closing/closing-by-delays.md) | When may a window close if senders say nothing? |
 | [Named writers](decisions/closing/named-writers.md) | When may it close if they do? |
 | [Who closes after a restore](decisions/closing/who-closes-after-a-restore.md) | How can senders that do not know of each other replay without a loss? |
 | [An hour of keys](decisions/ingest/an-hour-of-keys.md) | How does each of millions of retries get its first verdict? |
+| [Fewer hops for a batch](decisions/ingest/fewer-hops-for-a-batch.md) | What can a request save, and where is its floor? |
 | [State in pages](decisions/state/state-in-pages.md) | Why is state outside the heap? |
 | [Taking links back](decisions/state/taking-links-back.md) | How can a link be removed exactly? |
 | [Repairs beside the windows](decisions/state/repairs-beside-the-windows.md) | How do removals keep slow supersteps from holding windows up? |
 | [Repairs on fifty machines](decisions/state/repairs-on-fifty-machines.md) | Why were they slow there, and what is left? |
 | [A rebuild in bounded steps](decisions/state/a-rebuild-in-bounded-steps.md) | How can all labels be made again while windows stay on time? |
 | [Splitting the forest](decisions/state/splitting-the-forest.md) | How does the cost of a removal follow what splits off? |
-| [Removal by heights](decisions/state/removal-by-heights.md) | How can a removal cost the same in a ring of any size? [The plan](decisions/state/removal-by-heights-plan.md) has what is left to build. |
+| [Removal by heights](decisions/state/removal-by-heights.md) | How can a removal cost the same in a ring of any size? [The plan](decisions/state/removal-by-heights-plan.md) has its stored format. |
+| [Windows before repairs](decisions/state/windows-before-repairs.md) | How does a removal keep out of the way of windows that are behind? |
+| [Preparing a large removal](decisions/state/preparing-a-large-removal.md) | How does a hub or an expiry go without a rebuild? |
+| [Expiry and freeing rows](decisions/state/expiry-and-freeing-rows.md) | What does an expiry cost, and how could the rows of accounts be freed? |
 | [Links that bind](decisions/state/links-that-bind.md) | How do caps keep rings apart without a read for each link? |
 | [Standbys or scattered restore](decisions/state/standbys-or-scattered-restore.md) | What does a quick failover cost? |
 | [Memory and disk as budgets](decisions/state/memory-and-disk-budgets.md) | How does a full cluster refuse instead of dying? |
@@ -35,10 +41,14 @@ and names classes as they were then. One that is superseded says so at its top. 
 | [One model of health](decisions/cluster/one-model-of-health.md) | When is a node given up? |
 | [Reads without a leader](decisions/reads/reads-without-a-leader.md) | How does a read never go back, with no clock? |
 | [Lookups in batches](decisions/reads/lookups-in-batches.md) | What does a lookup cost once many share each message? |
+| [The asker walks](decisions/reads/the-asker-walks.md) | How does a lookup get round a slow node within milliseconds? |
+| [Searching the links](decisions/reads/searching-the-links.md) | How does one search serve what is near, shortest paths and previews? |
 | [One home for progress](decisions/kafka/one-home-for-progress.md) | How does a Kafka record count once? |
 | [Fibers](decisions/project/fibers.md) | How can blocking code be replayed? |
 | [One benchmark for the target](decisions/testing/one-benchmark-for-the-target.md) | What limits 200 machines with 10 billion accounts? |
 | [Checking 0.5.0](decisions/testing/checking-0.5.0.md) | Which check judges each promise? |
+| [Breaking 0.7.0](decisions/testing/breaking-0.7.0.md) | What did a check from outside find, and which changed tests became weaker? |
+| [Deleting what costs users nothing](decisions/project/deleting-what-costs-users-nothing.md) | What could go, and what does a start pay for ordinary flags? |
 | [The simulation](decisions/testing/simulation.md) | What do seeded faults find? |
 
 ## By area

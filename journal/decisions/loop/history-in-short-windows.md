@@ -37,6 +37,20 @@ The machine's other load changed from run to run, and with it the processor time
 The third change came from a trace: a batch took 75 ms in its pass, and 50 ms passed before the next began. The coordinator wrote two or three pages of commits and its own record first. It now does that while the next batch runs.
 **By itself that made batches smaller,** which `SharedLoopTest` caught with 51 loops where it allows 32. The nodes' reports still listed the windows that had just been committed, and the pause had hidden that. So they now list twice a batch's windows.
 
+## Together, on an idle machine
+
+0.6.0 and `8f48b561` ran in turn, three times each, with the nodes and `ingest` on the same eight cores. The second has all other changes up to then too, such as a running count of the cached pages' totals, which had been added up anew for each page.
+All twelve loads gave the same counts of accounts and components. The labels were not compared here.
+
+| | 0.6.0 | Now |
+|---|---|---|
+| One-minute windows: seconds until all is published | 144; 145; 136 | 97; 88; 89 |
+| The nodes' processor time, s | 917; 925; 857 | 398; 355; 363 |
+| Disk, MB | 4,925; 4,903; 4,886 | 2,958; 2,988; 2,942 |
+| Daily windows: seconds | 20; 17; 18 | 18; 17; 18 |
+
+So short windows cost five times as long as daily ones, where they cost eight times. **History still pays for them.** Half of the cores are now idle, since 864 batches follow one another at 100 ms each. Larger batches are the next step.
+
 ## A backlog of large windows
 
 [Fifty machines](where-the-time-goes.md#at-the-limits) could not work off a backlog, since a batch ended at 50,000 links for each node, whatever its heap. That was three of their windows.
