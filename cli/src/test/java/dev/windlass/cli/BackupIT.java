@@ -110,9 +110,11 @@ class BackupIT {
 
             List<String> labels = sorted(five, "/v1/labels");
             five.ask(0, node -> node.post("/v1/clock", "{\"mode\": \"wall\"}")).text();
+            // A window of the past may be published first, and would expire while its labels are read.
+            long present = System.currentTimeMillis() / 1_000;
             RunningCluster.await(
                     "the present",
-                    () -> five.get(0, "/v1/status").json().path("published").asLong(0) > 1);
+                    () -> five.get(0, "/v1/status").json().path("published").asLong(0) >= present);
             assertThat(sorted(five, "/v1/labels")).isEqualTo(labels);
             RunningCluster.await("a live link to be published", () -> {
                 long now = System.currentTimeMillis();
