@@ -13,6 +13,7 @@ public final class Examples {
             "sssp", new ShortestPaths(),
             "pagerank", new PageRank(),
             "wcc", new WeakComponents(),
+            "growing-wcc", new GrowingComponents(),
             "kmeans", new KMeans())));
 
     private Examples() {}

@@ -60,14 +60,18 @@ class GraphJobsTest {
 
     @Test
     void labelsAreTheSmallestConnectedVertex() {
-        Map<Long, Long> labels = forEachVertex(vertex -> vertex);
-        for (int pass = 0; pass < VERTICES; pass++) {
-            for (Edge edge : edges) {
-                labels.merge(edge.src(), labels.get(edge.dst()), Math::min);
-                labels.merge(edge.dst(), labels.get(edge.src()), Math::min);
+        assertThat(run(kit(new WeakComponents()), edges, WeakComponents.LABELS)).isEqualTo(labelsBy(edges));
+    }
+
+    @Test
+    void growingLabelsFollowTheEdgesOfAllWindows() {
+        try (TestRun run = kit(new GrowingComponents()).start()) {
+            for (int end = 5; end <= edges.size(); end += 5) {
+                run.publish(edges.subList(end - 5, end));
+
+                assertThat(run.read(GrowingComponents.LABELS)).isEqualTo(labelsBy(edges.subList(0, end)));
             }
         }
-        assertThat(run(kit(new WeakComponents()), edges, WeakComponents.LABELS)).isEqualTo(labels);
     }
 
     @Test
@@ -90,6 +94,19 @@ class GraphJobsTest {
 
         assertThat(found.keySet()).isEqualTo(ranks.keySet());
         ranks.forEach((vertex, rank) -> assertThat(found.get(vertex)).isCloseTo(rank, within(1e-12)));
+    }
+
+    private static Map<Long, Long> labelsBy(List<Edge> edges) {
+        Map<Long, Long> labels = new HashMap<>();
+        for (int pass = 0; pass < VERTICES; pass++) {
+            for (Edge edge : edges) {
+                long smaller = Math.min(
+                        labels.getOrDefault(edge.src(), edge.src()), labels.getOrDefault(edge.dst(), edge.dst()));
+                labels.put(edge.src(), smaller);
+                labels.put(edge.dst(), smaller);
+            }
+        }
+        return labels;
     }
 
     private <V> Map<Long, V> forEachVertex(Function<Long, V> value) {

@@ -4,11 +4,13 @@ import dev.windlass.api.Format;
 import dev.windlass.api.JobPlan;
 import dev.windlass.api.PublishedWindow;
 import dev.windlass.api.Rows;
+import dev.windlass.api.keyed.SetStore;
 import dev.windlass.api.keyed.Store;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.local.LocalRunner;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** A job that is running in a test. Its windows are numbered from 0, and all are kept. One thread at a time uses it. */
@@ -49,6 +51,11 @@ public final class TestRun implements AutoCloseable {
 
     public <K, V> Map<K, V> read(Store<K, V> store, long window) {
         return store.in(open(window)).toMap();
+    }
+
+    /** Returns a key's set as the latest window left it. */
+    public <K, V> Set<V> read(SetStore<K, V> store, K key) {
+        return store.get(open(nextWindow - 1), key);
     }
 
     /** Opens a window for any query. */

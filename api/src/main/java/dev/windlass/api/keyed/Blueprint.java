@@ -24,6 +24,7 @@ final class Blueprint<K, V> {
 
     final List<Messages<K, ?>> messages = new ArrayList<>();
     final List<State<?>> states = new ArrayList<>();
+    final List<SetState<?>> sets = new ArrayList<>();
     final List<Total> totals = new ArrayList<>();
     final List<K> included = new ArrayList<>();
 
@@ -47,7 +48,7 @@ final class Blueprint<K, V> {
     }
 
     StateUse stateUse() {
-        if (!states.stream().allMatch(state -> state.isInLoop.getAsBoolean())) {
+        if (!sets.isEmpty() || !states.stream().allMatch(state -> state.isInLoop.getAsBoolean())) {
             return StateUse.THROUGHOUT;
         }
         return states.stream().anyMatch(state -> state.store != null) ? StateUse.AT_FINISH : StateUse.NEVER;

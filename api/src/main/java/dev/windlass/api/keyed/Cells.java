@@ -66,6 +66,12 @@ final class Cells<S> {
         return VALUE + schema.width() + (schema.hasText() ? 1 : 0);
     }
 
+    static void checkTextLength(int length) {
+        if (length > MAX_TEXT_BYTES) {
+            throw new IllegalArgumentException("A value has " + length + " bytes of text, and the limit is 256 KiB");
+        }
+    }
+
     /** A slot may be negative, or have no row. */
     boolean has(int slot) {
         return slot >= 0 && slot < values.rows().size() && values.rows().get(slot, STAMP) == stamp;
@@ -130,9 +136,7 @@ final class Cells<S> {
     }
 
     private void writeText(int slot, byte[] bytes, int length) {
-        if (length > MAX_TEXT_BYTES) {
-            throw new IllegalArgumentException("A value has " + length + " bytes of text, and the limit is 256 KiB");
-        }
+        checkTextLength(length);
         values.update(slot, VALUE + schema.width(), length);
         ByteBuffer text = wholeChunks(length).put(0, bytes, 0, length);
         for (int number = 0; text.hasRemaining(); number++) {

@@ -1,10 +1,11 @@
 package dev.windlass.api.keyed;
 
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One key's turn in a {@link KeyedLoop}. It, and every list that it returns, is valid until the function that was given
+ * One key's turn in a {@link KeyedLoop}. It, and every list or set that it returns, is valid until the function that was given
  * it returns. The values themselves may be kept.
  *
  * @param <K> the type of key
@@ -32,6 +33,12 @@ public interface Key<K, V> extends Totals {
 
     /** Returns this key's value, or null if it has none. */
     <S> @Nullable S get(State<S> state);
+
+    /**
+     * Returns this key's set, in any order. It is no copy: adding to it or removing from it changes the stored set. While
+     * going through it, change it only through the iterator.
+     */
+    <S> Set<S> get(SetState<S> state);
 
     default <S> S getOrDefault(State<S> state, S otherwise) {
         S value = get(state);

@@ -4,7 +4,10 @@ import dev.windlass.api.LoopContext;
 import dev.windlass.api.LoopPhase;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +25,7 @@ final class KeyTurn<K, V> implements Key<K, V> {
     private final long[] contributed;
     private final @Nullable Sender<?, ?>[] senders;
     private final @Nullable Binding<?>[] bindings;
+    private final Map<SetStore<?, ?>, SetEditor<?>> editors = new HashMap<>();
     private int slot;
     private boolean hasSent;
 
@@ -130,6 +134,13 @@ final class KeyTurn<K, V> implements Key<K, V> {
     public <S> @Nullable S get(State<S> state) {
         Binding<S> binding = bind(state);
         return binding.cells().get(binding.find().applyAsInt(slot));
+    }
+
+    @Override
+    public <S> Set<S> get(SetState<S> state) {
+        SetStore<?, ?> store = blueprint.sets.get(state.numberIn(blueprint)).store;
+        SetEditor<S> editor = (SetEditor<S>) editors.computeIfAbsent(store, _ -> new SetEditor<>(store, phase));
+        return editor.setOf(members.keys.rows(), slot);
     }
 
     @Override

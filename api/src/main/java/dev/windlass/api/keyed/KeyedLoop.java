@@ -28,8 +28,8 @@ import org.jspecify.annotations.Nullable;
  * {@link #emit} is called for every key that took part. Within a round, keys and messages come in any order. A window
  * starts from the stores that the previous one left, and one without input runs no loop.
  *
- * <p><b>Windows side by side.</b> A loop that has no {@linkplain Store#carried carried} store, and shares no store with
- * another loop, does not wait for the previous window. Windows are still published in order.
+ * <p><b>Windows side by side.</b> A loop that has no {@linkplain Store#carried carried} store and no {@link SetStore}, and
+ * shares no store with another loop, does not wait for the previous window. Windows are still published in order.
  *
  * <p><b>Threads.</b> Functions are called from many threads at once, on many machines, but for one key at a time in each
  * partition and window. They must return without blocking.
@@ -41,7 +41,7 @@ import org.jspecify.annotations.Nullable;
  * everywhere, and the test of {@link #until} must depend on the totals alone.
  *
  * <p><b>What a job may keep.</b> Functions may capture constants, parameters and the handles made here. Whatever changes
- * belongs in {@link State}: a field or a static variable is neither shared between nodes nor restored.
+ * belongs in {@link State} or {@link SetState}: a field or a static variable is neither shared between nodes nor restored.
  *
  * <p><b>Failure.</b> If a function throws, or the loop passes the limit on supersteps, the window publishes nothing and
  * its input is kept. The {@link KeyFailure} names the key.
@@ -107,6 +107,14 @@ public final class KeyedLoop<K, V> {
     public <S> State<S> state(Store<K, S> store) {
         store.declareIn(flow);
         return addState(new State<>(blueprint, store.values(), store, () -> store.startsEmptyForItsOneUser(flow)));
+    }
+
+    /** Gives each key its set in a set store. */
+    public <S> SetState<S> state(SetStore<K, S> store) {
+        store.declareIn(flow);
+        SetState<S> state = new SetState<>(blueprint, store);
+        blueprint.sets.add(state);
+        return state;
     }
 
     /** Adds a total, given its value if no key contributes, and an associative and commutative operator that folds two of that value into the same. */

@@ -37,10 +37,7 @@ public final class Store<K, V> {
     private final boolean isCarried;
 
     private Store(String name, Class<K> keyType, Class<V> valueType, boolean isCarried) {
-        if (!NAME.matcher(name).matches()) {
-            throw new IllegalArgumentException("The name of the store '" + name + "' must match " + NAME);
-        }
-        this.name = name;
+        this.name = checkedName(name);
         this.isCarried = isCarried;
         this.pairs = new Pairs<>(new KeyCodec<>(Schema.of(keyType)), Schema.of(valueType));
         String stored = (isCarried ? "carried" : "per-window") + ".v1." + name + keys().layout() + values().layout();
@@ -104,6 +101,13 @@ public final class Store<K, V> {
     /** Returns this store as a window left it. */
     public StoreView<K, V> in(PublishedWindow window) {
         return new StoreView<>(this, window);
+    }
+
+    static String checkedName(String name) {
+        if (!NAME.matcher(name).matches()) {
+            throw new IllegalArgumentException("The name of the store '" + name + "' must match " + NAME);
+        }
+        return name;
     }
 
     void declareIn(Dataflow flow) {

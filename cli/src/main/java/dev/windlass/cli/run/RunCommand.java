@@ -44,7 +44,7 @@ public final class RunCommand implements Callable<Integer> {
             index = "0",
             paramLabel = "JOB",
             description =
-                    "A class, or an example: bfs and sssp (--param source=V), pagerank (rounds), wcc, kmeans (k).")
+                    "A class, or an example: bfs and sssp (--param source=V), pagerank (rounds), wcc, growing-wcc, kmeans (k).")
     private String name;
 
     @Parameters(index = "1", paramLabel = "FILE", description = LinkFile.DESCRIPTION)

@@ -2,7 +2,9 @@ package dev.windlass.server.jobs;
 
 import dev.windlass.api.Column;
 import dev.windlass.api.JobPlan;
+import dev.windlass.api.Schema;
 import dev.windlass.api.SourceFormat;
+import dev.windlass.api.keyed.SetStore;
 import dev.windlass.api.keyed.Store;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -42,7 +44,16 @@ public record ColumnPlaces(List<Place> places) {
         }
     }
 
-    private record Part(String name, String layout, List<String> columnNames, List<Column> columns) {}
+    private record Part(String name, String layout, List<String> columnNames, List<Column> columns) {
+        static Part of(String name, Schema<?> keys, Schema<?> values) {
+            return new Part(
+                    name,
+                    keys.layout() + values.layout(),
+                    StoreColumns.namesOf(keys, values),
+                    Stream.concat(keys.columns().stream(), values.columns().stream())
+                            .toList());
+        }
+    }
 
     public static ColumnPlaces of(JobPlan job) {
         List<Part> parts = new ArrayList<>();
@@ -54,14 +65,11 @@ public record ColumnPlaces(List<Place> places) {
                     columns.stream().map(Column::name).toList(),
                     columns));
         }
-        for (StoreColumns<?, ?> columns : StoreColumns.allOf(job)) {
-            Store<?, ?> store = columns.store();
-            parts.add(new Part(
-                    "its store " + store.name(),
-                    store.keys().layout() + store.values().layout(),
-                    columns.names(),
-                    Stream.concat(store.keys().columns().stream(), store.values().columns().stream())
-                            .toList()));
+        for (Store<?, ?> store : Store.allOf(job)) {
+            parts.add(Part.of("its store " + store.name(), store.keys(), store.values()));
+        }
+        for (SetStore<?, ?> store : SetStore.allOf(job)) {
+            parts.add(Part.of("its set store " + store.name(), store.keys(), store.values()));
         }
         int hash = parts.stream()
                 .map(part -> part.name + part.layout)

@@ -45,8 +45,12 @@ public record StoreColumns<K, V>(Store<K, V> store) {
     }
 
     public List<String> names() {
-        List<String> names = new ArrayList<>(namesOf("key", store.keys()));
-        names.addAll(namesOf("value", store.values()));
+        return namesOf(store.keys(), store.values());
+    }
+
+    static List<String> namesOf(Schema<?> keys, Schema<?> values) {
+        List<String> names = new ArrayList<>(namesOf("key", keys));
+        names.addAll(namesOf("value", values));
         return names;
     }
 

@@ -7,6 +7,7 @@ import dev.windlass.api.Dataflow;
 import dev.windlass.api.Job;
 import dev.windlass.api.JobPlan;
 import dev.windlass.api.keyed.KeyedLoop;
+import dev.windlass.api.keyed.SetStore;
 import dev.windlass.api.keyed.Store;
 import java.util.Arrays;
 import java.util.stream.Collectors;
@@ -38,6 +39,8 @@ class ChangedEnumTest {
             if (flow.parameter("store").isPresent()) {
                 var _ = loop.state(Store.carried("other", String.class, Long.class));
             }
+            Class<?> kindsInSets = flow.parameter("fewer-in-sets").isPresent() ? FewerKinds.class : Kind.class;
+            var _ = loop.state(SetStore.carried("seen", String.class, kindsInSets));
             loop.entry(_ -> {});
         }
     }
@@ -47,6 +50,12 @@ class ChangedEnumTest {
         assertThatThrownBy(() -> placesWith().followedBy(placesWith("fewer")))
                 .isInstanceOf(IllegalArgumentException.class)
                 .hasMessageContaining("'value' in its store kinds lacks DEVICE");
+    }
+
+    @Test
+    void aJobThatCannotReadAConstantInItsSetsIsRefused() {
+        assertThatThrownBy(() -> placesWith().followedBy(placesWith("fewer-in-sets")))
+                .hasMessageContaining("'value' in its set store seen lacks DEVICE");
     }
 
     @Test
