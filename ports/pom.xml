@@ -10,7 +10,7 @@
   </parent>
 
   <artifactId>windlass-ports</artifactId>
-  <description>Free ports and the mark of a known bug, for the tests of the other modules. It is no part of a release.</description>
+  <description>Free ports, waits for processes and the mark of a known bug, for the tests of the other modules. It is no part of a release.</description>
 
   <dependencies>
     <dependency>

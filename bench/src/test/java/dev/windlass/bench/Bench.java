@@ -2,6 +2,7 @@ package dev.windlass.bench;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.windlass.ports.Exits;
 import dev.windlass.ports.FreePorts;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -39,7 +40,7 @@ final class Bench {
             return Files.readString(out);
         } finally {
             process.destroy();
-            process.onExit().join();
+            Exits.await(process);
         }
     }
 

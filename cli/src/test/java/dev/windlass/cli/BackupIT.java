@@ -190,7 +190,8 @@ class BackupIT {
             windlass(first, "backup", backup()).output();
         }
 
-        try (RunningCluster second = create("second", 1, "--for-backup", backup().toString())) {
+        try (RunningCluster second = create("second", 1, "--for-backup", backup().toString());
+                WindlassClient source = new WindlassClient(URI.create("http://127.0.0.1:" + second.port()))) {
             windlass(second, "restore", backup()).output();
             assertThat(second.get(0, "/v1/keys/kafka-live?of=backup")
                             .json()
@@ -201,12 +202,18 @@ class BackupIT {
             Path since = Files.writeString(
                     directory.resolve("since.csv"), "src,dst,time\na,b," + (lacked + WINDOW_MILLIS) + "\n");
             windlass(second, "ingest", since, "--keep-open").output();
+            assertThat(second.get(0, "/v1/writers").text()).contains(writer);
+            // Going live is refused while a mark is over a minute old, as the backup's is by now on a slow machine.
+            long reached = Math.max(lacked, System.currentTimeMillis() - 20 * WINDOW_MILLIS);
+            if (reached > lacked) {
+                var _ = source.writers().mark(writer, reached, Duration.ofHours(1));
+            }
             second.ask(0, node -> node.post("/v1/clock", "{\"mode\": \"wall\"}"))
                     .text();
 
             assertThat(second.get(0, "/v1/writers").text()).contains(writer);
 
-            assertThat(second.send(0, "replayed", "1,2," + lacked)
+            assertThat(second.send(0, "replayed", "1,2," + reached)
                             .get("accepted")
                             .asInt())
                     .isOne();

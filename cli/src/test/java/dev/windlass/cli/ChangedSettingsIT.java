@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.windlass.fixtures.Caller;
 import dev.windlass.fixtures.Launch;
 import dev.windlass.fixtures.RunningCluster;
+import dev.windlass.ports.Exits;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.net.http.HttpResponse.BodyHandlers;
@@ -129,9 +130,9 @@ class ChangedSettingsIT {
                         .valueStream()
                         .map(word -> word.asString().replace("=7776000000", "=60000"))
                         .toList();
-                first.process(node).destroyForcibly();
-                ProcessHandle.of(first.entry(node).get("pid").asLong())
-                        .ifPresent(old -> old.onExit().join());
+                ProcessHandle old = first.process(node);
+                old.destroyForcibly();
+                Exits.await(old);
                 restarted.add(new ProcessBuilder(command)
                         .redirectErrorStream(true)
                         .redirectOutput(Redirect.DISCARD)

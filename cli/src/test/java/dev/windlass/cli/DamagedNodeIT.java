@@ -8,6 +8,7 @@ import dev.windlass.cluster.Departure;
 import dev.windlass.cluster.disk.DurableFiles;
 import dev.windlass.fixtures.Caller.Answer;
 import dev.windlass.fixtures.RunningCluster;
+import dev.windlass.ports.Exits;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -130,7 +131,7 @@ class DamagedNodeIT {
                 return !node.isAlive();
             });
         } finally {
-            node.destroyForcibly().onExit().join();
+            Exits.await(node.destroyForcibly());
         }
         assertThat(node.exitValue()).as(Files.readString(log)).isEqualTo(status);
         return Files.readString(log);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.fixtures.RunningCluster;
 import dev.windlass.knownbugs.KnownBug;
+import dev.windlass.ports.Exits;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -38,7 +39,7 @@ class StartShortOfCpuIT {
     @AfterEach
     void stop() {
         restarted.forEach(Process::destroyForcibly);
-        restarted.forEach(process -> process.onExit().join());
+        restarted.forEach(Exits::await);
     }
 
     @Test

@@ -179,7 +179,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Ends {@code windlass cluster}, which would itself start the nodes that are announced. No node may be running. */
     public void endLauncher() {
-        launcher.destroyForcibly().onExit().join();
+        Processes.awaitEnd(launcher.destroyForcibly().toHandle());
     }
 
     @Override
@@ -192,12 +192,12 @@ public final class LocalCluster implements AutoCloseable {
         if (isTemporary) {
             // Asked to stop, the launcher ends its nodes without reporting each of them as lost.
             launcher.destroy();
-            launcher.onExit().join();
+            Processes.awaitEnd(launcher.toHandle());
         }
         var all = new ArrayList<>(processes.all());
         launcher.descendants().forEach(all::add);
         all.forEach(ProcessHandle::destroyForcibly);
-        all.forEach(process -> process.onExit().join());
+        all.forEach(Processes::awaitEnd);
         launcher.destroyForcibly();
         if (isTemporary) {
             try {

@@ -146,6 +146,13 @@ public final class Processes {
         return true;
     }
 
+    /** For a process that has ended already, {@code onExit} alone would wait for whichever has its id by now. */
+    static void awaitEnd(ProcessHandle process) {
+        if (process.isAlive()) {
+            process.onExit().join();
+        }
+    }
+
     private void signal(int number, String name) throws IOException, InterruptedException {
         if (isAlive(number)) {
             String command = "kill -s " + name + " " + latest.get(number).pid();

@@ -1,2 +1,2 @@
-/** Free ports for tests that run side by side. */
+/** Free ports and waits for processes, for tests that run side by side. */
 package dev.windlass.ports;

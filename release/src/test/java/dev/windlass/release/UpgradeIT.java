@@ -3,6 +3,7 @@ package dev.windlass.release;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.windlass.ports.Exits;
 import dev.windlass.ports.FreePorts;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -130,7 +131,7 @@ class UpgradeIT {
             List<ProcessHandle> node = unit.descendants().toList();
             unit.destroyForcibly();
             node.forEach(ProcessHandle::destroyForcibly);
-            node.forEach(process -> process.onExit().join());
+            node.forEach(Exits::await);
         }
     }
 
@@ -193,7 +194,7 @@ class UpgradeIT {
     }
 
     private void awaitExit(int node) {
-        units.get(node).onExit().orTimeout(5, TimeUnit.MINUTES).join();
+        Exits.await(units.get(node));
     }
 
     /** Each window adds an account to one chain. */

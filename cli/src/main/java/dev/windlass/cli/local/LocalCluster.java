@@ -220,9 +220,7 @@ final class LocalCluster {
         for (Node node : Stream.concat(before.stream(), after.stream()).toList()) {
             boolean isMember = nodes.members().contains(node) || next.members().contains(node);
             if (!isMember && before.contains(node) != after.contains(node)) {
-                Optional.ofNullable(started.get(node))
-                        .ifPresent(last ->
-                                last.process().destroyForcibly().onExit().join());
+                Optional.ofNullable(started.get(node)).ifPresent(NodeProcess::kill);
                 PidFile.killOwner(directory.pidFile(node.name()));
                 DurableFiles.deleteTree(directory.data(node.name()));
             }
@@ -238,7 +236,7 @@ final class LocalCluster {
             NodeProcess process = NodeProcess.start(command(node), directory.log(node.name()));
             started.put(node, process);
             // A start that fails names one node's reason, and not the same again for each of the others.
-            var _ = process.process().onExit().runAfterBoth(startIsOver, () -> reportEnd(node, process));
+            var _ = process.end().runAfterBoth(startIsOver, () -> reportEnd(node, process));
         }
         return !missing.isEmpty();
     }
@@ -296,7 +294,7 @@ final class LocalCluster {
     /** Uses SIGKILL, which also ends a paused process. A node has nothing to save first. */
     private synchronized void killNodes() throws IOException {
         started.values().forEach(node -> node.process().destroyForcibly());
-        started.values().forEach(node -> node.process().onExit().join());
+        started.values().forEach(node -> node.end().join());
         for (Path pidFile : directory.nodePidFiles()) {
             PidFile.killOwner(pidFile);
         }

@@ -11,15 +11,17 @@ import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
  * One process of a local node, and what can be told about its end.
  *
+ * @param end is asked for at the start. Later, {@link Process#onExit} would wait for whichever process has the id by then.
  * @param logStart where this process's part of the log begins
  */
-record NodeProcess(Process process, List<String> command, Path log, long logStart) {
+record NodeProcess(Process process, CompletableFuture<?> end, List<String> command, Path log, long logStart) {
     /** A process with a lower status has ended by its own choice, and has logged why. */
     private static final int FIRST_SIGNAL_STATUS = 128;
 
@@ -32,7 +34,12 @@ record NodeProcess(Process process, List<String> command, Path log, long logStar
                 .redirectErrorStream(true)
                 .redirectOutput(Redirect.appendTo(log.toFile()))
                 .start();
-        return new NodeProcess(process, command, log, logStart);
+        return new NodeProcess(process, process.onExit(), command, log, logStart);
+    }
+
+    void kill() {
+        process.destroyForcibly();
+        end.join();
     }
 
     boolean hasAskedForRestart() {

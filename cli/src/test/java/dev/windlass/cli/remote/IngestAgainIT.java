@@ -10,6 +10,7 @@ import dev.windlass.client.Batch;
 import dev.windlass.client.WindlassClient;
 import dev.windlass.fixtures.Launch;
 import dev.windlass.fixtures.RunningCluster;
+import dev.windlass.ports.Exits;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.URI;
@@ -411,7 +412,7 @@ class IngestAgainIT {
                 });
             }
 
-            assertThat(ingest.process().onExit().join().exitValue())
+            assertThat(Exits.await(ingest.process()))
                     .as("history that was under way at the switch")
                     .isZero();
         }

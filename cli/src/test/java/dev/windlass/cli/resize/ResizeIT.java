@@ -13,8 +13,10 @@ import dev.windlass.fixtures.Launch;
 import dev.windlass.fixtures.RunningCluster;
 import dev.windlass.ports.FreePorts;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -187,10 +189,8 @@ class ResizeIT {
     /** Kills the process that last claimed a node's pid file, which may be one that this test has started. */
     private JsonNode kill(int id) throws IOException {
         JsonNode entry = entries().get(id);
-        List<String> command = commandOf(entry);
-        Path pidFile = Path.of(command.get(command.indexOf("--pid-file") + 1));
         ProcessHandle process = ProcessHandle.of(
-                        Long.parseLong(Files.readString(pidFile).strip()))
+                        Long.parseLong(Files.readString(pidFileOf(entry)).strip()))
                 .orElseThrow();
         process.destroyForcibly();
         process.onExit().join();
@@ -213,10 +213,20 @@ class ResizeIT {
         assertThat(process.exitValue()).isEqualTo(Departure.STAY_DOWN);
     }
 
+    /** Goes by the lock on the node's pid file, since its process id may be another program's by now. */
     private static void awaitEnd(JsonNode entry) {
-        await(
-                "a node to stop",
-                () -> ProcessHandle.of(entry.get("pid").asLong()).isEmpty());
+        await("a node to stop", () -> {
+            try (FileChannel pidFile = FileChannel.open(pidFileOf(entry), StandardOpenOption.WRITE)) {
+                return pidFile.tryLock() != null;
+            } catch (IOException e) {
+                throw new AssertionError(e);
+            }
+        });
+    }
+
+    private static Path pidFileOf(JsonNode entry) {
+        List<String> command = commandOf(entry);
+        return Path.of(command.get(command.indexOf("--pid-file") + 1));
     }
 
     private static List<String> commandOf(JsonNode entry) {
