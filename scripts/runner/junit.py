@@ -15,6 +15,8 @@ REPORT = "TEST-junit-jupiter.xml"
 
 OWN_CORES_TAG = '@Tag("own-cores")'
 OWN_CORES = 4
+# A class that keeps more of its own cores busy gets twice as many, so that its nodes keep up on a slow machine too.
+MOST_BUSY_OWN_CORES = 2.5
 # Nodes use cores in bursts, and one that waits too long for a core counts as failed.
 HEADROOM_FOR_NODES = 1.25
 LEAST_CORES_FOR_NODES = 1.5
@@ -45,7 +47,9 @@ class TestClass:
     def charge(self, measured: Cost | None) -> Cost:
         cost = measured or (UNMEASURED_IT if self.starts_nodes else UNMEASURED_TEST)
         cores = max(LEAST_CORES_FOR_NODES, cost.cores * HEADROOM_FOR_NODES) if self.starts_nodes else max(1, cost.cores)
-        return Cost(cost.seconds, OWN_CORES if self.owns_cores() else cores, max(0.5, cost.gib))
+        if self.owns_cores():
+            cores = OWN_CORES if cost.cores <= MOST_BUSY_OWN_CORES else 2 * OWN_CORES
+        return Cost(cost.seconds, cores, max(0.5, cost.gib))
 
     def owns_cores(self) -> bool:
         return OWN_CORES_TAG in self.source.read_text(encoding="utf-8")

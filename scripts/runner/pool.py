@@ -1,6 +1,7 @@
 """Runs commands side by side, as many as the machine's cores and memory allow."""
 
 import contextlib
+import math
 import os
 import signal
 import subprocess
@@ -11,7 +12,11 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
+from .steal import Steal
+
 GIB = 2**30
+# However much the host takes, this share of the cores is filled, so that a run still ends in time.
+LEAST_SHARE_OF_CORES = 0.55
 
 
 @dataclass(frozen=True)
@@ -102,7 +107,8 @@ class Running:
 
 
 class Pool:
-    def __init__(self, cores: set[int], gib: float) -> None:
+    def __init__(self, cores: set[int], gib: float, steal: Steal) -> None:
+        self.steal = steal
         self.cores = cores
         self.gib = gib
         self.running: list[Running] = []
@@ -119,6 +125,7 @@ class Pool:
                 time.sleep(0.05)
                 if time.monotonic() > measured + 1:
                     self.measure_memory()
+                    self.steal.measure()
                     measured = time.monotonic()
                 for run in list(self.running):
                     if ending := run.poll():
@@ -144,7 +151,9 @@ class Pool:
             fits = count <= len(unused) and len(owned) + count <= len(self.cores) / 2
             return set(unused[:count]) if fits or not self.running else set()
         load = job.charge.cores + sum(run.job.charge.cores for run in self.running if not run.job.own_cores)
-        return self.cores - owned if load <= len(self.cores - owned) or not self.running else set()
+        # Tests that wait for real nodes should not also wait for cores that the host does not give.
+        room = len(self.cores - owned) * max(LEAST_SHARE_OF_CORES, 1 - self.steal.share())
+        return self.cores - owned if load <= math.ceil(room) or not self.running else set()
 
     def measure_memory(self) -> None:
         kib: Counter[int] = Counter()

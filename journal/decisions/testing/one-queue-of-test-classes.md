@@ -67,3 +67,13 @@ For the second I first guessed that the producer had lost records, then that the
 ## On a quiet machine
 
 With nothing else on its 32 cores, a fresh clone of `d4d0d930` took 14 min 21 s, the build and the linters included. Of its 6,651 tests, 23 were skipped and none failed. Release 0.6.0 took 32.5 minutes for 6,211.
+
+## On a slow host
+
+A build machine took 35 minutes, and each class used up to twice its usual processor time. On ours, the host at times took half of the time that the cores wanted. The charges were then too low by half, and the load passed 200.
+So the pool now fills only the share of the cores that the host has given in the last 30 s, and at least 55%.
+
+The checker's two classes keep 2.8 of their four cores busy on a quick machine, so a slow one overloads their clusters. With other programs on those cores, windows were two minutes late, and both failed for lack of progress or coverage.
+They now own eight. Their limits, timing and workload are unchanged.
+
+That starved run also showed [the hang at a cluster's stop](process-ids-come-back.md) again, in another class, and a test of restores that had to go live within a minute of its backup.
