@@ -7,7 +7,7 @@
 // every few seconds too.
 
 import { addressOf, addressWith, currentAddress, go, parseAddress } from './address.js';
-import { Api, Problem } from './api.js';
+import { Api, pause, Problem } from './api.js';
 import { html } from './dom.js';
 import { followWindows } from './feed.js';
 import { time } from './format.js';
@@ -77,9 +77,8 @@ async function load(step) {
     changeBar = change;
   };
   const outcome = await step(signal, withContent).then((content) => ({ content }), (error) => ({ error }));
-  // A selection that began while a live view was being read again would be wiped out.
-  while (main.ariaBusy !== 'true' && outcome.content !== undefined && !getSelection().isCollapsed && !signal.aborted) {
-    await new Promise((resolve) => setTimeout(resolve, REFRESH_MS / 10));
+  if (outcome.content !== undefined) {
+    await untilUnused(signal);
   }
   if (signal.aborted) {
     return;
@@ -104,6 +103,13 @@ async function load(step) {
     currentAt = startedAt;
   }
   showState();
+}
+
+/** The user may have begun to select, type or click while a live view was being read again. A view that was asked for does not wait. */
+async function untilUnused(signal) {
+  while (main.ariaBusy !== 'true' && isInUse() && !signal.aborted) {
+    await pause(REFRESH_MS / 10);
+  }
 }
 
 /** Returns what a page is about. Its heading and the window bar say that, so a page about something else starts at its top. */
@@ -149,6 +155,8 @@ async function render(signal, withContent) {
 
 async function advance(signal, withContent) {
   const summary = await new Api(signal).latestSummary();
+  await untilUnused(signal);
+  signal.throwIfAborted();
   await update(summary);
   if (summary !== null) {
     withContent(() => noteShown(summary));

@@ -47,7 +47,7 @@ export function table(layout, rows, whenEmpty) {
 
 /**
  * Replaces what an element holds. A field with the same name in the same card keeps the keyboard's focus. If the content
- * `isSameData`, only newer, then what was being typed stays too, and tables stay where they were scrolled to.
+ * `isSameData`, only newer, then what was being typed or selected in it stays too, and tables stay where they were scrolled to.
  */
 export function refill(element, content, { isSameData = true } = {}) {
   const scrollers = () => [...element.querySelectorAll('.scroll')];
@@ -66,7 +66,9 @@ export function refill(element, content, { isSameData = true } = {}) {
   const successor = controls().find((control) => placeOf(control) === focusedPlace);
   successor?.focus({ preventScroll: true });
   if (successor?.matches('input')) {
-    successor.setSelectionRange(successor.value.length, successor.value.length);
+    const { length } = successor.value;
+    const isSameText = successor.value === focused.value;
+    successor.setSelectionRange(...isSameText ? [focused.selectionStart, focused.selectionEnd] : [length, length]);
   }
 }
 
@@ -76,8 +78,8 @@ export function note(...text) {
 
 /** Stands in for an element that takes a while, so that the rest of a view does not wait for it. */
 export function later(text, promise) {
-  const placeholder = note(text);
-  promise.then((element) => placeholder.replaceWith(element), (error) => placeholder.replaceChildren(error.message));
+  const placeholder = html('p', { class: 'note', 'aria-busy': 'true' }, text);
+  promise.catch((error) => note(error.message)).then((element) => placeholder.replaceWith(element));
   return placeholder;
 }
 

@@ -24,9 +24,8 @@ export function showWindow({ window, start, end }, isLive) {
   [shown, wanted] = [window, window];
   following = isLive;
   bar.hidden = false;
-  part('window-number').defaultValue = window;
-  part('window-time').defaultValue = start === undefined ? '' : time(start);
-  dropTyping();
+  fill(part('window-number'), window);
+  fill(part('window-time'), start === undefined ? '' : time(start));
   part('window-end').textContent = end === undefined ? '' : `to ${time(end)} UTC`;
   noteLatestWindow(start === undefined ? latest : window);
 }
@@ -34,13 +33,20 @@ export function showWindow({ window, start, end }, isLive) {
 /** While another view is being read, the bar goes on naming the window of the old one, which is no longer kept up to date. */
 export function holdWindow() {
   following = false;
-  dropTyping();
   noteLatestWindow(latest);
 }
 
-function dropTyping() {
-  for (const input of bar.querySelectorAll('input')) {
-    input.value = input.defaultValue;
+/** A view may arrive while its user is at a field. What is typed there stays, and a selection goes over to the new text. */
+function fill(input, text) {
+  const isFocused = input === document.activeElement;
+  const isTypedIn = isFocused && input.value !== input.defaultValue;
+  const isSelected = isFocused && input.selectionStart !== input.selectionEnd;
+  input.defaultValue = text;
+  if (!isTypedIn && input.value !== String(text)) {
+    input.value = text;
+  }
+  if (!isTypedIn && isSelected) {
+    input.select();
   }
 }
 
@@ -62,7 +68,11 @@ function age() {
   return shown === latest ? whileCurrent(badge('', 'Latest')) : '';
 }
 
+/** The fields name the old window until the new one has been read. */
 function goTo(window) {
+  for (const input of bar.querySelectorAll('input')) {
+    input.value = input.defaultValue;
+  }
   go(addressWith({ window }));
 }
 

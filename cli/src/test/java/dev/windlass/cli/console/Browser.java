@@ -13,6 +13,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.logging.Level;
 import org.openqa.selenium.Alert;
 import org.openqa.selenium.By;
+import org.openqa.selenium.ElementClickInterceptedException;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.NoAlertPresentException;
 import org.openqa.selenium.NoSuchElementException;
@@ -33,10 +34,23 @@ import org.openqa.selenium.remote.RemoteWebDriver;
 record Browser(RemoteWebDriver driver, Path downloads, List<String> exceptions) implements AutoCloseable {
     private static final Path SCREENSHOTS = Launch.LAUNCHER.resolveSibling("cli/target/screenshots/" + Drivers.NAME);
 
+    /** A toast goes after some seconds, or when the next comes, so each page keeps its own for {@link #awaitToast}. */
+    private static final String RECORD_TOASTS = """
+            () => {
+              window.toasts = [];
+              new MutationObserver((changes) => changes.filter(({ target }) => target.id === 'toast')
+                .forEach(({ addedNodes }) => addedNodes.forEach((node) => toasts.push(node.textContent))))
+                .observe(document, { childList: true, subtree: true });
+            }""";
+
+    /** A view that is being read is about to be replaced, and a part that is being read will move those below it. */
+    private static final String UNSETTLED = "main[aria-busy=true], main [aria-busy=true]";
+
     static Browser start(Path directory) throws IOException {
         Path downloads = Files.createDirectory(directory.resolve("downloads"));
         Browser browser = new Browser(Drivers.start(directory, downloads), downloads, new CopyOnWriteArrayList<>());
         browser.driver.script().addJavaScriptErrorHandler(error -> browser.exceptions.add(error.getText()));
+        browser.driver.script().pin(RECORD_TOASTS);
         browser.useDesktopScreen();
         return browser;
     }
@@ -79,7 +93,7 @@ record Browser(RemoteWebDriver driver, Path downloads, List<String> exceptions) 
 
     /** Moves fingers at the same time, each between two points that are given from an element's centre. */
     void touch(String selector, Swipe... swipes) {
-        evaluate(selector, "element.scrollIntoView({ block: 'center' }) ?? true");
+        onceSettled(selector, () -> evaluate(selector, "element.scrollIntoView({ block: 'center' }) ?? true"));
         Origin centre = Origin.fromElement(driver.findElement(By.cssSelector(selector)));
         List<Sequence> fingers = new ArrayList<>();
         for (Swipe swipe : swipes) {
@@ -110,14 +124,41 @@ record Browser(RemoteWebDriver driver, Path downloads, List<String> exceptions) 
         }
     }
 
+    /** Waits for a toast that has come since the one that was last waited for, and returns its whole text. */
+    String awaitToast(String text) {
+        try {
+            RunningCluster.await(text, () -> toasts().stream().anyMatch(toast -> toast.contains(text)));
+        } catch (AssertionError e) {
+            throw new AssertionError("No '" + text + "' among the toasts " + toasts(), e);
+        }
+        String script = "return toasts.splice(0, 1 + toasts.findIndex((toast) => toast.includes(arguments[0]))).at(-1)";
+        return (String) Objects.requireNonNull(driver.executeScript(script, text));
+    }
+
+    List<String> toasts() {
+        return ((List<?>) driver.executeScript("return toasts"))
+                .stream().map(String.class::cast).toList();
+    }
+
     void click(String selector) {
-        untilDone(selector, () -> driver.findElement(By.cssSelector(selector)).click());
+        click(selector, By.cssSelector(selector));
     }
 
     /** Clicks the link or button that has exactly this text, inside the element with this id. */
     void click(String id, String text) {
         By target = By.xpath("//*[@id='%s']//*[self::a or self::button][.='%s']".formatted(id, text));
-        untilDone(text, () -> driver.findElement(target).click());
+        click(text, target);
+    }
+
+    /** A step to a later window is disabled until the page has heard of one. */
+    private void click(String what, By target) {
+        onceSettled(what, () -> {
+            WebElement element = driver.findElement(target);
+            if (!element.isEnabled() || !element.isDisplayed()) {
+                throw new NoSuchElementException(what + " cannot be clicked yet");
+            }
+            element.click();
+        });
     }
 
     /** Waits for a question, agrees, and returns its text. */
@@ -153,12 +194,17 @@ record Browser(RemoteWebDriver driver, Path downloads, List<String> exceptions) 
 
     /** Replaces what an input holds. */
     void type(String selector, String text) {
-        untilDone(selector, () -> {
+        onceSettled(selector, () -> {
             WebElement input = driver.findElement(By.cssSelector(selector));
             // Firefox's driver holds the control key until the end of the call.
             input.sendKeys(Keys.chord(Keys.CONTROL, "a"));
             input.sendKeys(text);
         });
+    }
+
+    /** Presses keys in a field at once, also while a view is being read. */
+    void press(String selector, CharSequence... keys) {
+        untilDone(selector, () -> driver.findElement(By.cssSelector(selector)).sendKeys(keys));
     }
 
     /** Replaces what an input holds, and presses Enter. */
@@ -167,7 +213,7 @@ record Browser(RemoteWebDriver driver, Path downloads, List<String> exceptions) 
     }
 
     String valueOf(String input) {
-        return driver.findElement(By.cssSelector(input)).getDomProperty("value");
+        return (String) evaluate(input, "element.value");
     }
 
     void select(String selector) {
@@ -218,13 +264,28 @@ record Browser(RemoteWebDriver driver, Path downloads, List<String> exceptions) 
         driver.quit();
     }
 
-    /** A view may not be there yet, and a live one may be replaced at any moment. */
+    /** Waits until the view and all its parts have been read. */
+    void awaitSettled() {
+        RunningCluster.await(
+                "the view to be read",
+                () -> !texts("main .view").isEmpty() && texts(UNSETTLED).isEmpty());
+    }
+
+    private void onceSettled(String what, Runnable step) {
+        awaitSettled();
+        untilDone(what, step);
+    }
+
+    /** A view may not be there yet, a live one may be replaced at any moment, and a toast may cover a part of it. */
     private static void untilDone(String what, Runnable step) {
         RunningCluster.await(what, () -> {
             try {
                 step.run();
                 return true;
-            } catch (NoAlertPresentException | NoSuchElementException | StaleElementReferenceException _) {
+            } catch (NoAlertPresentException
+                    | NoSuchElementException
+                    | StaleElementReferenceException
+                    | ElementClickInterceptedException _) {
                 return false;
             }
         });

@@ -108,7 +108,7 @@ class ConsoleIT {
         assertThat(browser.url()).endsWith("window=20517");
 
         browser.enter("#window-time", "2026-02-30");
-        browser.await("#toast", "Write a time in UTC");
+        browser.awaitToast("Write a time in UTC");
         browser.enter("#window-number", "3");
         browser.await(".message", "from before the cluster’s first link");
         browser.click("#latest");

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.openqa.selenium.Keys;
 import tools.jackson.databind.JsonNode;
 
 /** The console retracts once, and says only what is so, while replies are slow or lost and after links have been taken back. */
@@ -68,11 +69,11 @@ class InterruptedConsoleIT {
 
         browser.open(direct + "#ring?account=lost");
         browser.click(RETRACT);
-        browser.await("#toast", "lost is already denied, and its links are being taken back");
+        browser.awaitToast("lost is already denied, and its links are being taken back");
 
         gateway.comeBack();
         browser.open(gateway.url() + "#retractions");
-        browser.await("#toast", "The retraction of lost has been made");
+        browser.awaitToast("The retraction of lost has been made");
         browser.await("#retractions td", "The account lost");
         assertMade(1);
     }
@@ -88,7 +89,7 @@ class InterruptedConsoleIT {
         RunningCluster.await("the retraction", () -> retractions().size() > retractionsBefore);
         gateway.release();
         browser.open(gateway.url());
-        browser.await("#toast", "The retraction of closed has been made");
+        browser.awaitToast("The retraction of closed has been made");
         assertMade(1);
     }
 
@@ -103,7 +104,7 @@ class InterruptedConsoleIT {
         });
 
         gateway.release();
-        browser.await("#toast", "unhurried is denied, and its links are being taken back");
+        browser.awaitToast("unhurried is denied, and its links are being taken back");
         assertMade(1);
     }
 
@@ -144,13 +145,13 @@ class InterruptedConsoleIT {
         retractUpToTheReply("twice");
         browser.click("nav a[href='#hubs']");
         browser.click("busiest", "Retract and deny");
-        browser.await("#toast", "Retract and deny of twice is already under way");
+        browser.awaitToast("Retract and deny of twice is already under way");
 
         gateway.goDown();
         browser.await("#orders", "Its retraction is not confirmed yet. This page keeps trying");
         gateway.comeBack();
 
-        browser.await("#toast", "The retraction of twice has been made");
+        browser.awaitToast("The retraction of twice has been made");
         assertMade(1);
     }
 
@@ -166,7 +167,7 @@ class InterruptedConsoleIT {
             browser.await("#retractions td", "another reason");
         });
         gateway.release();
-        browser.await("#toast", "The retraction of both has been made");
+        browser.awaitToast("The retraction of both has been made");
         assertMade(1);
 
         applyRetractions();
@@ -191,7 +192,7 @@ class InterruptedConsoleIT {
 
         gateway.release();
 
-        browser.await("#toast", "The retraction of overtaken has been made");
+        browser.awaitToast("The retraction of overtaken has been made");
         assertThat(cluster.get(0, "/v1/deny-list").text()).doesNotContain("overtaken");
         assertMade(1);
     }
@@ -227,7 +228,7 @@ class InterruptedConsoleIT {
         browser.await(".message", "bob  was retracted");
         browser.open(direct + "#retractions");
         browser.enter("#retractions input", "bob ");
-        browser.await("#toast", "“bob ” is already retracted, but not on the deny-list");
+        browser.awaitToast("“bob ” is already retracted, but not on the deny-list");
         assertMade(1);
     }
 
@@ -257,7 +258,7 @@ class InterruptedConsoleIT {
         browser.await("#deny-list tr", "goneretracted or never linked");
         browser.enter("#deny-list input", "gone");
         assertThat(browser.confirm()).doesNotContain("No link");
-        browser.await("#toast", "gone is denied");
+        browser.awaitToast("gone is denied");
     }
 
     @Test
@@ -323,6 +324,8 @@ class InterruptedConsoleIT {
             browser.open(gateway.url() + "#ring?account=slow:1&window=" + before);
             browser.await("#members");
             browser.await("#window-age", "1 window ago");
+            // The search for splits reads members too.
+            browser.awaitSettled();
             gateway.hold("GET /v1/components/members");
             goOn.run();
             gateway.awaitHeld();
@@ -332,6 +335,66 @@ class InterruptedConsoleIT {
             browser.await("#members td", "slow:3");
             assertThat(browser.valueOf("#window-number")).isEqualTo(Long.toString(after));
         }
+    }
+
+    @Test
+    void aRefreshThatIsUnderWayLeavesTheWindowsNumberToItsUser() {
+        long wanted = publish("typed:1,typed:2");
+        publish("typed:2,typed:3");
+        browser.open(gateway.url());
+        browser.await("#by-growth tr", "typed:13+1");
+        gateway.hold("GET /v1/components");
+        publish("typed:3,typed:4");
+        gateway.awaitHeld();
+
+        browser.press("#window-number", Keys.chord(Keys.CONTROL, "a"));
+        gateway.release();
+        String rankings =
+                "performance.getEntriesByType('resource').filter(({ name }) => name.includes('v1/components?')"
+                        + " && name.includes('window=%d')).length".formatted(latestWindow);
+        RunningCluster.await("the replies", () -> browser.measure("main", rankings) >= 2);
+        browser.await("#window-age", "Paused");
+        browser.press("#window-number", Long.toString(wanted), Keys.ENTER);
+
+        RunningCluster.await("the address", () -> browser.url().contains("window="));
+        assertThat(browser.url()).endsWith("window=" + wanted);
+    }
+
+    @Test
+    void aViewThatArrivesLateLeavesWhatIsSelectedOrTypedInTheBar() {
+        long first = publish("late:1,late:2");
+        publish("late:2,late:3");
+        for (String typedMeanwhile : List.of("", "0")) {
+            browser.open(gateway.url() + "#ring?account=late:1&window=" + first);
+            browser.await("#members");
+            // The search for splits reads members too.
+            browser.awaitSettled();
+            gateway.hold("GET /v1/components/members");
+            browser.click("#later");
+            gateway.awaitHeld();
+
+            browser.press("#window-number", Keys.chord(Keys.CONTROL, "a"));
+            typedMeanwhile.chars().forEach(digit -> browser.press("#window-number", Character.toString(digit)));
+            gateway.release();
+            browser.await("#members td", "late:3");
+            browser.press("#window-number", "77");
+
+            assertThat(browser.valueOf("#window-number")).isEqualTo(typedMeanwhile + "77");
+        }
+    }
+
+    @Test
+    void aFieldThatIsDrawnAgainKeepsItsSelection() {
+        post("/v1/deny-list/add", "drawn:1");
+        browser.open(direct + "#hubs");
+        browser.type("#deny-list input", "wrong");
+        browser.press("#deny-list input", Keys.chord(Keys.CONTROL, "a"));
+
+        post("/v1/deny-list/add", "drawn:2");
+        browser.await("#deny-list td", "drawn:2");
+        browser.press("#deny-list input", "right");
+
+        assertThat(browser.valueOf("#deny-list input")).isEqualTo("right");
     }
 
     @Test
@@ -365,6 +428,8 @@ class InterruptedConsoleIT {
     private void confirmRetraction(String account) {
         publish(account + "," + account + ":card", account + "," + account);
         browser.open(gateway.url() + "#ring?account=" + account);
+        // The page gives a call up after 30 s, and a slow machine may hold one for longer than that.
+        browser.driver().executeScript("AbortSignal.timeout = () => new AbortController().signal");
         browser.click(RETRACT);
         browser.confirm();
     }

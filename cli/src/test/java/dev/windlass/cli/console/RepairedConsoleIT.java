@@ -126,7 +126,7 @@ class RepairedConsoleIT {
         browser.open(home + "#retractions");
         browser.enter("#retractions input", "ip:9.1");
 
-        browser.await("#toast", "ip:9.1 is already retracted and denied.");
+        browser.awaitToast("ip:9.1 is already retracted and denied.");
     }
 
     @Test
@@ -154,7 +154,7 @@ class RepairedConsoleIT {
         browser.click("deny-list", "Allow");
         assertThat(browser.confirm()).contains("Accept new links", "aaa:");
 
-        browser.await("#toast", "is allowed from now on");
+        browser.awaitToast("is allowed from now on");
     }
 
     @Test

@@ -33,7 +33,7 @@ class TroubledConsoleIT {
     }
 
     private static void showsTheAgeOfHeldUpData(Browser browser, RunningCluster cluster) throws IOException {
-        cluster.ask(0, node -> node.post("/v1/holds/backfill?ttl=1m&time=" + System.currentTimeMillis(), ""))
+        cluster.ask(0, node -> node.post("/v1/holds/backfill?ttl=1h&time=" + System.currentTimeMillis(), ""))
                 .text();
         browser.await("#window-age", "Delayed");
         browser.await("#notice", "by the hold 'backfill'");

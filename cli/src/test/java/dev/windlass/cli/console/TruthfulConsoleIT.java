@@ -16,6 +16,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.Keys;
+import org.openqa.selenium.interactions.Actions;
 
 /** Holds what the console says to what is so, while its user does not wait, pastes ids, selects text or comes back late. */
 class TruthfulConsoleIT {
@@ -50,7 +51,7 @@ class TruthfulConsoleIT {
 
     @Test
     void aDenyGoesOnAfterItsViewIsLeft() {
-        openRecordingToasts("#hubs");
+        browser.open(home + "#hubs");
         deny("left");
         browser.click("nav a[href='#path']");
         browser.type("main input[name=from]", "half an id");
@@ -85,7 +86,7 @@ class TruthfulConsoleIT {
     @Test
     void twoDeniesAtOnceAreBothReported() {
         publish("hub:1,hub:2");
-        openRecordingToasts("#hubs");
+        browser.open(home + "#hubs");
         browser.click("busiest", "Deny");
         browser.confirm();
         deny("hub:2");
@@ -99,7 +100,7 @@ class TruthfulConsoleIT {
     @Test
     void aPastedSpaceIsPartOfAnIdOnlyIfALinkSaysSo() throws IOException {
         publish("pasted,spaced ");
-        openRecordingToasts("#hubs");
+        browser.open(home + "#hubs");
         String question = deny("pasted ");
         awaitOutcomes(1);
         assertThat(accountsOf("/v1/deny-list")).contains("pasted").doesNotContain("pasted ");
@@ -139,7 +140,7 @@ class TruthfulConsoleIT {
         assertThat(browser.texts(".graph line > title").getFirst()).startsWith("“trail ” → trailer");
         assertThat(browser.driver().getTitle()).startsWith("“trail ”");
 
-        openRecordingToasts("#hubs");
+        browser.open(home + "#hubs");
         deny("trail ");
         assertThat(awaitOutcomes(1)).containsExactly("“trail ” is denied from now on.");
     }
@@ -286,15 +287,14 @@ class TruthfulConsoleIT {
                     .text();
             browser.click("watched", "Remove");
             browser.confirm();
-            browser.await("#toast", "belongs to first-admin");
-            assertThat(browser.texts("#toast").getFirst()).doesNotContain("may or may not");
+            assertThat(browser.awaitToast("belongs to first-admin")).doesNotContain("may or may not");
 
             ProcessHandle node = secured.process(0);
             node.destroyForcibly();
             node.onExit().join();
             browser.click("watched", "Remove");
             browser.confirm();
-            browser.await("#toast", "may or may not have been made");
+            browser.awaitToast("may or may not have been made");
             browser.await("#changes", "Not live");
             browser.open("about:blank");
         }
@@ -357,7 +357,7 @@ class TruthfulConsoleIT {
         browser.enter("#watched input", "typed:2");
         browser.await("#watched td", "typed:2");
 
-        browser.driver().switchTo().activeElement().sendKeys("typed:3" + Keys.ENTER);
+        new Actions(browser.driver()).sendKeys("typed:3" + Keys.ENTER).perform();
 
         browser.await("#watched td", "typed:3");
         assertThat(accountsOf("/v1/watchlists/typing")).containsExactly("typed:1", "typed:2", "typed:3");
@@ -438,27 +438,15 @@ class TruthfulConsoleIT {
         return browser.confirm();
     }
 
-    /** One toast replaces another, so the page keeps them all for {@link #awaitOutcomes}. */
-    private static void openRecordingToasts(String address) {
-        browser.open(home + address);
-        browser.driver().executeScript("""
-                window.toasts = [];
-                new MutationObserver((changes) => changes.forEach(({ addedNodes }) =>
-                  addedNodes.forEach((node) => toasts.push(node.textContent))))
-                  .observe(document.querySelector('#toast'), { childList: true });""");
-    }
-
     private static List<String> awaitOutcomes(int count) {
         RunningCluster.await(count + " outcomes", () -> outcomes().size() >= count);
         return outcomes();
     }
 
     private static List<String> outcomes() {
-        return ((List<?>) browser.driver().executeScript("return toasts"))
-                .stream()
-                        .map(String.class::cast)
-                        .filter(toast -> !toast.startsWith("Waiting"))
-                        .toList();
+        return browser.toasts().stream()
+                .filter(toast -> !toast.startsWith("Waiting"))
+                .toList();
     }
 
     private static List<String> accountsOf(String list) {
