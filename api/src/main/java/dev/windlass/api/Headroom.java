@@ -9,6 +9,7 @@ package dev.windlass.api;
  * @param nodeHeapBytes the same for all partitions of its node together, for work that only one of them has
  * @param supersteps how many more the limit allows
  * @param spareSupersteps about how many more would delay no window much, by what they have lately cost. At the entry all partitions have the same.
+ * @param isClosed whether the wall clock has closed this window, so that any further superstep delays it
  * @param isBehind whether the wall clock has closed a later window, which waits for this pass
  * @param partitionsPerThread how many partitions of its node take turns on one thread, so that their times add up
  */
@@ -19,5 +20,6 @@ public record Headroom(
         long nodeHeapBytes,
         int supersteps,
         int spareSupersteps,
+        boolean isClosed,
         boolean isBehind,
         int partitionsPerThread) {}

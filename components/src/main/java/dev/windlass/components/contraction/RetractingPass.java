@@ -74,6 +74,9 @@ final class RetractingPass implements Loop {
     /** A repair that is no older loses little if it starts again. */
     private static final int WINDOWS_OF_YOUNG_REPAIR = 3;
 
+    /** A repair is merged into the next only in one of so many windows. Where that turns out too slow for its hold, few removals are the later for it. */
+    private static final int WINDOWS_PER_MERGE = 4;
+
     private enum Flag {
         MARKS,
         HOLDS,
@@ -139,6 +142,10 @@ final class RetractingPass implements Loop {
         flags.set(Flag.MARKS, Marking.isDue(step, context) && !Move.isUnderWay(step));
         flags.set(Flag.PUTS_WORK_OFF, noteLateness(step));
         flags.set(Flag.HOLDS, shouldHold(step));
+        if (shouldMergeRepairs(step)) {
+            Register.SUSPENDED_REPAIR.set(step, 0);
+            Register.REPAIR_WAITS.set(step, 0);
+        }
         if (flags.is(Flag.MARKS)) {
             marking.entry(step);
         }
@@ -288,9 +295,26 @@ final class RetractingPass implements Loop {
         return flags.is(Flag.IS_BUSY) || flags.is(Flag.PUTS_WORK_OFF);
     }
 
+    private static boolean hasTimeForWholeRepair(Superstep step) {
+        return step.headroom().spareSupersteps() >= SUPERSTEPS_PER_REPAIR;
+    }
+
+    /**
+     * A window has one hold. If a waiting repair takes that, the retractions that are marked now miss it, and so would those of every later
+     * window. So a short repair is dropped, and one for all of them begins, which finds its ways stored.
+     */
+    private boolean shouldMergeRepairs(Superstep step) {
+        return flags.is(Flag.HOLDS)
+                && flags.is(Flag.MARKS)
+                && hasTimeForWholeRepair(step)
+                && context.window() % WINDOWS_PER_MERGE == 0
+                && Register.REPAIR_WAITS.get(step) != 0
+                && Register.REPAIR_WINDOW.get(step) == context.window() - 1
+                && !Preparation.isUnderWay(step);
+    }
+
     private boolean shouldHold(Superstep step) {
-        boolean fitsWhole = step.headroom().spareSupersteps() >= SUPERSTEPS_PER_REPAIR
-                && (flags.is(Flag.MARKS) || RepairPlan.isDue(step));
+        boolean fitsWhole = hasTimeForWholeRepair(step) && (flags.is(Flag.MARKS) || RepairPlan.isDue(step));
         boolean mayTakeEffect = switch (Preparation.phase(step)) {
             case IDLE -> true;
             case SEARCHING -> Register.REPAIR_WAITS.get(step) != 0;
@@ -343,15 +367,19 @@ final class RetractingPass implements Loop {
                 : HeightKeeper.Allowance.NONE;
     }
 
-    /** A flood uses spare time, and stops from a repair's check until that takes effect, unless the repair waits for it. Slices need the spare time more. */
+    /**
+     * A flood that no repair waits for gets only the time that repairs and slices leave. It must stand still from a check until that takes
+     * effect. In a window that has closed it gets one superstep, so that it still gets on in a cluster that has no other passes.
+     */
     private HeightKeeper.Allowance flood(Superstep step, Repair work, Repair.@Nullable Stage stage) {
         boolean isWanted = stage != null && work.waitsForHeights();
-        boolean mustStandStill = stage != null
-                && stage.compareTo(Repair.Stage.CHECK) >= 0
-                && stage.compareTo(Repair.Stage.REJOINING) <= 0;
+        boolean givesWay = stage == null
+                ? flags.is(Flag.HOLDS) || (flags.is(Flag.MARKS) && marking.isBusy(step))
+                : stage != Repair.Stage.WAITING && stage.compareTo(Repair.Stage.REJOINING) <= 0;
         return new HeightKeeper.Allowance(
                 isWanted
-                        || (!mustStandStill
+                        || (!givesWay
+                                && (!step.headroom().isClosed() || step.number() == 0)
                                 && step.headroom().spareSupersteps() > 0
                                 && !flags.is(Flag.PUTS_WORK_OFF)
                                 && Background.hasTime(step)

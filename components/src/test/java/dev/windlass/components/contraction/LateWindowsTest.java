@@ -86,6 +86,42 @@ class LateWindowsTest {
         assertThat(run(List.of()).messages()).as("the rest of the flood").isGreaterThan(1_000);
     }
 
+    @Test
+    void aFloodThatNobodyWaitsForAddsNoSuperstepToAWindowThatHasClosed() {
+        runner.setSpare(spare(12, /* isBehind= */ false));
+        runWithRemoval();
+        while (applied() == 0) {
+            assertThat(window).isLessThan(40);
+            run(List.of());
+        }
+        runner.setSpare(new PassHeadroom(
+                Long.MAX_VALUE,
+                Long.MAX_VALUE,
+                Long.MAX_VALUE,
+                _ -> 100,
+                /* isClosed= */ true,
+                /* isBehind= */ false,
+                1));
+        WindowRun closed = run(List.of());
+
+        assertThat(closed.supersteps()).isLessThanOrEqualTo(USUAL_SUPERSTEPS);
+        assertThat(closed.messages()).as("one slice of the flood").isBetween(10L, 1_000L);
+    }
+
+    @Test
+    void steadyRemovalsShowInTheNextWindowAgainAfterARepairHasMissedItsHold() {
+        runner.setSpare(spare(30, /* isBehind= */ false));
+        IntStream.range(0, 10).forEach(_ -> runWithRemoval());
+        assertThat(applied()).isEqualTo(retractions - 2);
+
+        runner.setSpare(PassHeadroom.UNLIMITED);
+        IntStream.range(0, 5).forEach(_ -> runWithRemoval());
+        for (int later = 0; later < 10; later++) {
+            runWithRemoval();
+            assertThat(applied()).isEqualTo(retractions - 1);
+        }
+    }
+
     private void fallBehind(int spareSupersteps) {
         runner.setSpare(spare(spareSupersteps, /* isBehind= */ true));
     }

@@ -11,6 +11,7 @@ import dev.windlass.components.link.AccountId;
 import dev.windlass.components.link.LinkRows;
 import dev.windlass.components.link.RowType;
 import dev.windlass.engine.local.LocalRunner;
+import dev.windlass.engine.loop.PassHeadroom;
 import dev.windlass.traffic.Giant;
 import dev.windlass.traffic.Scramble;
 import java.io.IOException;
@@ -31,8 +32,8 @@ import java.util.stream.Stream;
 
 /**
  * Counts what removals cost the components job,  and checks it against a union-find. It runs the job in one
- * process. Every pass has time to spare, so a batch's supersteps include its marking and the links of its window. See
- * journal/decisions/state/removal-by-heights.md.
+ * process. A batch's supersteps include its marking and the links of its windows. Every pass has time to spare, or with {@code -Dspare=N} that
+ * many supersteps. See journal/decisions/state/removal-by-heights.md.
  *
  * <pre>RemovalCosts SHAPE|FILE ACCOUNTS LINKS_PER_BATCH BATCHES</pre>
  */
@@ -103,14 +104,16 @@ final class RemovalCosts implements AutoCloseable {
                 : Graph.of(new Giant(
                         Giant.Kind.valueOf(words[0].toUpperCase(Locale.ROOT)),
                         Integer.parseInt(words[1]),
-                        size * (count + 1),
+                        size * (count + 2),
                         Long.getLong("seed", 1)));
 
         PrintStream out = System.out;
         out.println(String.join(" ", words) + ": " + Arrays.toString(Cost.values()));
         try (RemovalCosts costs = new RemovalCosts(
                 Effort.DEFAULT, graph, LocalRunner.Options.defaults().withPartitions(PARTITIONS))) {
+            costs.spare(Integer.getInteger("spare", Integer.MAX_VALUE));
             print(out, "first", List.of(costs.remove(size)));
+            print(out, "second", List.of(costs.remove(size)));
             print(out, "afterwards", List.of(costs.finishBackgroundWork()));
             List<Batch> batches = new ArrayList<>();
             for (int batch = 0; batch < count; batch++) {
@@ -125,6 +128,16 @@ final class RemovalCosts implements AutoCloseable {
             }
             out.printf(Locale.ROOT, "exact: the labels and sizes of %,d accounts%n", costs.check());
         }
+    }
+
+    /** Gives each later pass so many supersteps for retractions. */
+    void spare(int supersteps) {
+        runner.setSpare(new PassHeadroom(
+                Long.MAX_VALUE,
+                Long.MAX_VALUE,
+                Long.MAX_VALUE,
+                done -> Math.max(0, supersteps - done),
+                /* isBehind= */ false));
     }
 
     /** Retracts the next so many links, which are spare ones once all others have gone. As many spare ones come in the window after. */

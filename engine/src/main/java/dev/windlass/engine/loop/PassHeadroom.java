@@ -8,6 +8,7 @@ public record PassHeadroom(
         long diskBytes,
         long heapBytes,
         IntUnaryOperator superstepsAfter,
+        boolean isClosed,
         boolean isBehind,
         int partitionsPerThread) {
     public static final PassHeadroom UNLIMITED = new PassHeadroom(
@@ -16,6 +17,6 @@ public record PassHeadroom(
     /** For partitions that each have a thread, or whose time does not matter. */
     public PassHeadroom(
             long memoryBytes, long diskBytes, long heapBytes, IntUnaryOperator superstepsAfter, boolean isBehind) {
-        this(memoryBytes, diskBytes, heapBytes, superstepsAfter, isBehind, 1);
+        this(memoryBytes, diskBytes, heapBytes, superstepsAfter, /* isClosed= */ isBehind, isBehind, 1);
     }
 }

@@ -214,6 +214,7 @@ public final class WindowLoop {
                 Math.min(limits.spare().heapBytes(), Long.MAX_VALUE / shares.size()) * shares.size(),
                 limits.maxSupersteps() - position.superstep() - 1,
                 limits.spare().superstepsAfter().applyAsInt(position.superstep()),
+                limits.spare().isClosed(),
                 limits.spare().isBehind(),
                 limits.spare().partitionsPerThread());
     }

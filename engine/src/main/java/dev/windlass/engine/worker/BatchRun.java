@@ -268,6 +268,7 @@ final class BatchRun {
                         batch.spareDiskBytes(),
                         spareHeapBytes(),
                         spareSupersteps(index),
+                        batch.lastDue() > 0 && batch.windows()[index] <= batch.lastDue(),
                         batch.windows()[index] < batch.lastDue(),
                         partitionsPerThread),
                 node.fibers()::now);

@@ -73,7 +73,7 @@ class RestoredInputTest {
                         catalog,
                         limits(),
                         new Mailbox(mail(), 0),
-                        new Headroom(0, 0, 0, 0, 1, 0, /* isBehind= */ false, 1)));
+                        new Headroom(0, 0, 0, 0, 1, 0, /* isClosed= */ false, /* isBehind= */ false, 1)));
     }
 
     private static Position position(int superstep) {

@@ -1,5 +1,6 @@
 package dev.windlass.components.contraction.heights;
 
+import dev.windlass.api.Aggregate;
 import dev.windlass.api.Channel;
 import dev.windlass.api.KeyedRows;
 import dev.windlass.api.Keys;
@@ -23,6 +24,9 @@ final class Ends {
     /** An account, and the other account of a removed link, or the complement of a partition that has many of those. With itself, it has lost none. */
     static final Channel REMOVED = Channel.byAddress("ends-of-removed", 2);
 
+    /** The most ends that any partition has yet to settle. */
+    static final Aggregate UNSETTLED = Aggregate.max("unsettled-ends");
+
     enum State {
         /** It is firm, or has yet to be searched from. */
         IDLE,
@@ -45,6 +49,9 @@ final class Ends {
 
     private static final int TIMES_PARKED = 5;
 
+    /** While it is parked: the {@linkplain Coverage#nextGoal goal} of the flood that it waits for, or 0 if it waits for other searches. */
+    private static final int FLOOD_GOAL = 6;
+
     /** A link in doubt may have another kind or later sightings left. One to a leaving account is lost for certain. */
     private static final long IN_DOUBT = 1;
 
@@ -54,9 +61,11 @@ final class Ends {
     private static final int MOST_SENT = 16;
 
     private final int partition;
+    private final int partitions;
     private final Rings rings;
     private final boolean skipsStaged;
     private @Nullable Staged staged;
+    private long mostUnsettled;
 
     /** By slot. */
     private final KeyedRows ends;
@@ -73,8 +82,9 @@ final class Ends {
     Ends(LoopContext context, Rings rings, boolean skipsStaged) {
         this.skipsStaged = skipsStaged;
         partition = context.partition();
+        partitions = context.partitions();
         this.rings = rings;
-        ends = context.keyedRows("ends", TIMES_PARKED + 1);
+        ends = context.keyedRows("ends", FLOOD_GOAL + 1);
         losses = context.keyedRows("lost-links", 2);
         unsettled = context.rows("unsettled-ends", 1);
     }
@@ -82,6 +92,7 @@ final class Ends {
     /** Comes first in each call of the loop. */
     void open(LoopPhase phase) {
         staged = skipsStaged ? new Staged(phase) : null;
+        mostUnsettled = phase.aggregated(UNSETTLED);
     }
 
     /** Takes removed links, as an own account and the other one. That is negative if the own account is retracted itself. */
@@ -185,6 +196,14 @@ final class Ends {
                 : new Trees(heights.treeOf(slotOf(end)), Tree.NONE);
     }
 
+    Coverage coverageOf(Heights heights, int end) {
+        int ring = ringOf(end);
+        return new Coverage(
+                rings.sizeOf(ring),
+                heights.accountsIn(rings.treesOf(ring).current()) * partitions,
+                Math.max(1, mostUnsettled) * partitions);
+    }
+
     void unsettle(int end) {
         if (ends.get(end, IS_UNSETTLED) == 0) {
             ends.set(end, IS_UNSETTLED, 1);
@@ -233,6 +252,14 @@ final class Ends {
             ends.set(end, STATE, State.ALL.indexOf(state));
             ends.set(end, TIMES_PARKED, timesParked(end) + (state == State.PARKED ? 1L : 0));
         }
+    }
+
+    void setFloodGoal(int end, long goal) {
+        ends.set(end, FLOOD_GOAL, goal);
+    }
+
+    long floodGoalOf(int end) {
+        return ends.get(end, FLOOD_GOAL);
     }
 
     int timesParked(int end) {

@@ -16,6 +16,7 @@ import dev.windlass.components.contraction.store.ForestPhase;
 import dev.windlass.components.contraction.store.Generation;
 import dev.windlass.components.contraction.store.HeightParts;
 import dev.windlass.components.contraction.store.Staged;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -54,6 +55,17 @@ final class Flood {
 
     private static final int LEAST_LARGE_CLASS = 17;
 
+    // The queues.
+    private static final int SMALL = 0;
+    private static final int LARGE = 1;
+    private static final int SORTED = 2;
+
+    /** A giant's turns are sorted for so many slices at once. The turns of one slice then share blocks of the link store, and do not fetch one each. */
+    private static final int SORTED_SLICES = 32;
+
+    /** Two copies of a turn, and its place in their order. */
+    private static final int HEAP_BYTES_PER_SORTED = 192;
+
     /** The entries that an account's first turn reads. */
     static final int FIRST_LIMIT = 9;
 
@@ -91,23 +103,19 @@ final class Flood {
 
     /** Returns the {@link #bitOf} each of this partition's queues that has turns. */
     static long waiting(LoopPhase phase) {
-        return IntStream.range(0, HeightParts.FLOOD_QUEUES.size())
-                .mapToLong(queue ->
-                        phase.archive(HeightParts.FLOOD_QUEUES.get(queue)).size() > 0 ? 1L << queue : 0)
-                .sum();
+        boolean hasLarge =
+                queue(phase, LARGE).size() > 0 || queue(phase, SORTED).size() > 0;
+        return (queue(phase, SMALL).size() > 0 ? 1L << SMALL : 0) | (hasLarge ? 1L << LARGE : 0);
     }
 
     static void dropAll(LoopPhase phase) {
         IntStream.range(0, HeightParts.FLOOD_QUEUES.size())
-                .forEach(queue -> noteTaken(
-                        phase,
-                        queue,
-                        phase.archive(HeightParts.FLOOD_QUEUES.get(queue)).size()));
+                .forEach(queue -> noteTaken(phase, queue, queue(phase, queue).size()));
     }
 
     /** Tells whether some bits of {@link #waiting} have that of the large rings. */
     static boolean hasLargeRings(long waiting) {
-        return (waiting & 2) != 0;
+        return (waiting & 1L << LARGE) != 0;
     }
 
     /** Returns 1 or 2, which stands for the queue of a tree's turns. */
@@ -135,13 +143,15 @@ final class Flood {
     /** Takes turns for up to about so many entries of the store, and returns how many that were. It follows only links from before a time. */
     int advance(int entries, long joinedBefore) {
         store();
+        sortAhead(Math.ceilDiv(entries, FIRST_LIMIT));
         Rows own = new Rows(WIDTH);
         int left = entries;
         int count = 0;
-        for (int queue = 0; queue < HeightParts.FLOOD_QUEUES.size() && left > 0; queue++) {
-            Archive archive = phase.archive(HeightParts.FLOOD_QUEUES.get(queue));
+        for (int queue : new int[] {SMALL, queue(phase, SORTED).size() > 0 ? SORTED : LARGE}) {
+            Archive archive = queue(phase, queue);
             int from = takenOf(phase, queue);
-            Rows turns = archive.read(from, Math.min(archive.size(), from + Math.ceilDiv(left, FIRST_LIMIT)));
+            Rows turns =
+                    archive.read(from, Math.min(archive.size(), from + Math.ceilDiv(Math.max(0, left), FIRST_LIMIT)));
             int row = 0;
             for (; row < turns.size() && left > 0; row++) {
                 left -= (int) turns.get(row, LIMIT);
@@ -156,12 +166,32 @@ final class Flood {
 
     /** Comes last. */
     void store() {
-        for (int queue = 0; queue < HeightParts.FLOOD_QUEUES.size(); queue++) {
+        for (int queue = 0; queue < added.size(); queue++) {
             if (!added.get(queue).isEmpty()) {
-                phase.archive(HeightParts.FLOOD_QUEUES.get(queue)).append(added.get(queue));
+                queue(phase, queue).append(added.get(queue));
                 added.get(queue).clear();
             }
         }
+    }
+
+    /** Fills the sorted queue if it is empty, and the large rings have turns for several slices of so many. */
+    private void sortAhead(int slice) {
+        int from = takenOf(phase, LARGE);
+        long fitting = phase.headroom().heapBytes() / HEAP_BYTES_PER_SORTED;
+        int count = (int) Math.min(queue(phase, LARGE).size() - from, Math.min(fitting, (long) SORTED_SLICES * slice));
+        if (count <= 2 * slice || queue(phase, SORTED).size() > 0) {
+            return;
+        }
+        Rows turns = queue(phase, LARGE).read(from, from + count);
+        long[] order = new long[count];
+        Arrays.setAll(order, row -> (long) Keys.addressIndex(turns.get(row, ACCOUNT)) << Integer.SIZE | row);
+        Arrays.sort(order);
+        Rows sorted = new Rows(WIDTH, count);
+        for (long place : order) {
+            sorted.addCopy(turns, (int) place);
+        }
+        queue(phase, SORTED).append(sorted);
+        noteTaken(phase, LARGE, from + count);
     }
 
     /** Only the owner knows whether the account is still in the tree, so each turn passes through it. */
@@ -225,7 +255,7 @@ final class Flood {
     }
 
     private static void noteTaken(LoopPhase phase, int queue, int count) {
-        Archive archive = phase.archive(HeightParts.FLOOD_QUEUES.get(queue));
+        Archive archive = queue(phase, queue);
         boolean isDrained = count == archive.size();
         if (isDrained && count > 0) {
             archive.clear();
@@ -245,6 +275,10 @@ final class Flood {
         return Keys.addressPartition(turns.get(row, ACCOUNT)) == context.partition();
     }
 
+    private static Archive queue(LoopPhase phase, int queue) {
+        return phase.archive(HeightParts.FLOOD_QUEUES.get(queue));
+    }
+
     private static int takenOf(LoopPhase phase, int queue) {
         TableView taken = phase.table(HeightParts.FLOOD_TAKEN);
         int row = taken.find(queue);
@@ -252,6 +286,6 @@ final class Flood {
     }
 
     private static int queueOf(long tree) {
-        return Tree.sizeClass(tree) < LEAST_LARGE_CLASS ? 0 : 1;
+        return Tree.sizeClass(tree) < LEAST_LARGE_CLASS ? SMALL : LARGE;
     }
 }

@@ -100,8 +100,8 @@ public final class HeightKeeper {
     /** So many need no spare memory, since a budget leaves more slack than that. */
     private static final int FREE_SPARSE_ROWS = 512;
 
-    /** With more sparse rows than that, all accounts get a row. */
-    private static final int ACCOUNTS_PER_SPARSE_ROW = 64;
+    /** With more sparse rows than that, all accounts get a row, though a proof has to wait for it. */
+    private static final int ACCOUNTS_PER_SPARSE_ROW = 16;
 
     /**
      * What a superstep allows a flood.
@@ -146,6 +146,8 @@ public final class HeightKeeper {
     private final Rows lowered = new Rows(1);
     private final Set<Integer> changedRoots = new TreeSet<>();
     private final Set<List<Long>> overruns = new HashSet<>();
+    private long plantedQueues;
+
     private long stateOfAll;
     private boolean knowsOthers;
 
@@ -192,7 +194,7 @@ public final class HeightKeeper {
         counts.add(Count.WRITES, lowered.size());
         int allowed = allowance.mayFlood ? entriesFor(step.headroom(), allowance.isWanted) : 0;
         long missingBytes = missingBytes(step, heights);
-        boolean wantsRows = missingBytes > 0 && wantsRows(step, heights);
+        boolean wantsRows = missingBytes > 0 && wantsRows(step, heights, allowance.isWanted);
         boolean grows =
                 allowed > 0 && wantsRows && missingBytes <= step.headroom().memoryBytes();
         int entries = allowed;
@@ -222,6 +224,7 @@ public final class HeightKeeper {
                 wires.state,
                 (isSending ? IS_SENDING : 0)
                         | queues
+                        | plantedQueues
                         | (queues != 0 && allowance.isWanted && !floods && !lacksMemory ? IS_OUT_OF_ROOM : 0)
                         | (lacksMemory ? LACKS_MEMORY : 0)
                         | (grows
@@ -234,6 +237,7 @@ public final class HeightKeeper {
         lowered.clear();
         overruns.clear();
         changedRoots.clear();
+        plantedQueues = 0;
         return floods && queues != 0;
     }
 
@@ -321,10 +325,12 @@ public final class HeightKeeper {
         return (stateOfAll & IS_WORKING_HARD) != 0;
     }
 
-    private boolean wantsRows(LoopPhase phase, Heights heights) {
-        return heights.size() > 0
+    /** Adding rows takes as long as there are accounts, so a flood that a proof waits for makes do with sparse ones at first. */
+    private boolean wantsRows(LoopPhase phase, Heights heights, boolean isWanted) {
+        boolean hasLargeTree = heights.size() > 0
                 || (knowsOthers && Flood.hasLargeRings(stateOfAll))
-                || Flood.hasLargeRings(Flood.waiting(phase))
+                || Flood.hasLargeRings(Flood.waiting(phase));
+        return (hasLargeTree && !isWanted)
                 || heights.sparseRows()
                         > Math.max(
                                 FREE_SPARSE_ROWS, phase.table(Forest.ACCOUNTS).size() / ACCOUNTS_PER_SPARSE_ROW);
@@ -360,6 +366,7 @@ public final class HeightKeeper {
                     long planted =
                             plantings.plant(batch.get(row, 0), Forest.size(nodes, root), anchor, batch.get(row, 4));
                     offer(anchor, planted, 0, anchor);
+                    plantedQueues |= Flood.bitOf(planted);
                     changedRoots.add(root);
                 }
             }

@@ -34,12 +34,17 @@ public final class Heights {
     private static final int LARGEST_CLASS = 35;
     private static final int CODES_PER_CLASS = 16;
 
+    /** Looking a key up takes as long as going through so many rows. */
+    private static final int ROWS_READ_PER_FIND = 16;
+
     private final int partition;
     private final Table rows;
     private final Table sparse;
     private final Table codes;
     private long lastTree = Tree.NONE;
     private long lastCode;
+    private long countedTree = Tree.NONE;
+    private long counted;
 
     Heights(LoopPhase phase, int partition) {
         this.partition = partition;
@@ -112,6 +117,21 @@ public final class Heights {
         }
     }
 
+    /** Counts this partition's accounts in a tree, or returns 0 if that has no code. Later changes in the same call of the loop may be left out. */
+    long accountsIn(long tree) {
+        if (Tree.sizeClass(tree) < LEAST_CODED_CLASS) {
+            return 0;
+        }
+        if (tree != countedTree) {
+            countedTree = tree;
+            counted = 0;
+            for (int code = firstCodeOf(tree); code < codes.size(); code++) {
+                counted += codes.get(code, TREE) == tree ? codes.get(code, USERS) : 0;
+            }
+        }
+        return counted;
+    }
+
     /** Counts the slots that have a row, whether or not they have a height. */
     int size() {
         return rows.size();
@@ -123,14 +143,20 @@ public final class Heights {
 
     /** A sparse row is not read again once its slot has a row. */
     void growTo(int size) {
-        for (int slot = rows.size(); slot < size; slot++) {
-            long tree = get(slot, TREE);
-            long place = tree == Tree.NONE ? 0 : get(slot, PLACE);
-            rows.insert(slot);
-            if (tree != Tree.NONE) {
-                set(slot, tree, place);
-            }
+        int from = rows.size();
+        if (size <= from) {
+            return;
         }
+        IntStream.range(from, size).forEach(rows::insert);
+        IntStream candidates = (long) (size - from) * ROWS_READ_PER_FIND < sparse.size()
+                ? IntStream.range(from, size).map(sparse::find).filter(row -> row != KeyedRows.ABSENT)
+                : IntStream.range(0, sparse.size());
+        candidates.forEach(row -> {
+            long slot = sparse.get(row, 0);
+            if (slot >= from && slot < size && sparse.get(row, TREE) != Tree.NONE) {
+                set((int) slot, sparse.get(row, TREE), sparse.get(row, PLACE));
+            }
+        });
     }
 
     private long get(int slot, int field) {
@@ -171,8 +197,12 @@ public final class Heights {
         return lastCode;
     }
 
+    private static int firstCodeOf(long tree) {
+        return 1 + Math.max(0, LARGEST_CLASS - Tree.sizeClass(tree)) * CODES_PER_CLASS;
+    }
+
     private long findCode(long tree) {
-        int first = 1 + Math.max(0, LARGEST_CLASS - Tree.sizeClass(tree)) * CODES_PER_CLASS;
+        int first = firstCodeOf(tree);
         int free = Math.max(first, codes.size());
         for (int code = codes.size() - 1; code >= first; code--) {
             if (codes.get(code, TREE) == tree) {

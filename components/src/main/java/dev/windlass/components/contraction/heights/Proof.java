@@ -44,14 +44,12 @@ public final class Proof {
     private static final long HAS_PARKED = 2;
     private static final long IS_HELD_BACK = 4;
     private static final long AWAITS_MEMORY = 8;
-
-    /** The most ends that any partition has yet to settle. */
-    private static final Aggregate UNSETTLED = Aggregate.max("unsettled-ends");
+    private static final long WANTS_FLOOD = 16;
 
     /** All that it sends and contributes. */
     public static final List<Declaration> DECLARATIONS = List.of(
             STATE,
-            UNSETTLED,
+            Ends.UNSETTLED,
             Ends.REMOVED,
             Rings.QUESTIONS,
             Rings.ANSWERS,
@@ -66,7 +64,10 @@ public final class Proof {
     /** Parked ends are tried again after so many supersteps without any search. That is time for a new tree to be heard of. */
     private static final int PAUSE = 2;
 
-    /** During a flood they wait one superstep for each of them in a partition, within these bounds. Many searches would cost more than the flood, and delay it. */
+    /**
+     * While a flood has too little {@link Coverage} for some of them, they wait one superstep for each of them in a partition, within these
+     * bounds. Many searches would cost more than the flood, and delay it.
+     */
     private static final int LEAST_PAUSE_FOR_FLOOD = 16;
 
     private static final int MOST_PAUSE_FOR_FLOOD = 64;
@@ -275,17 +276,18 @@ public final class Proof {
 
     private void advance(Superstep step) {
         long stateOfAll = step.aggregated(STATE);
-        terms.set(Term.IS_WAITING, (stateOfAll & HAS_PARKED) != 0);
-        terms.set(
-                Term.AWAITS_MEMORY, isWaiting() && (terms.is(Term.AWAITS_MEMORY) || (stateOfAll & AWAITS_MEMORY) != 0));
+        boolean hasParked = (stateOfAll & HAS_PARKED) != 0;
+        terms.set(Term.IS_WAITING, (stateOfAll & WANTS_FLOOD) != 0);
+        terms.set(Term.AWAITS_MEMORY, hasParked && (terms.is(Term.AWAITS_MEMORY) || (stateOfAll & AWAITS_MEMORY) != 0));
         terms.set(
                 Term.QUIET_SUPERSTEPS,
-                (stateOfAll & ~AWAITS_MEMORY) == HAS_PARKED ? terms.get(Term.QUIET_SUPERSTEPS) + 1 : 0);
+                (stateOfAll & ~(AWAITS_MEMORY | WANTS_FLOOD)) == HAS_PARKED ? terms.get(Term.QUIET_SUPERSTEPS) + 1 : 0);
         // All partitions pause equally long, since one's tries would make the others' pauses begin again.
         boolean retries = keeper.knowsOthers()
                 && terms.get(Term.QUIET_SUPERSTEPS)
-                        >= (keeper.isFlooding()
-                                ? Math.clamp(step.aggregated(UNSETTLED), LEAST_PAUSE_FOR_FLOOD, MOST_PAUSE_FOR_FLOOD)
+                        >= (isWaiting() && keeper.isFlooding()
+                                ? Math.clamp(
+                                        step.aggregated(Ends.UNSETTLED), LEAST_PAUSE_FOR_FLOOD, MOST_PAUSE_FOR_FLOOD)
                                 : PAUSE);
         Heights heights = new Heights(step, partition);
         long[] state = {0};
@@ -297,9 +299,10 @@ public final class Proof {
         probes.answer(step, searches.advance(step, heights), scope.searched, scope.joinedBefore);
         state[0] |= searches.isBusy() || rings.isWaiting() ? IS_SEARCHING : 0;
         state[0] |= searches.isHeldBack() ? IS_HELD_BACK : 0;
+        state[0] |= searches.wantsFlood() ? WANTS_FLOOD : 0;
         step.contribute(STATE, state[0]);
-        step.contribute(UNSETTLED, ends.unsettled());
-        if (state[0] != 0 || isWaiting()) {
+        step.contribute(Ends.UNSETTLED, ends.unsettled());
+        if (state[0] != 0 || hasParked || isWaiting()) {
             step.voteToContinue();
         }
     }
@@ -314,10 +317,14 @@ public final class Proof {
             return rings.isFresh(ends.ringOf(end)) ? 0 : IS_SEARCHING;
         }
         if (state == Ends.State.PARKED && keeper.lacksMemory() && ends.timesParked(end) >= TRIES_WITHOUT_MEMORY) {
-            return HAS_PARKED | AWAITS_MEMORY;
+            return HAS_PARKED | WANTS_FLOOD | AWAITS_MEMORY;
         }
         if (state == Ends.State.PARKED && !retries) {
-            return HAS_PARKED;
+            long goal = ends.floodGoalOf(end);
+            long tree = ends.treesOf(heights, end).current();
+            if (goal == 0 || !ends.coverageOf(heights, end).hasReached(goal)) {
+                return HAS_PARKED | (goal > 0 && (tree == Tree.NONE || keeper.isFlooding(tree)) ? WANTS_FLOOD : 0);
+            }
         }
         if (state == Ends.State.PARKED) {
             // News of a tree is missed if it comes while the search is suspended.

@@ -66,11 +66,14 @@ final class Searches {
     /** A search that has seen so many gives way to a senior one. Each time that it is parked makes that four times as many. */
     private static final int VISITS_BEFORE_YIELDING = 4;
 
-    /** With a height it will usually find its own way soon, and a second try would delay the whole proof. */
+    /** With a height, or enough {@link Coverage}, it will usually find its own way soon, and a second try would delay the whole proof. */
     private static final int VISITS_BEFORE_YIELDING_IF_RANKED = 256;
 
     /** Without a height, one that has seen so many waits for a flood, which is far cheaper than a blind search by every end. That grows in the same way. */
     private static final int VISITS_BEFORE_WAITING = 32;
+
+    /** The same in a ring that has no tree yet, where it cannot meet one. */
+    private static final int VISITS_BEFORE_FIRST_TREE = 4;
 
     /** A first cohort assumes that each search will see so many. */
     private static final int USUAL_VISITS = 16;
@@ -86,6 +89,7 @@ final class Searches {
         HALVINGS,
         IS_THINNED,
         IS_HELD_BACK,
+        WANTS_FLOOD,
         GREATEST_AGE,
         IS_STUCK
     }
@@ -123,6 +127,7 @@ final class Searches {
         visits.addSearch();
         counts.add(Count.RUNNING, 1);
         ends.setState(end, Ends.State.SEARCHING);
+        ends.setFloodGoal(end, 0);
         var _ = visits.cover(search, startOf(search));
         pushVisit(search, startOf(search), Probes.FROM_NOWHERE, 0);
     }
@@ -160,6 +165,11 @@ final class Searches {
     /** Tells whether this superstep has sent fewer probes than it might, to spare a window. */
     boolean isHeldBack() {
         return counts.is(Count.IS_HELD_BACK);
+    }
+
+    /** Tells whether a long search from a ring's previous tree is looking for the current one, which is still growing. */
+    boolean wantsFlood() {
+        return counts.is(Count.WANTS_FLOOD);
     }
 
     long greatestAge() {
@@ -272,9 +282,14 @@ final class Searches {
         int seen = visits.count(search);
         boolean isRanked = ceilingOf(heights, search) != Trees.UNRANKED;
         long growth = 1L << Math.min(Integer.SIZE, 2 * ends.timesParked(end));
-        long yieldsFrom = growth * (isRanked ? VISITS_BEFORE_YIELDING_IF_RANKED : VISITS_BEFORE_YIELDING);
-        long waitsFrom = Math.min(
-                keeper.lacksMemory() ? reach.mostVisits() : reach.firstVisits(), growth * VISITS_BEFORE_WAITING);
+        Coverage coverage = ends.coverageOf(heights, end);
+        long yieldsFrom =
+                growth * (isRanked || coverage.isEnough() ? VISITS_BEFORE_YIELDING_IF_RANKED : VISITS_BEFORE_YIELDING);
+        long waitsFrom = Math.max(
+                Math.min(reach.mostVisits(), coverage.blindVisits()),
+                Math.min(
+                        keeper.lacksMemory() ? reach.mostVisits() : reach.firstVisits(),
+                        growth * VISITS_BEFORE_WAITING));
         int ring = ends.ringOf(end);
         boolean isMostOfRing = rings.sizeOf(ring) >= reach.smallRing() && seen > rings.sizeOf(ring) / 2;
         boolean hasNoTree = rings.isKnown(ring) && treesOf(search).current() == Tree.NONE;
@@ -296,18 +311,25 @@ final class Searches {
             stop(search, Ends.State.PARKED);
         } else if (awaitsFlood
                 && ((isMostOfRing && !keeper.lacksMemory()) || seen > (isRanked ? reach.mostVisits() : waitsFrom))) {
-            stop(search, Ends.State.PARKED);
+            awaitFlood(search, coverage);
         } else if (hasNoTree
                 && !choosesAnchor
                 && !isMostOfRing
-                && seen > waitsFrom
+                && seen > Math.min(waitsFrom, growth * VISITS_BEFORE_FIRST_TREE)
                 && rings.sizeOf(ring) > reach.firstVisits()) {
-
-            stop(search, Ends.State.PARKED);
+            awaitFlood(search, coverage);
         } else if ((isMostOfRing && !awaitsFlood) || seen > (hasNoTree ? reach.firstVisits() : reach.mostVisits())) {
             plant(heights, search);
+            awaitFlood(search, coverage);
+        } else if (awaitsFlood && isRanked && seen > reach.firstVisits()) {
+            counts.set(Count.WANTS_FLOOD, true);
         }
         return isRunning(search);
+    }
+
+    private void awaitFlood(int search, Coverage coverage) {
+        ends.setFloodGoal(endOf(search), coverage.nextGoal());
+        stop(search, Ends.State.PARKED);
     }
 
     /** Searches beside a hub see much soonest. An anchor at their start would leave with that hub, and the whole ring need another flood. */
@@ -322,7 +344,6 @@ final class Searches {
                     goesFar ? searches.get(search, FURTHEST) : startOf(search),
                     goesFar ? searches.get(search, TREE_OF_FURTHEST) : heights.treeOf(ends.slotOf(end)));
         }
-        stop(search, Ends.State.PARKED);
     }
 
     /**
@@ -338,6 +359,7 @@ final class Searches {
                                 .mapToLong(search -> searches.get(search, UNANSWERED))
                                 .sum();
         counts.set(Count.IS_HELD_BACK, false);
+        counts.set(Count.WANTS_FLOOD, false);
         boolean isOldest = true;
         for (int search = 0; search < searches.size(); search++) {
             if (!isRunning(search) || !goesOn(step, heights, search, isOldest)) {

@@ -8,6 +8,7 @@ import dev.windlass.api.TableSpec;
 import dev.windlass.api.TableView;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 
 /** Where each {@link Generation} keeps its heights. The package {@code heights} says what they mean. All start empty. */
 public final class HeightParts {
@@ -34,9 +35,11 @@ public final class HeightParts {
     /** By a root's node: the trees that count in its ring. */
     public static final TableSpec PLANTINGS = new TableSpec("plantings", 7).startingEmpty();
 
-    /** The turns that floods have left. A small ring does not wait behind a giant. */
-    public static final List<ArchiveSpec> FLOOD_QUEUES =
-            List.of(new ArchiveSpec("flood-of-small-rings", 8), new ArchiveSpec("flood-of-large-rings", 8));
+    /** The turns that floods have left. A small ring does not wait behind a giant. The third has the second's next turns, in the link store's order. */
+    public static final List<ArchiveSpec> FLOOD_QUEUES = List.of(
+            new ArchiveSpec("flood-of-small-rings", 8),
+            new ArchiveSpec("flood-of-large-rings", 8),
+            new ArchiveSpec("sorted-flood", 8));
 
     /** By the number of such a queue, how many of its turns have been taken. */
     public static final TableSpec FLOOD_TAKEN = new TableSpec("flood-taken", 2).startingEmpty();
@@ -45,7 +48,8 @@ public final class HeightParts {
     public static final ArchiveSpec UNSENT_NEWS = new ArchiveSpec("unsent-tree-news", 5);
 
     static final List<TableSpec> TABLES = List.of(ROWS, SPARSE_ROWS, CODES, PLANTINGS, FLOOD_TAKEN);
-    static final List<ArchiveSpec> ARCHIVES = List.of(FLOOD_QUEUES.getFirst(), FLOOD_QUEUES.getLast(), UNSENT_NEWS);
+    static final List<ArchiveSpec> ARCHIVES =
+            Stream.concat(FLOOD_QUEUES.stream(), Stream.of(UNSENT_NEWS)).toList();
 
     private HeightParts() {}
 
