@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param percent a guess at how much of the stage is done
  * @param blockedBy what the cluster lacks for it, if anything
  * @param expiry whether the cluster made it
+ * @param forgetsUnlinked whether it is an expiry after which the accounts that it leaves without a link are unseen
  */
 public record Retraction(
         String id,
@@ -26,7 +27,8 @@ public record Retraction(
         @Nullable Seen seen,
         @Nullable String kind,
         String reason,
-        boolean expiry) {
+        boolean expiry,
+        boolean forgetsUnlinked) {
     public record Seen(long from, long to) {}
 
     public boolean isPending() {

@@ -88,12 +88,13 @@ public sealed interface Event {
     /** All retractions that a cluster listed after its last read, the earliest first. */
     record RetractionsListed(boolean restored, List<ListedRetraction> all) implements Event {}
 
-    /** One that the cluster made by itself has an {@code expiry}. */
+    /** One that the cluster made by itself has an {@code expiry}, which {@code forgets} the accounts that it leaves without a link or not. */
     record ListedRetraction(
             String id,
             long untilMs,
             @Nullable Long window,
-            @Nullable Seen expiry) {}
+            @Nullable Seen expiry,
+            boolean forgets) {}
 
     record BackupBegan(long atUs) implements Event {}
 

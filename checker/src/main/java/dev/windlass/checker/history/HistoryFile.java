@@ -10,16 +10,22 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.json.JsonMapper;
 
 /** A history on disk: a line with the version, then JSON lines with the run and each event. */
 public final class HistoryFile implements Closeable {
     /** The version also covers how batches expand to links. */
-    private static final String FORMAT = "windlass-history 5";
+    private static final String FORMAT = "windlass-history 6";
 
-    /** They only lack some kinds of event, and the prefixes of a denial. */
-    private static final List<String> EARLIER_FORMATS =
-            List.of("windlass-history 1", "windlass-history 2", "windlass-history 3", "windlass-history 4");
+    /** They only lack some kinds of event, the prefixes of a denial, and whether an expiry forgets. */
+    private static final List<String> EARLIER_FORMATS = List.of(
+            "windlass-history 1",
+            "windlass-history 2",
+            "windlass-history 3",
+            "windlass-history 4",
+            "windlass-history 5");
 
     private final Writer out;
 
@@ -37,11 +43,11 @@ public final class HistoryFile implements Closeable {
                         file + " does not start with '" + FORMAT + "', the newest format this version reads");
             }
             Run run = JsonMapper.shared().readValue(in.readLine(), Run.class);
+            ObjectReader events = JsonMapper.shared()
+                    .readerFor(Event.class)
+                    .without(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES);
             return new History(
-                    run,
-                    in.lines()
-                            .map(line -> JsonMapper.shared().readValue(line, Event.class))
-                            .toList());
+                    run, in.lines().map(line -> events.<Event>readValue(line)).toList());
         } catch (JacksonException e) {
             throw new IOException(file + " is damaged: " + e.getOriginalMessage(), e);
         }

@@ -174,7 +174,8 @@ final class Replies {
                 json.required("id").stringValue(),
                 number(json, "until"),
                 window,
-                json.required("expiry").booleanValue() ? seen(json) : null);
+                json.required("expiry").booleanValue() ? seen(json) : null,
+                json.required("forgets_unlinked").booleanValue());
     }
 
     private static Event.Seen seen(JsonNode json) {

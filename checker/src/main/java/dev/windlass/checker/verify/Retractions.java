@@ -4,6 +4,7 @@ import dev.windlass.checker.history.Digest;
 import dev.windlass.checker.history.Event;
 import dev.windlass.checker.history.History;
 import dev.windlass.checker.history.Result;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -37,7 +38,15 @@ final class Retractions {
     /** For each link, the first window that lacks it. */
     private final LongArrayList goneIn = new LongArrayList();
 
+    /** For each link, the window of the expiry that forgets and that is the first to remove it, if any. */
+    private final LongArrayList expiredIn = new LongArrayList();
+
+    private final Set<String> forgetting;
     private final BitSet matched = new BitSet();
+
+    /** What requests with {@code seen} have matched by name at the last {@code until}. That is removed beside an expiry of that time, and not before it. */
+    private final BitSet namedBeside = new BitSet();
+
     private int next;
 
     /** In a restored cluster, pending ones may take effect in other windows than they did in the original. */
@@ -45,6 +54,10 @@ final class Retractions {
         windowMs = history.run().traffic().windowMs();
         List<Event.ListedRetraction> listed = listed(history, restored).orElse(List.of());
         Set<String> ids = listed.stream().map(Event.ListedRetraction::id).collect(Collectors.toSet());
+        forgetting = listed.stream()
+                .filter(Event.ListedRetraction::forgets)
+                .map(Event.ListedRetraction::id)
+                .collect(Collectors.toSet());
         all = Stream.concat(
                         history.all(Event.Retracted.class).stream()
                                 .filter(sent -> !restored || ids.contains(sent.id())),
@@ -140,25 +153,37 @@ final class Retractions {
         if (!all.isEmpty()) {
             links.add(new Result.Hop(src, dst, timeMs, kind));
             goneIn.add(NEVER);
+            expiredIn.add(NEVER);
         }
     }
 
     /** Hands over the links that a window has, and the accounts that exist even if none of those names them. */
     void replay(long window, Ledger.LinkConsumer left, IntConsumer existing) {
-        Set<Integer> retracted = all.stream()
-                .filter(each -> windowOf(each) <= window)
-                .flatMap(each -> each.accounts().stream())
-                .collect(Collectors.toSet());
+        IntOpenHashSet needingLink = forgottenBy(window);
+        all.stream().filter(each -> windowOf(each) <= window).forEach(each -> needingLink.addAll(each.accounts()));
         for (int i = 0; i < links.size(); i++) {
             Result.Hop link = links.get(i);
             if (goneIn.getLong(i) > window) {
                 left.accept(link.src(), link.dst(), link.timeMs(), link.kind());
             } else {
                 IntStream.of(link.src(), link.dst())
-                        .filter(end -> !retracted.contains(end))
+                        .filter(end -> !needingLink.contains(end))
                         .forEach(existing);
             }
         }
+    }
+
+    /** Returns the accounts that had no link in a window in which an expiry took one, and that have got none since. */
+    private IntOpenHashSet forgottenBy(long window) {
+        var unlinkedFrom = new Int2LongOpenHashMap();
+        for (int i = 0; !forgetting.isEmpty() && i < links.size(); i++) {
+            unlinkedFrom.mergeLong(links.get(i).src(), goneIn.getLong(i), Math::max);
+            unlinkedFrom.mergeLong(links.get(i).dst(), goneIn.getLong(i), Math::max);
+        }
+        return IntOpenHashSet.toSet(IntStream.range(0, links.size())
+                .filter(i -> expiredIn.getLong(i) <= window)
+                .flatMap(i -> IntStream.of(links.get(i).src(), links.get(i).dst())
+                        .filter(end -> unlinkedFrom.get(end) <= expiredIn.getLong(i))));
     }
 
     /** Tells whether one of some accounts has lost a link by a window, or has had one to itself, which lets it arrive alone. */
@@ -197,15 +222,28 @@ final class Retractions {
     }
 
     private void match(Event.Retracted retraction) {
-        Predicate<Result.Hop> matches =
-                namedBy(retraction).or(retraction.seen() == null ? _ -> false : seenOnlyIn(retraction.seen()));
+        if (next > 0 && all.get(next - 1).untilMs() != retraction.untilMs()) {
+            namedBeside.clear();
+        }
+        Predicate<Result.Hop> named = namedBy(retraction);
+        Predicate<Result.Hop> inRange = retraction.seen() == null ? _ -> false : seenOnlyIn(retraction.seen());
         long window = windowOf(retraction);
+        boolean forgets = forgetting.contains(retraction.id());
         for (int i = 0; i < links.size(); i++) {
-            if (matches.test(links.get(i))) {
+            boolean isInRange = inRange.test(links.get(i));
+            if (isInRange && forgets && isOpen(i)) {
+                expiredIn.set(i, window);
+            }
+            if (isInRange || named.test(links.get(i))) {
+                namedBeside.set(i, !isInRange && isOpen(i) && retraction.seen() != null);
                 matched.set(i);
                 goneIn.set(i, Math.min(goneIn.getLong(i), window));
             }
         }
+    }
+
+    private boolean isOpen(int link) {
+        return !matched.get(link) || namedBeside.get(link);
     }
 
     static Predicate<Result.Hop> namedBy(Event.Retracted retraction) {
@@ -219,7 +257,7 @@ final class Retractions {
 
     private Predicate<Result.Hop> seenOnlyIn(Event.Seen seen) {
         var spared = LongOpenHashSet.toSet(IntStream.range(0, links.size())
-                .filter(i -> !matched.get(i))
+                .filter(this::isOpen)
                 .mapToObj(links::get)
                 .filter(link -> link.timeMs() < seen.fromMs() || link.timeMs() >= seen.toMs())
                 .mapToLong(link -> distinct(link, /* byKind= */ true)));

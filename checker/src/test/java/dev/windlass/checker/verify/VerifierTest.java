@@ -78,8 +78,8 @@ class VerifierTest {
 
     @Test
     void refusesANewerHistory(@TempDir Path directory) throws IOException {
-        Path file = Files.writeString(directory.resolve("history"), "windlass-history 6\n");
-        assertThatIOException().isThrownBy(() -> HistoryFile.read(file)).withMessageContaining("windlass-history 5");
+        Path file = Files.writeString(directory.resolve("history"), "windlass-history 7\n");
+        assertThatIOException().isThrownBy(() -> HistoryFile.read(file)).withMessageContaining("windlass-history 6");
     }
 
     @ParameterizedTest
@@ -183,9 +183,28 @@ class VerifierTest {
     }
 
     @Test
+    void expectsOnlyAnExpiryThatForgetsToLeaveNoAccountAlone() {
+        long untilMs = ModelCluster.WINDOW_MS;
+        for (boolean forgets : List.of(false, true)) {
+            var expiry = new Event.ListedRetraction("r", untilMs, 2L, new Event.Seen(0, 1, null, List.of()), forgets);
+            var retractions =
+                    new Retractions(with(new Event.RetractionsListed(false, List.of(expiry))), /* restored= */ false);
+            retractions.add(1, 2, 0, "");
+            retractions.add(2, 3, 1, "");
+            retractions.matchBefore(2);
+            Set<Integer> existing = new HashSet<>();
+
+            retractions.replay(2, (src, dst, _, _) -> existing.addAll(List.of(src, dst)), existing::add);
+
+            assertThat(existing).isEqualTo(forgets ? Set.of(2, 3) : Set.of(1, 2, 3));
+        }
+    }
+
+    @Test
     void catchesARetractionThatIsListedWithAnotherWindow() {
         Event applied = new Event.RetractionRead("r", callAt(dueMs(LAST)), BUGGY);
-        Event listed = new Event.RetractionsListed(false, List.of(new Event.ListedRetraction("r", 0, LAST, null)));
+        Event listed =
+                new Event.RetractionsListed(false, List.of(new Event.ListedRetraction("r", 0, LAST, null, false)));
         assertThat(Verifier.verify(with(applied, listed), LIMITS).violations().toString())
                 .contains("had been read with window " + BUGGY);
     }

@@ -45,6 +45,8 @@ class NodeSettingsTest {
         "'', --expire=*=2m, '', --expire *=2m",
         "--expire=a=9d --expire=*=1d, --expire=b=1h --expire=*=2d, --expire=a=9d --expire=b=1d --expire=*=2d, --expire b=1h",
         "--expire=a=9d, --expire=*=1d, --expire=a=9d, --expire *=1d",
+        "'', --forget-unlinked, '', --forget-unlinked",
+        "--forget-unlinked, --no-forget-unlinked, '', --no-forget-unlinked",
         "--keep=9000, --keep=90, --keep=9000, --keep 90",
         "--keep-links=5, --keep-links=9, --keep-links=9, --keep-links 9",
         "--grace=1m, --grace=0s, --grace=1m, --grace 0",

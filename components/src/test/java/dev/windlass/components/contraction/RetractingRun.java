@@ -8,6 +8,7 @@ import dev.windlass.components.contraction.removal.RetractionId;
 import dev.windlass.components.contraction.removal.RetractionReader;
 import dev.windlass.components.contraction.removal.RetractionRows;
 import dev.windlass.components.contraction.removal.Seen;
+import dev.windlass.components.contraction.removal.Summary;
 import dev.windlass.components.contraction.tags.TagRows;
 import dev.windlass.components.link.AccountId;
 import dev.windlass.components.link.AccountIds;
@@ -21,6 +22,7 @@ import dev.windlass.engine.local.LocalRunner;
 import dev.windlass.engine.local.WindowRun;
 import dev.windlass.engine.loop.PassHeadroom;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -50,12 +52,15 @@ final class RetractingRun implements AutoCloseable {
             Set<AccountId> tagged,
             Map<AccountId, Long> full) {}
 
-    private record Sent(RetractionId id, Set<AccountId> accounts, Set<Link> removes) {}
+    /** {@code expires} has the links that it is the first to remove, if it is an expiry that forgets. */
+    private record Sent(RetractionId id, Set<AccountId> accounts, Set<Link> removes, Set<Link> expires) {}
 
     final LocalRunner runner;
     final List<Link> links = new ArrayList<>();
     private final BindingOracle binding;
     private final List<Sent> sent = new ArrayList<>();
+    private final Map<RetractionId, Integer> appliedIn = new HashMap<>();
+    private final Set<AccountId> forgotten = new HashSet<>();
     private final List<Runnable> atClose = new ArrayList<>();
     private final List<Truth> truths = new ArrayList<>();
     private final Set<AccountId> tagged = new HashSet<>();
@@ -112,7 +117,7 @@ final class RetractingRun implements AutoCloseable {
         rows.addAccount(account);
         send(
                 rows,
-                null,
+                rows.summary(null, ""),
                 Set.of(account),
                 () -> link -> link.src().equals(account) || link.dst().equals(account));
     }
@@ -122,20 +127,32 @@ final class RetractingRun implements AutoCloseable {
         rows.addPair(one, other, kind);
         send(
                 rows,
-                null,
+                rows.summary(null, ""),
                 Set.of(),
                 () -> link ->
                         distinct(link).equals(distinct(new Link(one, other, 0, kind == null ? link.kind() : kind))));
     }
 
     void retractSeen(long from, long to) {
-        send(new RetractionRows(), Seen.of(from, to, null), Set.of(), () -> {
+        retractSeen(Seen.of(from, to, null), Summary.Origin.REQUEST);
+    }
+
+    /** Adds the retraction that {@code --expire} would make in the open window. The oracle needs it after that window's others. */
+    void expire(@Nullable String kind, long ageMillis, boolean forgets) {
+        retractSeen(
+                Seen.of(0, (window() + 1) * WINDOW_MILLIS - ageMillis, kind),
+                forgets ? Summary.Origin.FORGETTING_EXPIRY : Summary.Origin.EXPIRY);
+    }
+
+    private void retractSeen(Seen seen, Summary.Origin origin) {
+        send(new RetractionRows(), new Summary(0, 0, seen, "", origin), Set.of(), () -> {
+            Set<Link> removed =
+                    sent.stream().flatMap(earlier -> earlier.removes.stream()).collect(Collectors.toSet());
             Set<Link> spared = links.stream()
-                    .filter(link -> (link.time() < from || link.time() >= to)
-                            && sent.stream().noneMatch(earlier -> earlier.removes.contains(link)))
+                    .filter(link -> (link.time() < seen.from() || link.time() >= seen.to()) && !removed.contains(link))
                     .map(RetractingRun::distinct)
                     .collect(Collectors.toSet());
-            return link -> !spared.contains(distinct(link));
+            return link -> seen.others() != seen.kinds().contains(link.kind()) && !spared.contains(distinct(link));
         });
     }
 
@@ -187,10 +204,15 @@ final class RetractingRun implements AutoCloseable {
         sent.stream().filter(each -> isApplied(each, window)).forEach(each -> {
             left.removeAll(each.removes);
             retracted.addAll(each.accounts);
+            if (appliedIn.computeIfAbsent(each.id, _ -> window) == window) {
+                each.expires.forEach(link -> forgotten.addAll(List.of(link.src(), link.dst())));
+            }
         });
+        left.forEach(link -> List.of(link.src(), link.dst()).forEach(forgotten::remove));
         Set<AccountId> existing = links.stream()
                 .flatMap(link -> Stream.of(link.src(), link.dst())
-                        .filter(account -> left.contains(link) || !retracted.contains(account)))
+                        .filter(account ->
+                                left.contains(link) || !(retracted.contains(account) || forgotten.contains(account))))
                 .collect(Collectors.toSet());
         Set<Link> bound = binding.parameters().isEmpty() ? left : binding.advance(window, left, existing);
         Oracle oracle = new Oracle();
@@ -244,11 +266,15 @@ final class RetractingRun implements AutoCloseable {
     }
 
     private void send(
-            RetractionRows rows, @Nullable Seen seen, Set<AccountId> accounts, Supplier<Predicate<Link>> matches) {
+            RetractionRows rows, Summary summary, Set<AccountId> accounts, Supplier<Predicate<Link>> matches) {
         RetractionId id = new RetractionId(window(), batches.size());
-        batches.add(rows.toRows(window() * WINDOW_MILLIS, batches.size(), rows.summary(seen, "")));
-        atClose.add(() -> sent.add(
-                new Sent(id, accounts, links.stream().filter(matches.get()).collect(Collectors.toSet()))));
+        batches.add(rows.toRows(window() * WINDOW_MILLIS, batches.size(), summary));
+        atClose.add(() -> {
+            Set<Link> removes = links.stream().filter(matches.get()).collect(Collectors.toSet());
+            Set<Link> expires = new HashSet<>(summary.forgets() ? removes : Set.of());
+            sent.forEach(earlier -> expires.removeIf(earlier.removes::contains));
+            sent.add(new Sent(id, accounts, removes, expires));
+        });
     }
 
     private static Link distinct(Link link) {

@@ -21,6 +21,15 @@ record Fences(TableView rows) {
         return timesIn(ENACTED);
     }
 
+    /** Returns up to when each lane's removed spans may be dropped. Those of a removal that has overtaken a fence stay, so that its {@linkplain Sets#past past} is whole. */
+    long[] purgeable() {
+        long firstStanding =
+                Arrays.stream(standingThrough(Long.MAX_VALUE)).findFirst().orElse(Long.MAX_VALUE);
+        return Arrays.stream(enacted())
+                .map(time -> Math.min(time, firstStanding))
+                .toArray();
+    }
+
     /** Returns the time of each lane's latest fence, whether or not it stands. */
     long[] latest() {
         return timesIn(LATEST);

@@ -253,7 +253,7 @@ final class StoredSets implements Sets, Part {
     Entries readWhole(long window, Position from, int limit) {
         Fences then = fencesAt(window);
         long latest = latestTimeAt(Version.endOf(window));
-        Folding folding = new Folding(then.enacted(), then.standingThrough(latest), 0);
+        Folding folding = new Folding(then.purgeable(), then.standingThrough(latest), 0);
         RangeRead read = new RangeRead(
                 store,
                 List.of(new RangeRead.Range(from, Long.MAX_VALUE, Long.MAX_VALUE, limit)),
@@ -399,7 +399,7 @@ final class StoredSets implements Sets, Part {
             return List.of();
         }
         boolean isPurgeDue = forgotten - lastPurge.window >= WINDOWS_PER_PURGE
-                && !Arrays.equals(lastPurge.enacted, fencesAt(forgotten).enacted());
+                && !Arrays.equals(lastPurge.enacted, fencesAt(forgotten).purgeable());
         boolean hasRemovals = Arrays.stream(fencesAt(last).latest()).anyMatch(time -> time > 0);
         return isPurgeDue
                 ? Merge.asManyAsFit(runsThrough(last), heapBytes)
@@ -410,7 +410,7 @@ final class StoredSets implements Sets, Part {
         long last = Math.max(window, forgotten);
         List<Run> candidates = runsThrough(last);
         Fences then = fencesAt(last);
-        long[] purged = fencesAt(forgotten).enacted();
+        long[] purged = fencesAt(forgotten).purgeable();
         long apartBefore = inputs.getLast().equals(candidates.getLast())
                 ? 0
                 : Arrays.stream(then.latest()).max().orElseThrow();

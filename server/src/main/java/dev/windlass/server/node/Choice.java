@@ -132,6 +132,7 @@ record Choice(String option, @Nullable String value) {
             case KEEP_LINKS -> KEEP_LINKS + " " + Objects.requireNonNullElse(value, "as " + KEEP);
             case ExpiryOptions.AGES -> ExpiryOptions.agesInWords(value);
             case ExpiryOptions.EVERY -> ExpiryOptions.periodInWords(value);
+            case ExpiryOptions.FORGETS -> ExpiryOptions.forgettingInWords(value);
             default -> arguments().isEmpty() ? "no " + option : String.join(" ", arguments());
         };
     }

@@ -20,13 +20,15 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** When links expire. These are parameters of the job, which checks them, so a backup has them too. */
+/** When links expire, and whether their accounts go with them. These are parameters of the job, which checks them, so a backup has them too. */
 final class ExpiryOptions {
     static final String NAME = "--expire";
     private static final String AGES_PARAMETER = "expire";
     private static final String EVERY_PARAMETER = "expire-every";
+    private static final String FORGETS_PARAMETER = "forget-unlinked";
     static final String AGES = Choice.PARAMETER + AGES_PARAMETER;
     static final String EVERY = Choice.PARAMETER + EVERY_PARAMETER;
+    static final String FORGETS = Choice.PARAMETER + FORGETS_PARAMETER;
     private static final String OTHER_KINDS = "*";
     private static final String NEVER = "never";
 
@@ -49,9 +51,19 @@ final class ExpiryOptions {
             description = "How often links expire, in the windows' time. Default: 1h.")
     private @Nullable Duration every;
 
+    /**
+     * It bounds the memory of ids that are seen once. It is off because it changes answers: such an id is unseen, where it would be alone.
+     * Turn it on wherever ids come and go. See journal/decisions/state/forgetting-accounts.md.
+     */
+    @Option(
+            names = "--forget-unlinked",
+            negatable = true,
+            description = "Forget each account whose last link expires, until a link names it again. Default: off.")
+    private @Nullable Boolean forgets;
+
     /** Returns the {@link Choice}s that these options make. */
     Stream<String> named() {
-        return Stream.of(rules.isEmpty() ? null : AGES, every == null ? null : EVERY)
+        return Stream.of(rules.isEmpty() ? null : AGES, every == null ? null : EVERY, forgets == null ? null : FORGETS)
                 .filter(Objects::nonNull);
     }
 
@@ -62,6 +74,9 @@ final class ExpiryOptions {
             parameters.put(EVERY_PARAMETER, Long.toString(every.toMillis()));
         }
         JobSpec timed = new JobSpec(job.name(), job.jar(), parameters);
+        if (forgets != null) {
+            timed = withParameter(timed, FORGETS_PARAMETER, forgets ? "true" : null);
+        }
         if (rules.isEmpty()) {
             return timed;
         }
@@ -73,11 +88,23 @@ final class ExpiryOptions {
         return withAges(timed, ages);
     }
 
-    /** Returns a job in which each kind has the longer of its ages in both. */
+    /** Returns a job in which each kind has the longer of its ages in both, and that forgets accounts only if both do. */
     static JobSpec removingLeast(JobSpec job, JobSpec other) {
+        if (job.builtIn().isEmpty()) {
+            return job;
+        }
+        JobSpec aged = withLongestAges(job, other);
+        return forgets(job) && !forgets(other) ? withParameter(aged, FORGETS_PARAMETER, null) : aged;
+    }
+
+    private static boolean forgets(JobSpec job) {
+        return Boolean.parseBoolean(job.parameters().get(FORGETS_PARAMETER));
+    }
+
+    private static JobSpec withLongestAges(JobSpec job, JobSpec other) {
         String ours = job.parameters().get(AGES_PARAMETER);
         String theirs = other.parameters().get(AGES_PARAMETER);
-        if (job.builtIn().isEmpty() || Objects.equals(ours, theirs)) {
+        if (Objects.equals(ours, theirs)) {
             return job;
         }
         Map<String, Long> one = agesIn(ours);
@@ -102,6 +129,10 @@ final class ExpiryOptions {
         return parameter == null
                 ? "no --expire-every"
                 : "--expire-every " + Durations.format(Duration.ofMillis(Long.parseLong(parameter)));
+    }
+
+    static String forgettingInWords(@Nullable String parameter) {
+        return (Boolean.parseBoolean(parameter) ? "--" : "--no-") + FORGETS_PARAMETER;
     }
 
     /** Tells whether a rule from the command line takes the place of one from a file. */
@@ -152,8 +183,12 @@ final class ExpiryOptions {
                                 .replace("*", "%2A") + "=" + rule.getValue())
                 .sorted()
                 .collect(Collectors.joining(","));
+        return withParameter(job, AGES_PARAMETER, ages.isEmpty() ? null : encoded);
+    }
+
+    private static JobSpec withParameter(JobSpec job, String name, @Nullable String value) {
         SortedMap<String, String> parameters = new TreeMap<>(job.parameters());
-        parameters.compute(AGES_PARAMETER, (_, _) -> ages.isEmpty() ? null : encoded);
+        parameters.compute(name, (_, _) -> value);
         return new JobSpec(job.name(), job.jar(), parameters);
     }
 }

@@ -354,7 +354,8 @@ final class Retracting implements DenyThenRetract.Maker {
                 .writeNumberProperty("named_accounts", summary.accounts())
                 .writeNumberProperty("named_links", summary.links())
                 .writeStringProperty("reason", summary.reason())
-                .writeBooleanProperty("expiry", summary.isExpiry());
+                .writeBooleanProperty("expiry", summary.isExpiry())
+                .writeBooleanProperty("forgets_unlinked", summary.forgets());
         Seen seen = summary.seen();
         if (seen != null) {
             json.writeObjectPropertyStart("seen")

@@ -9,6 +9,7 @@ import dev.windlass.api.PublishedWindow;
 import dev.windlass.api.Rows;
 import dev.windlass.components.ComponentsJob;
 import dev.windlass.components.contraction.Contraction;
+import dev.windlass.components.contraction.removal.Expiry;
 import dev.windlass.components.contraction.removal.Retraction;
 import dev.windlass.components.contraction.removal.RetractionId;
 import dev.windlass.components.contraction.removal.RetractionReader;
@@ -26,6 +27,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +38,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -62,6 +65,7 @@ public final class RetractedLinks implements Workload {
     private Effort effort = Effort.DEFAULT;
     private BindingModel.Rules rules = BindingModel.Rules.NONE;
     private boolean readsPaths;
+    private int mostForgotten;
     private long serials = 1_000;
 
     /** For {@code remainderEdges} see {@link JoiningLinks}. */
@@ -94,6 +98,21 @@ public final class RetractedLinks implements Workload {
         return random.nextBoolean()
                 ? workload
                 : workload.with(new Effort(Effort.LEAST_SMALL_RING, random.nextBoolean() ? 60 : 400, 200));
+    }
+
+    /** Returns one whose links soon expire, and whose accounts go with their last. A seed decides all else. */
+    public static RetractedLinks forgetting(long seed) {
+        RandomGenerator random = new SplittableRandom(seed);
+        var workload = new RetractedLinks(
+                random.nextBoolean() ? 200 : 600,
+                random.nextInt(3) == 0 ? 16_384 : random.nextInt(2, 20),
+                Map.of(Expiry.AGES, "card=1500,%2A=3000", Expiry.EVERY, "2000", Expiry.FORGETS, "true"));
+        workload.rules = random.nextBoolean() ? BindingModel.Rules.draw(random) : BindingModel.Rules.NONE;
+        return switch (random.nextInt(3)) {
+            case 0 -> workload;
+            case 1 -> workload.with(new Effort(Effort.LEAST_SMALL_RING, 60, 200));
+            default -> workload.with(new Effort(Effort.LEAST_SMALL_RING, 10_000, 60).preparing(4, 10_000));
+        };
     }
 
     @Override
@@ -190,6 +209,11 @@ public final class RetractedLinks implements Workload {
         return windows.size();
     }
 
+    /** Returns the most accounts that were forgotten in any window that was checked. */
+    public int mostForgotten() {
+        return mostForgotten;
+    }
+
     /** Returns how many of the windows that were read have ended with a prepared removal that waited for the next. */
     public int windowsBeforeMoves() {
         return beforeMoves.size();
@@ -242,6 +266,10 @@ public final class RetractedLinks implements Workload {
         Distinct distinct() {
             return new Distinct(link.src(), link.dst(), link.kind());
         }
+
+        Stream<AccountId> ends() {
+            return Stream.of(link.src(), link.dst());
+        }
     }
 
     private record Request(RetractionId id, Summary summary, Set<AccountId> accounts, Set<Distinct> pairs) {
@@ -282,6 +310,13 @@ public final class RetractedLinks implements Workload {
         private final List<Sighting> sightings = new ArrayList<>();
         private final List<Request> requests = new ArrayList<>();
         private final Set<RetractionId> expired = new HashSet<>();
+
+        /** For each sighting that an expiry which forgets has been the first to remove: that expiry. */
+        private final IdentityHashMap<Sighting, RetractionId> forgetters = new IdentityHashMap<>();
+
+        /** What requests with {@code seen} have removed by name in the last one's window. That is done beside the window's expiry, and not before it. */
+        private final Set<Sighting> namedBeside = Collections.newSetFromMap(new IdentityHashMap<>());
+
         private final BindingModel binding = new BindingModel(rules);
         private long reached;
         private long bound = -1;
@@ -334,14 +369,36 @@ public final class RetractedLinks implements Workload {
         }
 
         private Set<AccountId> existing() {
-            Set<AccountId> retracted = requests.stream()
-                    .filter(request -> isApplied(request.id))
-                    .flatMap(request -> request.accounts.stream())
+            Set<AccountId> forgotten = forgotten().collect(Collectors.toSet());
+            mostForgotten = Math.max(mostForgotten, forgotten.size());
+            Set<AccountId> needingLink = Stream.concat(
+                            requests.stream()
+                                    .filter(request -> isApplied(request.id))
+                                    .flatMap(request -> request.accounts.stream()),
+                            forgotten.stream())
                     .collect(Collectors.toSet());
             return sightings.stream()
-                    .flatMap(sighting -> Stream.of(sighting.link.src(), sighting.link.dst())
-                            .filter(account -> !retracted.contains(account) || isLeft(sighting)))
+                    .flatMap(sighting ->
+                            sighting.ends().filter(account -> !needingLink.contains(account) || isLeft(sighting)))
                     .collect(Collectors.toSet());
+        }
+
+        /** Returns the accounts that had no link in a window in which an expiry took one, and that have got none since. */
+        private Stream<AccountId> forgotten() {
+            Map<AccountId, Long> unlinkedFrom = new HashMap<>();
+            for (Sighting sighting : forgetters.isEmpty() ? List.<Sighting>of() : sightings) {
+                long goneIn = sighting.removers.stream()
+                        .mapToLong(this::windowOf)
+                        .min()
+                        .orElse(Long.MAX_VALUE);
+                sighting.ends().forEach(account -> unlinkedFrom.merge(account, goneIn, Math::max));
+            }
+            return forgetters.entrySet().stream()
+                    .filter(each -> isApplied(each.getValue()))
+                    .flatMap(each -> each.getKey()
+                            .ends()
+                            .filter(account ->
+                                    Objects.requireNonNull(unlinkedFrom.get(account)) <= windowOf(each.getValue())));
         }
 
         @Override
@@ -395,23 +452,34 @@ public final class RetractedLinks implements Workload {
         }
 
         private boolean isApplied(RetractionId id) {
-            return windows.getOrDefault(id, Long.MAX_VALUE) <= reached;
+            return windowOf(id) <= reached;
+        }
+
+        private long windowOf(RetractionId id) {
+            return windows.getOrDefault(id, Long.MAX_VALUE);
         }
 
         /** The sightings so far are just those before its {@code until}. */
         private void match(Request request) {
-            Seen seen = request.summary.seen();
+            if (!requests.isEmpty() && requests.getLast().id.window() != request.id.window()) {
+                namedBeside.clear();
+            }
+            Predicate<Sighting> isOpen = each -> each.removers.isEmpty() || namedBeside.contains(each);
             Set<Distinct> spared = sightings.stream()
-                    .filter(each -> seen == null
-                            || seen.others() == seen.kinds().contains(each.link.kind())
-                            || (each.removers.isEmpty()
-                                    && (each.link.time() < seen.from() || each.link.time() >= seen.to())))
+                    .filter(each -> isOpen.test(each) && !request.spans(each.link))
                     .map(Sighting::distinct)
                     .collect(Collectors.toSet());
-            sightings.stream()
-                    .filter(each ->
-                            request.names(each) || (each.removers.isEmpty() && !spared.contains(each.distinct())))
-                    .forEach(each -> each.removers.add(request.id));
+            for (Sighting each : sightings) {
+                boolean isInRange = isOpen.test(each) && !spared.contains(each.distinct());
+                if (isInRange && request.summary.forgets()) {
+                    forgetters.put(each, request.id);
+                }
+                if (isInRange || request.names(each)) {
+                    boolean staysOpen = !isInRange && isOpen.test(each) && request.summary.seen() != null;
+                    var _ = staysOpen ? namedBeside.add(each) : namedBeside.remove(each);
+                    each.removers.add(request.id);
+                }
+            }
             requests.add(request);
         }
     }

@@ -37,6 +37,7 @@ final class Cutter {
     private final Sets links;
     private final RemovalListener listener;
     private final CutLinks cutLinks;
+    private final Expired expired;
     private long work;
     private long writtenBytes;
     private boolean hasSent;
@@ -49,10 +50,11 @@ final class Cutter {
         until = Progress.TAKEN_UP.get(step, lane.number);
         this.listener = listener;
         cutLinks = new CutLinks(step, context, lane, listener);
+        expired = new Expired(step);
         links = step.sets(LinkStore.LINKS);
     }
 
-    /** An account, its neighbour and a fence, with the kind. */
+    /** An account, its neighbour and a fence, with the kind. The fence is complemented if the account is to be {@link Expired}. */
     static Channel channelOf(Lane lane) {
         return Channel.byAddress(lane.nameOf("cut-ends"), 3);
     }
@@ -66,7 +68,9 @@ final class Cutter {
         cutLinks.receive();
         for (Rows ends : step.inbox(channelOf(lane))) {
             for (int row = 0; row < ends.size(); row++) {
-                cutEnd(ends.get(row, 0), ends.get(row, 1), ends.copyBytes(row), ends.get(row, 2));
+                long fence = ends.get(row, 2);
+                cutEnd(ends.get(row, 0), ends.get(row, 1), ends.copyBytes(row), fence < 0 ? ~fence : fence);
+                noteExpired(ends.get(row, 0), /* forgets= */ fence < 0);
             }
         }
     }
@@ -78,11 +82,22 @@ final class Cutter {
         writtenBytes += BYTES_PER_NOTE;
     }
 
-    void cutBothEnds(long own, long other, byte[] kind, long firstTime, long fence) {
+    void cutBothEnds(long own, long other, byte[] kind, long firstTime, long fence, boolean forgets) {
         cutHere(own, other, kind, firstTime, fence);
+        noteExpired(own, forgets);
         Outbox out = outbox(channelOf(lane));
-        out.send(other, own, fence);
+        out.send(other, own, forgets ? ~fence : fence);
         out.appendBytes(kind, 0, kind.length);
+    }
+
+    /** For a link whose other end is all with the other owner, which is sure to find it too. So only one of the two tells the listener. */
+    void cutOwnEnd(long own, long other, byte[] kind, long firstTime, long fence, boolean forgets) {
+        addTombstone(Keys.addressIndex(own), other, kind, fence);
+        noteExpired(own, forgets);
+        if (LinksLeft.isListedFrom(own, other)) {
+            cutLinks.add(own, other, kind, firstTime, fence);
+            writtenBytes += BYTES_PER_NOTE;
+        }
     }
 
     void noteRetracted(long own, long fence) {
@@ -124,10 +139,19 @@ final class Cutter {
 
     /** The other's end is seldom here, but a tombstone for nothing costs less than a read, and soon goes in a merge. */
     private void cutEnd(long own, long other, byte[] kind, long fence) {
-        links.remove(lane.number, fence, Keys.addressIndex(own), LinkStore.valueOf(other), kind, 0, kind.length);
-        links.remove(
-                lane.number, fence, LinkStore.keyOf(other, partition), LinkStore.valueOf(own), kind, 0, kind.length);
-        work += 2;
-        writtenBytes += 2L * (BYTES_PER_TOMBSTONE + kind.length);
+        addTombstone(Keys.addressIndex(own), other, kind, fence);
+        addTombstone(LinkStore.keyOf(other, partition), own, kind, fence);
+    }
+
+    private void addTombstone(long key, long neighbour, byte[] kind, long fence) {
+        links.remove(lane.number, fence, key, LinkStore.valueOf(neighbour), kind, 0, kind.length);
+        work++;
+        writtenBytes += BYTES_PER_TOMBSTONE + kind.length;
+    }
+
+    private void noteExpired(long own, boolean forgets) {
+        if (forgets) {
+            expired.add(Keys.addressIndex(own), until);
+        }
     }
 }

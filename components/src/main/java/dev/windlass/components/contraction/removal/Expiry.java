@@ -20,14 +20,17 @@ import java.util.TreeMap;
  * The retractions that a cluster makes by itself. Only partition 0 uses this.
  *
  * @param ages for each kind, how many milliseconds after its last sighting a link goes. {@link #OTHER_KINDS} stands for all others.
+ * @param forgets whether an account is gone once it has lost its last link that way
  */
-public record Expiry(SortedMap<String, Long> ages, long everyMillis) {
+public record Expiry(SortedMap<String, Long> ages, long everyMillis, boolean forgets) {
     /** The job's parameter: {@code KIND=MILLISECONDS} with the kind percent-encoded, and commas between them. */
     public static final String AGES = "expire";
     /** The job's parameter, in milliseconds. */
     public static final String EVERY = "expire-every";
+    /** The job's parameter: {@code true} or {@code false}. */
+    public static final String FORGETS = "forget-unlinked";
 
-    public static final Expiry NONE = new Expiry(Collections.emptySortedMap(), Long.MAX_VALUE);
+    public static final Expiry NONE = new Expiry(Collections.emptySortedMap(), Long.MAX_VALUE, /* forgets= */ false);
 
     private static final String OTHER_KINDS = "*";
     private static final int MAX_RULES = 100;
@@ -44,7 +47,16 @@ public record Expiry(SortedMap<String, Long> ages, long everyMillis) {
     public static Expiry of(Dataflow flow) {
         return new Expiry(
                 flow.parameter(AGES, Expiry::parseAges).orElseGet(TreeMap::new),
-                flow.parameter(EVERY, Expiry::parseMillis).orElse(USUAL_EVERY_MILLIS));
+                flow.parameter(EVERY, Expiry::parseMillis).orElse(USUAL_EVERY_MILLIS),
+                flow.parameter(FORGETS, Expiry::parseBoolean).orElse(false));
+    }
+
+    private static boolean parseBoolean(String text) {
+        return switch (text) {
+            case "true" -> true;
+            case "false" -> false;
+            default -> throw new IllegalArgumentException("it takes true or false");
+        };
     }
 
     private static SortedMap<String, Long> parseAges(String parameter) {
@@ -88,14 +100,14 @@ public record Expiry(SortedMap<String, Long> ages, long everyMillis) {
         Progress.EXPIRED_BY.set(phase, 0, hashOfAges());
         List<String> named =
                 ages.keySet().stream().filter(kind -> !kind.equals(OTHER_KINDS)).toList();
+        Summary.Origin origin = forgets ? Summary.Origin.FORGETTING_EXPIRY : Summary.Origin.EXPIRY;
         List<Rows> made = new ArrayList<>();
         ages.forEach((kind, age) -> {
             if (age < end) {
                 Seen seen = kind.equals(OTHER_KINDS)
                         ? new Seen(0, end - age, named, /* others= */ true)
                         : Seen.of(0, end - age, kind);
-                made.add(new RetractionRows()
-                        .toRows(start, made.size(), new Summary(0, 0, seen, "", /* isExpiry= */ true)));
+                made.add(new RetractionRows().toRows(start, made.size(), new Summary(0, 0, seen, "", origin)));
             }
         });
         return made;

@@ -188,7 +188,7 @@ final class Listings {
             cutter.outbox(channel)
                     .send(value, LinkStore.keyOf(account, LinkStore.partitionIn(value)), 0, Long.MAX_VALUE, fence);
         } else if (Keys.addressPartition(account) == cutter.partition) {
-            cutter.cutBothEnds(account, LinkStore.neighbourIn(value), kind, firstTime, fence);
+            cutter.cutBothEnds(account, LinkStore.neighbourIn(value), kind, firstTime, fence, /* forgets= */ false);
         } else {
             cutter.cutHere(LinkStore.neighbourIn(value), account, kind, firstTime, fence);
         }

@@ -17,6 +17,8 @@ enum Progress {
     UNSEEN_CHECKED(12),
     /** For each lane, the last of the fences that {@link Marking} has taken up together. */
     TAKEN_UP(14),
+    /** For {@link Expired}: the last fence of an expiry that forgets, and the last slow one that a repair or a rebuild has taken up. */
+    FORGETTING(40),
 
     // Only partition 0 has the others.
     /** 1 if the last pass had no room for tombstones. */

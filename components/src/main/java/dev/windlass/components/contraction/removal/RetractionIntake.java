@@ -339,6 +339,9 @@ public final class RetractionIntake {
             if (fences.bytesLength(row) > 0) {
                 rules.add(fences.get(row, 1));
                 rules.appendBytesOf(fences, row);
+                if (RetractionRows.summaryIn(fences, row).forgets()) {
+                    Expired.noteFence(step, fences.get(row, 1));
+                }
             }
         }
         if (!rules.isEmpty()) {

@@ -58,7 +58,7 @@ public final class RetractionRows {
     }
 
     public Summary summary(@Nullable Seen seen, String reason) {
-        return new Summary(accounts, names.size() - accounts, seen, reason, /* isExpiry= */ false);
+        return new Summary(accounts, names.size() - accounts, seen, reason, Summary.Origin.REQUEST);
     }
 
     /** Returns all rows, which have the given time. */

@@ -18,6 +18,7 @@ public final class Retractions {
         flow.declare(
                 Progress.TABLE,
                 Cursor.TABLE,
+                Expired.TABLE,
                 Names.UNSEEN,
                 Finish.WAKE,
                 RetractionCover.DECLARATION,

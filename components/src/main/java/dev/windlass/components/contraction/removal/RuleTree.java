@@ -5,11 +5,10 @@ import dev.windlass.components.contraction.store.RowSearch;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the first of many rules that covers some sightings, without trying each. Every branch knows the widest ranges below it. */
 final class RuleTree {
-    static final long NO_FENCE = Long.MAX_VALUE;
-
     static final int RULES_PER_LEAF = 16;
 
     private final List<Rule> rules;
@@ -34,19 +33,20 @@ final class RuleTree {
                 });
     }
 
-    /** Returns the first fence after a time whose rule covers a link's sightings, or {@link #NO_FENCE}. */
-    long firstFence(long after, long firstTime, long lastTime, byte[] kind) {
+    /** Returns the first rule that covers a link's sightings, among those whose fences are after a time. */
+    @Nullable
+    Rule firstRule(long after, long firstTime, long lastTime, byte[] kind) {
         int begun = RowSearch.firstMatch(
                 0, widest.size(), rule -> widest.get(rule).seen().from() > firstTime);
         if (begun == 0
                 || widest.get(begun - 1).end() <= lastTime
                 || rules.getLast().fence() <= after) {
-            return NO_FENCE;
+            return null;
         }
         for (RuleTree branch : branches) {
-            long fence = branch.firstFence(after, firstTime, lastTime, kind);
-            if (fence != NO_FENCE) {
-                return fence;
+            Rule rule = branch.firstRule(after, firstTime, lastTime, kind);
+            if (rule != null) {
+                return rule;
             }
         }
         for (Rule rule : branches.isEmpty() ? rules : List.<Rule>of()) {
@@ -54,9 +54,9 @@ final class RuleTree {
                     && rule.seen().from() <= firstTime
                     && lastTime < rule.end()
                     && rule.seen().isFor(kind)) {
-                return rule.fence();
+                return rule;
             }
         }
-        return NO_FENCE;
+        return null;
     }
 }

@@ -7,18 +7,27 @@ import dev.windlass.api.Rows;
 import dev.windlass.api.SetsView;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Judges links by the retractions that share one {@link SeenScan}, as if each had had a scan of its own. A link is given as some rows of its
  * {@linkplain dev.windlass.api.Sets#past past}.
  */
 final class SeenRules {
-    /** {@code hasNames} says that its retraction also names accounts or pairs. */
-    record Rule(long fence, Seen seen, boolean hasNames) {
+    record Rule(long fence, Seen seen, Summary summary) {
+        /** An expiry comes after the requests of its window, whichever pass has taken those in. */
+        static final Comparator<Rule> ORDER =
+                Comparator.comparingLong(Rule::fence).thenComparing(rule -> rule.summary.isExpiry());
+
+        /** Tells whether its retraction also names accounts or pairs. */
+        boolean hasNames() {
+            return summary.accounts() + summary.links() > 0;
+        }
+
         /**
          * Returns the time that a link's last sighting must be before. Only a backup has sightings that reach across a fence, for links that the scan
          * had left when it was taken. The latest time before the fence leaves them too.
@@ -28,11 +37,16 @@ final class SeenRules {
         }
     }
 
+    interface Cuts {
+        /** {@code forgets} says that the first retraction to remove the link is an expiry that forgets. */
+        void cut(long fence, boolean forgets);
+    }
+
     private final Map<String, RuleTree> byKind = new HashMap<>();
     private final RuleTree ofAnyKind;
 
-    /** The rules are in the order of their fences. */
-    SeenRules(List<Rule> rules) {
+    SeenRules(List<Rule> unsorted) {
+        List<Rule> rules = unsorted.stream().sorted(Rule.ORDER).toList();
         Map<String, List<Rule>> listed = new HashMap<>();
         rules.stream()
                 .filter(rule -> !rule.seen.others())
@@ -54,7 +68,7 @@ final class SeenRules {
     boolean mayCut(Rows past, int from, int to) {
         for (int row = from; row < to; row++) {
             long first = past.get(row, FIRST_TIME);
-            if (firstFence(first, first, latestIn(past, row), past.copyBytes(row)) != RuleTree.NO_FENCE) {
+            if (firstRule(first, first, latestIn(past, row), past.copyBytes(row)) != null) {
                 return true;
             }
         }
@@ -62,7 +76,7 @@ final class SeenRules {
     }
 
     /** Hands over each fence at which a link goes, given all of its past. */
-    void forEachCut(Rows past, int from, int to, LongConsumer cut) {
+    void forEachCut(Rows past, int from, int to, Cuts cuts) {
         long first = SetsView.REMOVED;
         long last = 0;
         long reached = Long.MIN_VALUE;
@@ -71,22 +85,24 @@ final class SeenRules {
             first = startsAnew ? past.get(row, FIRST_TIME) : first;
             last = Math.max(startsAnew ? 0 : last, latestIn(past, row));
             reached = Math.max(reached, timeOf(past, row));
-            long fence = firstFence(reached, first, last, past.copyBytes(from));
-            if (fence != RuleTree.NO_FENCE && (row + 1 == to || fence <= timeOf(past, row + 1))) {
-                cut.accept(fence);
+            Rule rule = firstRule(reached, first, last, past.copyBytes(from));
+            if (rule != null && (row + 1 == to || rule.fence <= timeOf(past, row + 1))) {
+                boolean isRemovedByName =
+                        row + 1 < to && isRemoval(past, row + 1) && timeOf(past, row + 1) == rule.fence;
+                cuts.cut(rule.fence, rule.summary.forgets() && !isRemovedByName);
                 first = SetsView.REMOVED;
             }
         }
     }
 
-    private long firstFence(long after, long first, long last, byte[] kind) {
+    private @Nullable Rule firstRule(long after, long first, long last, byte[] kind) {
         if (first == SetsView.REMOVED) {
-            return RuleTree.NO_FENCE;
+            return null;
         }
         RuleTree own = byKind.isEmpty() ? null : byKind.get(new String(kind, StandardCharsets.UTF_8));
-        return Math.min(
-                ofAnyKind.firstFence(after, first, last, kind),
-                own == null ? RuleTree.NO_FENCE : own.firstFence(after, first, last, kind));
+        Rule general = ofAnyKind.firstRule(after, first, last, kind);
+        Rule special = own == null ? null : own.firstRule(after, first, last, kind);
+        return special == null || (general != null && Rule.ORDER.compare(general, special) < 0) ? general : special;
     }
 
     private static boolean isRemoval(Rows past, int row) {

@@ -22,8 +22,10 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -31,7 +33,7 @@ import java.util.stream.IntStream;
  * it begins share it. It is valid for one superstep.
  *
  * <p>An account's entry has all sightings of its link, unless the account has the mark of the neighbour's partition. Then the neighbour's
- * entry has the rest, and its owner decides.
+ * entry has the rest, and its owner decides. The neighbour's owner finds the link by itself, unless some of its end is kept here.
  */
 final class SeenScan {
     /** The first of the {@link RetractionRows} of each such retraction, with its {@code until} and without its reason. Every partition has them all. */
@@ -58,14 +60,24 @@ final class SeenScan {
         }
     }
 
+    /** The place in the store of one end's entries, of all kinds. */
+    private record Pair(long key, long value) {
+        static final Comparator<Pair> ORDER =
+                Comparator.comparingLong(Pair::key).thenComparingLong(Pair::value);
+    }
+
+    /** A link that goes, and of which this partition has all sightings. */
+    private record Found(Link link, long firstTime, long fence, boolean forgets) {}
+
     private final Cutter cutter;
+    private final List<Found> found = new ArrayList<>();
     private final SetsView links;
     private final SeenRules rules;
     private final int weight;
 
     SeenScan(Cutter cutter) {
         this.cutter = cutter;
-        links = cutter.step.sets(LinkStore.LINKS).past(cutter.until, cutter.until - 1, cutter.firstFence - 1);
+        links = cutter.step.sets(LinkStore.LINKS).past(cutter.until, cutter.until, cutter.firstFence - 1);
         List<SeenRules.Rule> due = rulesOf(cutter.step, cutter.firstFence, cutter.until);
         rules = new SeenRules(due);
         weight = Math.min(MOST_WEIGHT, 1 + due.size() / RuleTree.RULES_PER_LEAF);
@@ -142,6 +154,7 @@ final class SeenScan {
                         markedKey == entries.get(row, KEY) && mark == LinkStore.markOf(LinkStore.partitionIn(value)));
             }
         }
+        cutFound();
         Cursor.SEEN.set(cutter.step, values < limit ? Cursor.END : Position.after(entries, entries.size() - 1));
     }
 
@@ -161,8 +174,8 @@ final class SeenScan {
         long other = LinkStore.neighbourIn(entries.get(from, VALUE));
         if (!isPart) {
             long first = entries.get(from, FIRST_TIME);
-            rules.forEachCut(
-                    entries, from, to, fence -> cutter.cutHere(own, other, entries.copyBytes(from), first, fence));
+            Link link = new Link(own, other, entries.copyBytes(from));
+            rules.forEachCut(entries, from, to, (fence, forgets) -> found.add(new Found(link, first, fence, forgets)));
             return;
         }
         Outbox out = cutter.outbox(PARTS);
@@ -171,6 +184,39 @@ final class SeenScan {
             out.appendBytes(entries.bytes(), entries.bytesOffset(row), entries.bytesLength(row));
         }
         cutter.count(Cutter.ENTRIES_PER_SEEK);
+    }
+
+    private void cutFound() {
+        Set<Pair> keptHere = otherEndsKeptHere();
+        for (Found cut : found) {
+            Link link = cut.link;
+            if (keptHere.contains(otherEndOf(link))) {
+                cutter.cutBothEnds(link.own, link.other, link.kind, cut.firstTime, cut.fence, cut.forgets);
+            } else {
+                cutter.cutOwnEnd(link.own, link.other, link.kind, cut.firstTime, cut.fence, cut.forgets);
+            }
+        }
+        found.clear();
+    }
+
+    /** Only busy accounts have entries in other partitions, so this reads a small part of the store. */
+    private Set<Pair> otherEndsKeptHere() {
+        Rows ranges = new Rows(SetsView.WIDTH);
+        found.stream()
+                .map(cut -> otherEndOf(cut.link))
+                .filter(end -> end.key > LAST_OWN_KEY)
+                .sorted(Pair.ORDER)
+                .distinct()
+                .forEachOrdered(end -> ranges.add(end.key, end.value, end.value, 1));
+        Rows entries = ranges.isEmpty() ? ranges : links.readEach(ranges);
+        cutter.count(ranges.size());
+        return IntStream.range(0, entries.size())
+                .mapToObj(row -> new Pair(entries.get(row, KEY), entries.get(row, VALUE)))
+                .collect(Collectors.toSet());
+    }
+
+    private Pair otherEndOf(Link link) {
+        return new Pair(LinkStore.keyOf(link.other, cutter.partition), LinkStore.valueOf(link.own));
     }
 
     /** The parts are in order, and each is of another pair. */
@@ -196,7 +242,7 @@ final class SeenScan {
                     sorted,
                     0,
                     sorted.size(),
-                    fence -> cutter.cutBothEnds(link.own, link.other, link.kind, first, fence));
+                    (fence, forgets) -> cutter.cutBothEnds(link.own, link.other, link.kind, first, fence, forgets));
         }
     }
 
@@ -223,8 +269,7 @@ final class SeenScan {
                 }
                 if (fence >= firstFence) {
                     Summary summary = RetractionRows.summaryIn(some, row);
-                    found.add(new SeenRules.Rule(
-                            fence, Objects.requireNonNull(summary.seen()), summary.accounts() + summary.links() > 0));
+                    found.add(new SeenRules.Rule(fence, Objects.requireNonNull(summary.seen()), summary));
                 }
             }
         }

@@ -11,23 +11,48 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * All of a retraction but the ids that it names. This is what a cluster keeps of it for good.
- *
- * @param isExpiry whether the cluster made it
  */
-public record Summary(int accounts, int links, @Nullable Seen seen, String reason, boolean isExpiry) {
+public record Summary(int accounts, int links, @Nullable Seen seen, String reason, Origin origin) {
     public static final int MAX_REASON_BYTES = 2_000;
 
     private static final int HAS_SEEN = 1;
     private static final int OTHER_KINDS = 2;
     private static final int EXPIRY = 4;
+    private static final int FORGETS = 8;
     private static final int FIXED_BYTES = 32;
+
+    public enum Origin {
+        REQUEST(0),
+        EXPIRY(Summary.EXPIRY),
+        /** An expiry after which the accounts that it leaves without a link are gone. */
+        FORGETTING_EXPIRY(Summary.EXPIRY | FORGETS);
+
+        private final int flags;
+
+        Origin(int flags) {
+            this.flags = flags;
+        }
+
+        private static Origin of(int flags) {
+            return (flags & FORGETS) != 0 ? FORGETTING_EXPIRY : (flags & Summary.EXPIRY) != 0 ? EXPIRY : REQUEST;
+        }
+    }
+
+    /** Tells whether the cluster made it. */
+    public boolean isExpiry() {
+        return origin != Origin.REQUEST;
+    }
+
+    public boolean forgets() {
+        return origin == Origin.FORGETTING_EXPIRY;
+    }
 
     Lane lane() {
         return seen == null ? Lane.QUICK : Lane.SLOW;
     }
 
     Summary withoutReason() {
-        return new Summary(accounts, links, seen, "", isExpiry);
+        return new Summary(accounts, links, seen, "", origin);
     }
 
     /** Returns the number of its {@link RetractionRows}. */
@@ -41,7 +66,7 @@ public record Summary(int accounts, int links, @Nullable Seen seen, String reaso
         int kinds = seen == null ? 0 : seen.kinds().size();
         byte[] bytes = new byte[FIXED_BYTES + kinds * (1 + LinkRows.MAX_KIND_BYTES) + text.length];
         ByteBuffer out = ByteBuffer.wrap(bytes).putInt(accounts).putInt(links);
-        out.put((byte) ((seen == null ? 0 : HAS_SEEN | (seen.others() ? OTHER_KINDS : 0)) | (isExpiry ? EXPIRY : 0)));
+        out.put((byte) ((seen == null ? 0 : HAS_SEEN | (seen.others() ? OTHER_KINDS : 0)) | origin.flags));
         if (seen != null) {
             out.putLong(seen.from()).putLong(seen.to()).put((byte) kinds);
             seen.kinds().stream()
@@ -65,7 +90,7 @@ public record Summary(int accounts, int links, @Nullable Seen seen, String reaso
                     .toList();
             seen = new Seen(from, to, kinds, (flags & OTHER_KINDS) != 0);
         }
-        return new Summary(accounts, links, seen, text(in, in.remaining()), (flags & EXPIRY) != 0);
+        return new Summary(accounts, links, seen, text(in, in.remaining()), Origin.of(flags));
     }
 
     private static String text(ByteBuffer in, int length) {

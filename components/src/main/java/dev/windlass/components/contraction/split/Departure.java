@@ -12,9 +12,10 @@ import dev.windlass.components.contraction.store.Nodes;
 import dev.windlass.components.contraction.store.Register;
 import dev.windlass.components.contraction.tags.TagPass;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
-/** The first change that a repair makes. Each leaving account gets a new node, unless it is retracted: then only a link brings it back. */
+/** The first change that a repair makes. Each leaving account gets a new node, unless it is retracted or to be forgotten: then only a link brings it back. */
 final class Departure {
     private static final int PREFETCH_ROWS = 128;
 
@@ -30,9 +31,10 @@ final class Departure {
     void carryOut(Superstep step) {
         leave(step, repair.leaving);
         NodeTable accounts = ForestPhase.nodes(step);
+        IntPredicate needsLink = Removed.needingLink(step, repair.to());
         for (int row = 0; row < repair.leaving.size(); row++) {
             int slot = (int) repair.leaving.get(row, 0);
-            if (!Removed.isRetracted(step, slot, repair.to())) {
+            if (!needsLink.test(slot)) {
                 accounts.enter(slot);
             }
         }

@@ -13,7 +13,6 @@ import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
 import dev.windlass.api.Table;
 import dev.windlass.components.contraction.heights.Heights;
-import dev.windlass.components.contraction.removal.Cut;
 import dev.windlass.components.contraction.removal.LinksLeft;
 import dev.windlass.components.contraction.removal.Retractions;
 import dev.windlass.components.contraction.stages.LocalStage;
@@ -30,6 +29,7 @@ import dev.windlass.components.contraction.store.Staged;
 import dev.windlass.components.contraction.tags.TagPass;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -66,7 +66,7 @@ public final class Move {
         DISSOLVING,
         /** Their links bring them back, and join them anew. Each part is a round of its own. */
         JOINING,
-        /** Those without a link come back alone, unless they are retracted. */
+        /** Those without a link come back alone, unless they are retracted or to be forgotten. */
         RETURNING,
         PIECES,
         /** The window's links are shown the new roots as if the previous window had left them. */
@@ -226,7 +226,7 @@ public final class Move {
     private void bringBack(Superstep step) {
         NodeTable nodes = ForestPhase.nodes(step);
         Staged staged = new Staged(step);
-        Cut cut = Preparation.cut(step);
+        IntPredicate needsLink = Removed.needingLink(step, Preparation.cut(step));
         int slot = staged.next(cursor(step), nodes.size());
         int count = 0;
         for (; slot < nodes.size() && count < itemsAllowed(); slot = staged.next(slot + 1, nodes.size())) {
@@ -234,7 +234,7 @@ public final class Move {
                 continue;
             }
             count++;
-            if (Removed.isRetracted(step, slot, cut)) {
+            if (needsLink.test(slot)) {
                 announce(step, slot, slot, /* gone= */ true);
             } else {
                 nodes.enter(slot);

@@ -14,6 +14,7 @@ import dev.windlass.api.SetsView;
 import dev.windlass.api.Superstep;
 import dev.windlass.api.Table;
 import dev.windlass.components.contraction.removal.Cut;
+import dev.windlass.components.contraction.removal.Expired;
 import dev.windlass.components.contraction.removal.FiledHooks;
 import dev.windlass.components.contraction.removal.Lane;
 import dev.windlass.components.contraction.removal.LinksLeft;
@@ -180,6 +181,7 @@ public final class Rebuild {
     static void setCut(LoopPhase phase, Cut cut) {
         Register.BUILD_QUICK.set(phase, cut.quick());
         Register.BUILD_SLOW.set(phase, cut.slow());
+        Expired.noteTakenUp(phase, cut);
     }
 
     /** Begins one, or begins it again, for all that will be marked once the second forest is clear. */
@@ -525,14 +527,14 @@ public final class Rebuild {
         end(phase);
     }
 
-    /** A retracted account that all links have left alone is gone, unless it is linked to itself, or by a link that does not bind. */
+    /** A retracted or expired account that all links have left alone is gone, unless it is linked to itself, or by a link that does not bind. */
     private void dropRetracted(LoopPhase phase) {
         ForestPhase building = ForestPhase.building(phase);
         NodeTable nodes = ForestPhase.nodes(building);
         NodeTable live = ForestPhase.nodes(live(phase));
         Unlinked unlinked = new Unlinked(phase);
         boolean allBind = !Binding.of(phase).isRestricted();
-        int[] alone = Removed.retractedSlots(phase, cut(phase))
+        int[] alone = Removed.slotsNeedingLink(phase, cut(phase))
                 .filter(slot -> allBind || unlinked.has(slot))
                 .filter(slot -> Nodes.of(live, slot) != KeyedRows.ABSENT)
                 .filter(slot -> !Nodes.isEmpty(nodes, slot) && Forest.state(nodes, slot) == Forest.ALONE)

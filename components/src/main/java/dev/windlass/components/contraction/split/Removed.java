@@ -15,11 +15,13 @@ import dev.windlass.api.Table;
 import dev.windlass.api.TableSpec;
 import dev.windlass.api.TableView;
 import dev.windlass.components.contraction.removal.Cut;
+import dev.windlass.components.contraction.removal.Expired;
 import dev.windlass.components.contraction.removal.Lane;
 import dev.windlass.components.contraction.removal.RemovalListener;
 import dev.windlass.components.contraction.removal.Retractions;
 import dev.windlass.components.contraction.store.Register;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /** Notes the links that retractions remove, as far as they bound, and the accounts that may be gone. It keeps those on disk until the retractions have taken effect. */
@@ -60,10 +62,10 @@ public final class Removed implements RemovalListener {
         unstored(lane).add(own, other, until);
     }
 
-    /** No ring changes by such a link, but an account that has been retracted goes with its last. A link to itself has it looked at. */
+    /** No ring changes by such a link, but an account goes with its last if it has been retracted, or if an expiry forgets it. A link to itself has it looked at. */
     @Override
     public void mayBeUnlinked(Superstep step, Lane lane, long until, long own) {
-        if (step.table(ACCOUNTS).find(Keys.addressIndex(own)) != KeyedRows.ABSENT) {
+        if (Expired.isPending(step) || step.table(ACCOUNTS).find(Keys.addressIndex(own)) != KeyedRows.ABSENT) {
             unstored(lane).add(own, own, until);
         }
     }
@@ -128,12 +130,14 @@ public final class Removed implements RemovalListener {
         return phase.archive(QUICK).size();
     }
 
-    /** Tells whether a cut has retracted an account. From then on, that exists only while it has a link. */
-    static boolean isRetracted(LoopPhase phase, int slot, Cut cut) {
-        return isRetracted(phase.table(ACCOUNTS), slot, cut);
+    /** Returns a test of whether an account is gone if a cut leaves it no link, because it has been retracted or is {@link Expired}. */
+    static IntPredicate needingLink(LoopPhase phase, Cut cut) {
+        TableView accounts = phase.table(ACCOUNTS);
+        Expired expired = new Expired(phase);
+        return slot -> expired.has(slot, cut) || isRetracted(accounts, slot, cut);
     }
 
-    /** Tells the same of the retractions that have taken effect in a window. */
+    /** Tells whether an account's retraction has taken effect in a window. From then on, it exists only while it has a link. */
     public static boolean isRetracted(PartitionView state, int slot) {
         return isRetracted(state.table(ACCOUNTS), slot, Retractions.applied(state));
     }
@@ -146,11 +150,15 @@ public final class Removed implements RemovalListener {
                                 && cut.includes(lane, accounts.get(row, fieldOf(lane))));
     }
 
-    static IntStream retractedSlots(LoopPhase phase, Cut cut) {
+    /** Returns each slot that passes {@link #needingLink}, once. */
+    static IntStream slotsNeedingLink(LoopPhase phase, Cut cut) {
         TableView accounts = phase.table(ACCOUNTS);
-        return IntStream.range(0, accounts.size())
-                .map(row -> (int) accounts.get(row, 0))
-                .filter(slot -> isRetracted(phase, slot, cut));
+        Expired expired = new Expired(phase);
+        return IntStream.concat(
+                expired.slots(cut),
+                IntStream.range(0, accounts.size())
+                        .map(row -> (int) accounts.get(row, 0))
+                        .filter(slot -> isRetracted(accounts, slot, cut) && !expired.has(slot, cut)));
     }
 
     /** Forgets the notes that no forest needs any more, unless slices count the rows of their lane. */

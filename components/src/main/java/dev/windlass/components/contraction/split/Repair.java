@@ -14,6 +14,7 @@ import dev.windlass.components.common.AccountLayout;
 import dev.windlass.components.contraction.heights.HeightKeeper;
 import dev.windlass.components.contraction.heights.Proof;
 import dev.windlass.components.contraction.removal.Cut;
+import dev.windlass.components.contraction.removal.Expired;
 import dev.windlass.components.contraction.removal.Lane;
 import dev.windlass.components.contraction.removal.LinksLeft;
 import dev.windlass.components.contraction.removal.Retractions;
@@ -266,6 +267,7 @@ public final class Repair {
         terms.set(Term.FROM_SLOW, from.slow());
         terms.set(Term.TO_QUICK, to.quick());
         terms.set(Term.TO_SLOW, to.slow());
+        Expired.noteTakenUp(step, to);
         terms.set(
                 Term.ENTRIES_ALLOWED,
                 task == Task.WHOLE

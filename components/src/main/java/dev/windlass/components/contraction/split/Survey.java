@@ -34,6 +34,7 @@ final class Survey {
         LEAVERS_LISTED
     }
 
+    private final int partition;
     private final Repair repair;
     private final Proof proof;
     private final Slice slice;
@@ -41,6 +42,7 @@ final class Survey {
     private final Variables<Count> counts;
 
     Survey(LoopContext context, Repair repair, HeightKeeper keeper) {
+        partition = context.partition();
         this.repair = repair;
         int held = Math.toIntExact(Math.ceilDiv(repair.entriesAllowed(), SHARE_OF_SEARCHES));
         int mostVisits = Math.min(MOST_VISITS, held);
@@ -85,7 +87,9 @@ final class Survey {
             case READING, LAST -> new Rows(Removed.WIDTH);
         };
         step.contribute(NOTES, notes.size());
-        proof.beginSearching(step, notes);
+        proof.beginSearching(
+                step,
+                StillLinked.dropFrom(notes, step, partition, repair.scope().searched()));
         if (repair.task() == Repair.Task.LAST) {
             slice.beginLast(step);
         }

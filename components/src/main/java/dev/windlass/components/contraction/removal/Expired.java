@@ -1,0 +1,126 @@
+package dev.windlass.components.contraction.removal;
+
+import dev.windlass.api.KeyedRows;
+import dev.windlass.api.LoopPhase;
+import dev.windlass.api.Table;
+import dev.windlass.api.TableSpec;
+import java.util.stream.IntStream;
+
+/**
+ * One partition's accounts that lose a link by an expiry that {@linkplain Summary.Origin#FORGETTING_EXPIRY forgets}. Each is gone once that takes
+ * effect, unless it has a link then. Unlike the retraction of an account, that leaves nothing behind. It is valid for one call of a loop.
+ *
+ * <p>A row has three masks for 64 slots, each with the last fence of the {@link SeenScan} that set it. A mask is free again once that fence
+ * is applied, so nothing has to be cleared. Three always do: one for the scans that are on their way into the forest, one for those that
+ * have ended since, and one for the running scan.
+ */
+public final class Expired {
+    private static final int MASKS = 3;
+
+    /** A slot divided by 64, and then each mask's fence and bits. */
+    static final TableSpec TABLE = new TableSpec("expired-accounts", 1 + 2 * MASKS).startingEmpty();
+
+    // The two numbers of Progress.FORGETTING.
+    private static final int LAST_FENCE = 0;
+    private static final int TAKEN_UP = 1;
+
+    private final LoopPhase phase;
+    private final Table masks;
+    private final long applied;
+
+    public Expired(LoopPhase phase) {
+        this.phase = phase;
+        masks = phase.table(TABLE);
+        applied = Retractions.applied(phase).slow();
+    }
+
+    /** Tells whether such an expiry has been made and has yet to take effect. */
+    public static boolean isPending(LoopPhase phase) {
+        return Progress.FORGETTING.get(phase, LAST_FENCE)
+                > Retractions.applied(phase).slow();
+    }
+
+    /** Comes when a repair or a rebuild begins to work towards a cut, which may then take effect without those that are marked later. */
+    public static void noteTakenUp(LoopPhase phase, Cut cut) {
+        if (isPending(phase) && cut.slow() > Progress.FORGETTING.get(phase, TAKEN_UP)) {
+            Progress.FORGETTING.set(phase, TAKEN_UP, cut.slow());
+        }
+    }
+
+    static void noteFence(LoopPhase phase, long until) {
+        Progress.FORGETTING.set(phase, LAST_FENCE, until);
+    }
+
+    /** Tells whether an account loses a link by an expiry that a cut has beyond the applied one. */
+    public boolean has(int slot, Cut cut) {
+        int row = cut.slow() > applied ? masks.find(slot / Long.SIZE) : KeyedRows.ABSENT;
+        return row != KeyedRows.ABSENT && (bitsOf(row, cut) & 1L << slot) != 0;
+    }
+
+    /** Returns all of those, in any order. */
+    public IntStream slots(Cut cut) {
+        return IntStream.range(0, cut.slow() > applied ? masks.size() : 0).mapMulti((row, slots) -> {
+            for (long bits = bitsOf(row, cut); bits != 0; bits &= bits - 1) {
+                slots.accept((int) masks.get(row, 0) * Long.SIZE + Long.numberOfTrailingZeros(bits));
+            }
+        });
+    }
+
+    /** {@code until} is the last fence of the running scan. */
+    void add(int slot, long until) {
+        int row = masks.insert(slot / Long.SIZE);
+        int mask = maskFor(row, until);
+        long bits = fence(row, mask) == until ? bits(row, mask) : 0;
+        if ((bits & 1L << slot) == 0) {
+            masks.setPair(row, fieldOf(mask), until, bits | 1L << slot);
+        }
+    }
+
+    private int maskFor(int row, long until) {
+        int free = -1;
+        for (int mask = MASKS - 1; mask >= 0; mask--) {
+            if (fence(row, mask) == until) {
+                return mask;
+            }
+            free = fence(row, mask) <= applied ? mask : free;
+        }
+        return free >= 0 ? free : mergeTwo(row);
+    }
+
+    /** Frees a mask by adding it to another that will take effect in the same window. Two of three lie on the same side of the cut that was taken up. */
+    private int mergeTwo(int row) {
+        long takenUp = Progress.FORGETTING.get(phase, TAKEN_UP);
+        for (int mask = 0; mask < MASKS; mask++) {
+            int other = (mask + 1) % MASKS;
+            if ((fence(row, mask) <= takenUp) == (fence(row, other) <= takenUp)) {
+                masks.setPair(
+                        row,
+                        fieldOf(other),
+                        Math.max(fence(row, mask), fence(row, other)),
+                        bits(row, mask) | bits(row, other));
+                return mask;
+            }
+        }
+        throw new IllegalStateException("No two masks of expired accounts take effect together");
+    }
+
+    private long bitsOf(int row, Cut cut) {
+        long bits = 0;
+        for (int mask = 0; mask < MASKS; mask++) {
+            bits |= applied < fence(row, mask) && fence(row, mask) <= cut.slow() ? bits(row, mask) : 0;
+        }
+        return bits;
+    }
+
+    private long fence(int row, int mask) {
+        return masks.get(row, fieldOf(mask));
+    }
+
+    private long bits(int row, int mask) {
+        return masks.get(row, fieldOf(mask) + 1);
+    }
+
+    private static int fieldOf(int mask) {
+        return 1 + 2 * mask;
+    }
+}
