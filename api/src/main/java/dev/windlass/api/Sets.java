@@ -2,6 +2,7 @@ package dev.windlass.api;
 
 import java.util.OptionalLong;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One partition's share of carried state that keeps a set of values for each key, such as the neighbours of each vertex. It is as
@@ -65,4 +66,22 @@ public interface Sets extends SetsView {
      * any two removals or fences. A read's limit counts values.
      */
     SetsView past(long before, long... removalsThrough);
+
+    /**
+     * Looks for the values that come due from one time up to, but not including, another. It goes on from a position, towards the end of
+     * {@code lastKey}'s set, until it has found about {@code limit} or has looked at about {@code mostEntries}.
+     *
+     * <p>The store remembers when each block that it has looked at next has anything due, in the heap only. So a search that has the same
+     * ages as the last, and begins at the time at which that ended, reads only the blocks that have something for it, or that are new.
+     */
+    Due findDue(Ages ages, long fromTime, long toTime, Position from, long lastKey, int limit, int mostEntries);
+
+    /**
+     * What a search has found.
+     *
+     * @param places distinct keys and values, in order. Some may have been added again since, or removed.
+     * @param entriesRead how many it has looked at
+     * @param next where to go on, or null if nothing is left
+     */
+    record Due(Rows places, long entriesRead, @Nullable Position next) {}
 }

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.windlass.api.JobPlan;
 import dev.windlass.api.Rows;
 import dev.windlass.components.contraction.removal.Expiry;
+import dev.windlass.components.contraction.removal.RetractionReader;
+import dev.windlass.components.link.AccountId;
+import dev.windlass.components.link.Link;
 import dev.windlass.components.link.LinkRows;
 import dev.windlass.engine.local.LocalRunner;
 import dev.windlass.engine.loop.PassHeadroom;
@@ -37,6 +40,49 @@ class ExpiryTest {
                         .isEqualTo(2);
             }
         }
+    }
+
+    /** Pairs expire: first the few of windows 0 and 10, and then the many of window 20. The last pair of each has many kinds. */
+    @Test
+    void anExpiryReadsTheLinksThatComeDueAndNotAll() {
+        int many = 50_000;
+        Meter meter = new Meter();
+        meter.start();
+        JobPlan plan = JobPlan.of(new Contraction(), Map.of(Expiry.AGES, "%2A=30000", Expiry.EVERY, "10000"));
+        LocalRunner.Options options =
+                LocalRunner.Options.defaults().withPartitions(2).withWindowMillis(WINDOW_MILLIS);
+        try (var runner = new LocalRunner(meter.around(plan), options)) {
+            for (long window = 0; window < 55; window++) {
+                var _ = runner.run(
+                        window,
+                        window <= 20 && window % 10 == 0 ? List.of(pairs(window, window == 20 ? many : 5)) : List.of());
+                if (window == 35) {
+                    var _ = meter.takeCosts();
+                }
+            }
+            assertThat(Contraction.reader(runner.open(54)).components()).isEqualTo(2 * 10 + many);
+            assertThat(meter.takeCosts().get(Meter.Cost.ENTRIES)).isLessThan(many / 10);
+
+            long window = 55;
+            do {
+                var _ = runner.run(window, List.of());
+            } while (new RetractionReader(runner.open(window++)).appliedInAll() < 3);
+            assertThat(Contraction.reader(runner.open(window - 1)).components()).isEqualTo(2 * (10 + many));
+        }
+    }
+
+    private static Rows pairs(long window, int count) {
+        Rows links = new Rows(LinkRows.WIDTH);
+        long first = window * 1_000_000;
+        long last = first + 2L * (count - 1);
+        for (int pair = 0; pair < count; pair++) {
+            LinkRows.add(links, first + 2L * pair, first + 2L * pair + 1, window * WINDOW_MILLIS);
+        }
+        for (int kind = 0; kind < 40; kind++) {
+            Link.FORMAT.write(
+                    new Link(AccountId.of(last), AccountId.of(last + 1), window * WINDOW_MILLIS, "k" + kind), links);
+        }
+        return links;
     }
 
     /** A full disk holds the expiries up until window 122, so that of 120 s is put off. The next is that of 130 s. */

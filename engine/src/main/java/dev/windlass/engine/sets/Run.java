@@ -1,5 +1,6 @@
 package dev.windlass.engine.sets;
 
+import dev.windlass.api.Ages;
 import dev.windlass.api.Rows;
 import dev.windlass.engine.page.Bisection;
 import dev.windlass.engine.page.Checksums;
@@ -27,6 +28,8 @@ public final class Run {
     private long largestBlockBytes;
 
     volatile @Nullable KeyFilter filter;
+
+    private volatile @Nullable DueTimes dueTimes;
 
     /** About how many blocks have been read for single keys. Threads may lose each other's counts. */
     int keyReads;
@@ -57,7 +60,11 @@ public final class Run {
 
     public long heapBytes() {
         KeyFilter keys = filter;
-        return OBJECT_BYTES + index.heapBytes(bytes -> bytes) + (keys == null ? 0 : keys.heapBytes());
+        DueTimes times = dueTimes;
+        return OBJECT_BYTES
+                + index.heapBytes(bytes -> bytes)
+                + (keys == null ? 0 : keys.heapBytes())
+                + (times == null ? 0 : times.heapBytes());
     }
 
     public int blocks() {
@@ -83,6 +90,24 @@ public final class Run {
     /** Returns where a block starts, counted from the first. */
     long startOf(int block) {
         return block == 0 ? 0 : index.get(block - 1, END);
+    }
+
+    long firstKeyOf(int block) {
+        return index.get(block, FIRST_KEY);
+    }
+
+    long firstValueOf(int block) {
+        return index.get(block, FIRST_VALUE);
+    }
+
+    /** It forgets what it knew by other ages. */
+    DueTimes dueTimesBy(Ages ages) {
+        DueTimes times = dueTimes;
+        if (times == null || !times.ages().equals(ages)) {
+            times = new DueTimes(ages, blocks());
+            dueTimes = times;
+        }
+        return times;
     }
 
     int checksumOf(int block) {

@@ -1,10 +1,12 @@
 package dev.windlass.engine.state;
 
+import dev.windlass.api.Ages;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Sets;
 import dev.windlass.api.SetsView;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.page.ImageFile;
+import dev.windlass.engine.sets.DueSearch;
 import dev.windlass.engine.sets.Entries;
 import dev.windlass.engine.sets.Folding;
 import dev.windlass.engine.sets.Merge;
@@ -224,6 +226,11 @@ final class StoredSets implements Sets, Part {
         Folding folding = new Folding(new long[LANES], new Fences(fences).standingThrough(latest), 0);
         var sight = new RangeRead.Sight(latest, Arrays.copyOf(removalsThrough, LANES), folding, /* bounds= */ true);
         return new SetsReader(store, this::currentRuns, sight, /* showsPast= */ true);
+    }
+
+    @Override
+    public Due findDue(Ages ages, long fromTime, long toTime, Position from, long lastKey, int limit, int mostEntries) {
+        return new DueSearch(store, ages, fromTime, toTime).in(currentRuns(), from, lastKey, limit, mostEntries);
     }
 
     @Override

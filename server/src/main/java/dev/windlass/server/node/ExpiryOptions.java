@@ -38,6 +38,10 @@ final class ExpiryOptions {
 
     private static final Pattern ESCAPE = Pattern.compile("\\\\(?=[=,;|*'\"])");
 
+    /**
+     * With it, a graph of steady size takes steady disk, and old links stop gluing rings together. It is off because it changes answers, and
+     * only users know the ages. Turn it on for a cluster that is to run for years. See journal/decisions/state/finding-what-expires.md.
+     */
     @Option(
             names = NAME,
             paramLabel = "KIND=AGE",

@@ -188,6 +188,7 @@ public final class Marking implements Loop {
         Sets links = phase.sets(LinkStore.LINKS);
         for (Lane lane : Lane.values()) {
             if (phase.aggregated(stateOf(lane)) == DONE) {
+                long first = links.firstFence(lane.number).orElse(Long.MAX_VALUE);
                 long until = Progress.TAKEN_UP.get(phase, lane.number);
                 while (links.firstFence(lane.number).orElse(Long.MAX_VALUE) <= until) {
                     links.lift(lane.number);
@@ -198,7 +199,7 @@ public final class Marking implements Loop {
                         Math.max(until, Retractions.marked(phase).quick()));
                 if (lane == Lane.SLOW) {
                     Progress.MARKED.set(phase, lane.number, until);
-                    SeenScan.reset(phase, until);
+                    SeenScan.reset(phase, first, until);
                 }
             }
         }

@@ -19,6 +19,8 @@ enum Progress {
     TAKEN_UP(14),
     /** For {@link Expired}: the last fence of an expiry that forgets, and the last slow one that a repair or a rebuild has taken up. */
     FORGETTING(40),
+    /** For {@link DueLinks}: the last fence of the last scan that was only for expiries, and a hash of their ages. */
+    LAST_EXPIRY_SCAN(41),
 
     // Only partition 0 has the others.
     /** 1 if the last pass had no room for tombstones. */

@@ -13,6 +13,7 @@ import dev.windlass.api.Keys;
 import dev.windlass.api.LoopPhase;
 import dev.windlass.api.Outbox;
 import dev.windlass.api.Rows;
+import dev.windlass.api.Sets;
 import dev.windlass.api.SetsView;
 import dev.windlass.api.SetsView.Position;
 import dev.windlass.components.contraction.store.LinkStore;
@@ -22,6 +23,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -30,7 +32,7 @@ import java.util.stream.IntStream;
 
 /**
  * Goes through all links of a partition's own accounts, and cuts those that a retraction's {@link Seen} matches. All that are due when
- * it begins share it. It is valid for one superstep.
+ * it begins share it. If those are only expiries, it looks at just the {@link DueLinks}. It is valid for one superstep.
  *
  * <p>An account's entry has all sightings of its link, unless the account has the mark of the neighbour's partition. Then the neighbour's
  * entry has the rest, and its owner decides. The neighbour's owner finds the link by itself, unless some of its end is kept here.
@@ -47,6 +49,15 @@ final class SeenScan {
 
     /** Looking an entry up among many rules costs as much as reading this many. */
     private static final int MOST_WEIGHT = 4;
+
+    /** The search for due links passes this many entries in the time in which a read gets one. */
+    private static final int SEARCHED_PER_ENTRY = 8;
+
+    /** Reading a link by itself costs as much as reading on through this many. */
+    private static final int ENTRIES_PER_DUE_LINK = 16;
+
+    private static final int KINDS_PER_READ = 16;
+    private static final int ENTRIES_PER_CROWDED_PAIR = 256;
 
     private static final long LAST_OWN_KEY = Integer.MAX_VALUE;
 
@@ -74,12 +85,14 @@ final class SeenScan {
     private final SetsView links;
     private final SeenRules rules;
     private final int weight;
+    private final Optional<DueLinks> dueLinks;
 
     SeenScan(Cutter cutter) {
         this.cutter = cutter;
         links = cutter.step.sets(LinkStore.LINKS).past(cutter.until, cutter.until, cutter.firstFence - 1);
         List<SeenRules.Rule> due = rulesOf(cutter.step, cutter.firstFence, cutter.until);
         rules = new SeenRules(due);
+        dueLinks = DueLinks.of(cutter.step, due);
         weight = Math.min(MOST_WEIGHT, 1 + due.size() / RuleTree.RULES_PER_LEAF);
     }
 
@@ -98,7 +111,8 @@ final class SeenScan {
     }
 
     /** Gets ready for the next scan, once all partitions have ended one. */
-    static void reset(LoopPhase phase, long until) {
+    static void reset(LoopPhase phase, long firstFence, long until) {
+        DueLinks.of(phase, rulesOf(phase, firstFence, until)).ifPresent(due -> due.noteCut(phase));
         Cursor.SEEN.set(phase, LinkStore.FIRST_LINK);
         Archive stored = phase.archive(RULES);
         if (stored.size() > 0 && stored.get(stored.size() - 1, 0) <= until) {
@@ -133,14 +147,95 @@ final class SeenScan {
         }
         Position stored = Cursor.SEEN.get(cutter.step);
         Position from = stored.key() < 0 ? LinkStore.FIRST_LINK : stored;
-        int limit = Math.ceilDiv(cutter.sliceEntries(), weight);
-        Rows entries = links.read(from, LAST_OWN_KEY, limit);
+        Position next = dueLinks.map(due -> scanDue(due, from)).orElseGet(() -> scanAll(from, cutter.sliceEntries()));
+        cutFound();
+        Cursor.SEEN.set(cutter.step, next);
+    }
 
+    boolean isDone() {
+        return Cursor.SEEN.get(cutter.step).key() == Cursor.END.key();
+    }
+
+    /** Judges a slice of all links, and returns where to go on. */
+    private Position scanAll(Position from, int slice) {
+        int limit = Math.ceilDiv(slice, weight);
+        Rows entries = links.read(from, LAST_OWN_KEY, limit);
         cutter.count((long) entries.size() * weight);
-        long markedKey = from.key();
-        long mark = markBefore(from);
+        int values = judge(entries, entries.size(), from.key(), markBefore(from));
+        return values < limit ? Cursor.END : Position.after(entries, entries.size() - 1);
+    }
+
+    /** Judges a slice of the links that may have come of age. It reads straight on where those lie close together, or where a pair has many kinds. */
+    private Position scanDue(DueLinks due, Position from) {
+        int slice = cutter.sliceEntries();
+        Sets.Due search = due.find(
+                cutter.step, from, LAST_OWN_KEY, Math.ceilDiv(slice, ENTRIES_PER_DUE_LINK), slice * SEARCHED_PER_ENTRY);
+        Rows places = search.places();
+        cutter.count(search.entriesRead() / SEARCHED_PER_ENTRY);
+        if ((long) places.size() * ENTRIES_PER_DUE_LINK > Math.max(search.entriesRead(), slice)) {
+            return scanAll(startOf(places, 0, from), slice);
+        }
+        Rows entries = links.readEach(rangesOf(places, from));
+        cutter.count((long) places.size() * ENTRIES_PER_DUE_LINK);
+        int crowded = firstCrowdedPair(entries);
+        var _ = judge(entries, crowded, -1, -1);
+        if (crowded == entries.size()) {
+            return Objects.requireNonNullElse(search.next(), Cursor.END);
+        }
+        // A whole slice is read only for a pair that the last read has not got to the end of.
+        Position pair = startOf(entries, crowded, from);
+        return scanAll(
+                pair, pair.bytes().length > 0 ? slice : Math.min(slice, entries.size() + ENTRIES_PER_CROWDED_PAIR));
+    }
+
+    /** Returns the ranges of some pairs, each after that of the mark which says whether the neighbour's owner has more of it. */
+    private static Rows rangesOf(Rows places, Position from) {
+        Rows ranges = new Rows(SetsView.WIDTH);
+        for (int row = 0; row < places.size(); row++) {
+            long key = places.get(row, KEY);
+            long value = places.get(row, VALUE);
+            long mark = LinkStore.markOf(LinkStore.partitionIn(value));
+            int last = ranges.size() - 1;
+            if (last < 0 || ranges.get(last, KEY) != key || ranges.get(last, VALUE) < mark) {
+                ranges.add(key, mark, mark, 1);
+            }
+            if (value != mark) {
+                byte[] firstKind = startOf(places, row, from).bytes();
+                ranges.add(key, value, value, KINDS_PER_READ);
+                ranges.appendBytes(firstKind, 0, firstKind.length);
+            }
+        }
+        return ranges;
+    }
+
+    /** Returns the position of a row's pair, or the scan's own if that lies within it. */
+    private static Position startOf(Rows pairs, int row, Position from) {
+        return pairs.get(row, KEY) == from.key() && pairs.get(row, VALUE) == from.value()
+                ? from
+                : new Position(pairs.get(row, KEY), pairs.get(row, VALUE), new byte[0]);
+    }
+
+    /** Returns the first row of the first pair that may have more kinds than were read, or else the number of rows. */
+    private static int firstCrowdedPair(Rows entries) {
+        int first = 0;
+        for (int row = 0, kinds = 0; row < entries.size(); row = endOfLink(entries, row)) {
+            if (!isSamePair(entries, first, entries, row)) {
+                first = row;
+                kinds = 0;
+            }
+            if (++kinds == KINDS_PER_READ) {
+                return first;
+            }
+        }
+        return entries.size();
+    }
+
+    /** Judges the links in the first so many rows, and returns how many values those have. The first row may lie behind a mark that an account has. */
+    private int judge(Rows entries, int rows, long firstMarkedKey, long firstMark) {
+        long markedKey = firstMarkedKey;
+        long mark = firstMark;
         int values = 0;
-        for (int row = 0, end; row < entries.size(); row = end, values++) {
+        for (int row = 0, end; row < rows; row = end, values++) {
             end = endOfLink(entries, row);
             long value = entries.get(row, VALUE);
             if (LinkStore.isMark(value)) {
@@ -154,12 +249,7 @@ final class SeenScan {
                         markedKey == entries.get(row, KEY) && mark == LinkStore.markOf(LinkStore.partitionIn(value)));
             }
         }
-        cutFound();
-        Cursor.SEEN.set(cutter.step, values < limit ? Cursor.END : Position.after(entries, entries.size() - 1));
-    }
-
-    boolean isDone() {
-        return Cursor.SEEN.get(cutter.step).key() == Cursor.END.key();
+        return values;
     }
 
     /** Returns the mark that a place lies behind, or -1. */

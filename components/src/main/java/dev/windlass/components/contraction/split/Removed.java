@@ -1,8 +1,5 @@
 package dev.windlass.components.contraction.split;
 
-import dev.windlass.api.Archive;
-import dev.windlass.api.ArchiveSpec;
-import dev.windlass.api.ArchiveView;
 import dev.windlass.api.Dataflow;
 import dev.windlass.api.KeyedRows;
 import dev.windlass.api.Keys;
@@ -28,19 +25,11 @@ import java.util.stream.IntStream;
 public final class Removed implements RemovalListener {
     static final int OWN = 0;
     static final int OTHER = 1;
-    private static final int UNTIL = 2;
+    static final int UNTIL = 2;
     static final int WIDTH = 3;
 
     /** In place of the other account, for one that is retracted itself. */
     static final long ITSELF = -1;
-
-    private static final int NOTES_PER_READ = 4_096;
-
-    /** Used notes stay in front of more than this, since the rest has to pass through the heap. */
-    private static final int MOST_REWRITTEN = 1 << 15;
-
-    private static final ArchiveSpec QUICK = new ArchiveSpec("removed-by-name", WIDTH);
-    private static final ArchiveSpec SLOW = new ArchiveSpec("removed-by-time", WIDTH);
 
     /** The slot of each account that has ever been retracted, and the first {@code until} of that in each lane, or 0. */
     private static final TableSpec ACCOUNTS = new TableSpec("retracted-accounts", 3).startingEmpty();
@@ -49,12 +38,13 @@ public final class Removed implements RemovalListener {
     private final Rows slow;
 
     public Removed(LoopContext context) {
-        quick = context.rows(QUICK.name(), QUICK.width());
-        slow = context.rows(SLOW.name(), SLOW.width());
+        quick = context.rows("removed-by-name", WIDTH);
+        slow = context.rows("removed-by-time", WIDTH);
     }
 
     public static void declareIn(Dataflow flow) {
-        flow.declare(QUICK, SLOW, ACCOUNTS);
+        flow.declare(ACCOUNTS);
+        Notes.declareIn(flow);
     }
 
     @Override
@@ -92,7 +82,7 @@ public final class Removed implements RemovalListener {
     public void store(LoopPhase phase) {
         for (Lane lane : Lane.values()) {
             if (!unstored(lane).isEmpty()) {
-                phase.archive(archiveOf(lane)).append(unstored(lane));
+                new Notes(phase, lane).append(unstored(lane));
                 unstored(lane).clear();
             }
         }
@@ -107,7 +97,7 @@ public final class Removed implements RemovalListener {
 
     /** Returns what one cut removes beyond another, or else more than {@code limit} of that. */
     static Rows between(LoopPhase phase, Cut from, Cut to, long limit) {
-        Rows found = new Rows(QUICK.width());
+        Rows found = new Rows(WIDTH);
         for (Lane lane : Lane.values()) {
             var _ = addSome(phase, lane, from, to, 0, limit + 1, found);
         }
@@ -116,18 +106,17 @@ public final class Removed implements RemovalListener {
 
     /** Goes through a lane's notes from a row on, and adds what one cut removes beyond another until {@code out} has {@code limit} rows. Returns the next row. */
     static int addSome(LoopPhase phase, Lane lane, Cut from, Cut to, int firstRow, long limit, Rows out) {
-        return addSome(phase.archive(archiveOf(lane)), from.until(lane), to.until(lane), firstRow, limit, out);
+        return new Notes(phase, lane).addSome(from.until(lane), to.until(lane), firstRow, limit, out);
     }
 
     /** Tells whether that may find more from a row on. */
     static boolean hasMore(LoopPhase phase, Lane lane, Cut from, Cut to, int row) {
-        return from.until(lane) < to.until(lane)
-                && row < phase.archive(archiveOf(lane)).size();
+        return from.until(lane) < to.until(lane) && row < new Notes(phase, lane).size();
     }
 
     /** Counts the notes of retractions by name, some of which may have taken effect. */
     static int countByName(LoopPhase phase) {
-        return phase.archive(QUICK).size();
+        return new Notes(phase, Lane.QUICK).size();
     }
 
     /** Returns a test of whether an account is gone if a cut leaves it no link, because it has been retracted or is {@link Expired}. */
@@ -167,39 +156,14 @@ public final class Removed implements RemovalListener {
             long used = Math.min(
                     Retractions.applied(phase).until(lane),
                     Rebuild.isFollowing(phase) ? Rebuild.cut(phase).until(lane) : Long.MAX_VALUE);
-            Archive notes = phase.archive(archiveOf(lane));
-            if (notes.size() > 0
-                    && notes.get(0, UNTIL) <= used
-                    && Preparation.notesSearched(lane).get(phase) == 0) {
-                Rows later = new Rows(QUICK.width());
-                var _ = addSome(notes, used, Long.MAX_VALUE, 0, MOST_REWRITTEN + 1, later);
-                if (later.size() <= MOST_REWRITTEN) {
-                    notes.clear();
-                    notes.append(later);
-                }
+            if (Preparation.notesSearched(lane).get(phase) == 0) {
+                new Notes(phase, lane).forgetThrough(used);
             }
         }
-    }
-
-    private static int addSome(ArchiveView archive, long after, long through, int firstRow, long limit, Rows out) {
-        int next = firstRow;
-        while (after < through && next < archive.size() && out.size() < limit) {
-            Rows notes = archive.read(next, Math.min(archive.size(), next + NOTES_PER_READ));
-            for (int row = 0; row < notes.size() && out.size() < limit; row++, next++) {
-                if (notes.get(row, UNTIL) > after && notes.get(row, UNTIL) <= through) {
-                    out.addCopy(notes, row);
-                }
-            }
-        }
-        return next;
     }
 
     private Rows unstored(Lane lane) {
         return lane == Lane.QUICK ? quick : slow;
-    }
-
-    private static ArchiveSpec archiveOf(Lane lane) {
-        return lane == Lane.QUICK ? QUICK : SLOW;
     }
 
     private static int fieldOf(Lane lane) {

@@ -120,7 +120,11 @@ public enum Register {
     MOVE_CURSOR,
     MOVE_ROUND,
     /** This partition's first extra row that holds the new node of an account which that has moved. */
-    FIRST_MOVED_ROW;
+    FIRST_MOVED_ROW,
+
+    /** For each lane, which of its two archives takes this partition's new notes of removed links. */
+    YOUNGER_NOTES_QUICK,
+    YOUNGER_NOTES_SLOW;
 
     /** A register's number, which is also its slot, and its value. */
     static final TableSpec TABLE = new TableSpec("forest-registers", 2).startingEmpty();

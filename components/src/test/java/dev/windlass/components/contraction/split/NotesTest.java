@@ -1,0 +1,60 @@
+package dev.windlass.components.contraction.split;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.windlass.api.JobPlan;
+import dev.windlass.api.Rows;
+import dev.windlass.api.Superstep;
+import dev.windlass.components.contraction.Contraction;
+import dev.windlass.components.contraction.removal.Lane;
+import dev.windlass.components.contraction.stages.LocalStage;
+import dev.windlass.components.link.LinkRows;
+import dev.windlass.engine.local.LocalRunner;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class NotesTest {
+    /** That is too many to be written anew. */
+    private static final int PER_EXPIRY = 40_000;
+
+    private static final int EXPIRIES = 10;
+
+    private final List<Integer> sizes = new ArrayList<>();
+    private final List<Long> unused = new ArrayList<>();
+
+    @Test
+    void usedNotesGoAlthoughTheNextExpiryIsAlwaysMarkedBefore() {
+        JobPlan whole = JobPlan.of(new Contraction(), Map.of());
+        JobPlan.Stage stage =
+                whole.stages().getFirst().withLoop(context -> (LocalStage) step -> advance(step, context.window()));
+        JobPlan plan = new JobPlan(whole.input(), List.of(stage), whole.declarations());
+        try (var runner = new LocalRunner(plan, LocalRunner.Options.defaults().withPartitions(1))) {
+            for (long window = 1; window <= EXPIRIES; window++) {
+                Rows link = new Rows(LinkRows.WIDTH);
+                LinkRows.add(link, 1, 2, window * 60_000);
+                var _ = runner.run(window, List.of(link));
+            }
+        }
+
+        assertThat(sizes).hasSize(EXPIRIES).allMatch(size -> size <= 2 * PER_EXPIRY);
+        assertThat(unused).containsOnly((long) PER_EXPIRY);
+    }
+
+    private void advance(Superstep step, long until) {
+        Notes notes = new Notes(step, Lane.SLOW);
+        Rows marked = new Rows(Removed.WIDTH);
+        IntStream.range(0, PER_EXPIRY).forEach(own -> marked.add(own, 0, until));
+        notes.append(marked);
+        notes.forgetThrough(until - 1);
+
+        Rows left = new Rows(Removed.WIDTH);
+        var _ = notes.addSome(until - 1, until, 0, Long.MAX_VALUE, left);
+        sizes.add(notes.size());
+        unused.add(IntStream.range(0, left.size())
+                .filter(row -> left.get(row, Removed.OWN) == row)
+                .count());
+    }
+}
