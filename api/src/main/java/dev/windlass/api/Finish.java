@@ -8,6 +8,15 @@ public interface Finish extends LoopPhase {
     /** While a job publishes this above 0, it has much work in its {@linkplain #memo memos}, and partitions move only if they must. */
     Aggregate WORK_AT_STAKE = Aggregate.sum("work-at-stake");
 
+    /**
+     * The bytes of memory by which a partition may yet have to grow for work that frees room. The cluster refuses input that would take them,
+     * and they stay in the job's {@link Headroom}. It holds until the next pass, and the largest of all partitions counts for each.
+     */
+    Aggregate RESERVED_MEMORY = Aggregate.max("reserved-memory");
+
+    /** The same for each copy on the disks. */
+    Aggregate RESERVED_DISK = Aggregate.max("reserved-disk");
+
     /** The total behind {@link #awaitClose}. */
     Aggregate AWAITING_CLOSE = Aggregate.sum("awaiting-close");
 

@@ -5,6 +5,7 @@ import dev.windlass.api.Loop;
 import dev.windlass.api.LoopContext;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
+import dev.windlass.components.contraction.split.ExpiryRoom;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class ComponentsPass implements Loop {
     private final LoopContext context;
     private final Strategy strategy;
+    private final boolean expires;
     private final BiFunction<LoopContext, @Nullable Rows, ContractionLoop> contraction;
 
     /** Has a row if the entry has chosen stages. */
@@ -22,9 +24,11 @@ final class ComponentsPass implements Loop {
     ComponentsPass(
             LoopContext context,
             Strategy strategy,
+            boolean expires,
             BiFunction<LoopContext, @Nullable Rows, ContractionLoop> contraction) {
         this.context = context;
         this.strategy = strategy;
+        this.expires = expires;
         this.contraction = contraction;
         staged = context.rows("staged", 1);
     }
@@ -45,11 +49,17 @@ final class ComponentsPass implements Loop {
     @Override
     public void finish(Finish finish) {
         loop().finish(finish);
+        if (expires) {
+            ExpiryRoom.reserve(finish, context.window());
+        }
     }
 
     @Override
     public void finishLater(LoopContext later, Finish finish) {
         loop().finishLater(later, finish);
+        if (expires) {
+            ExpiryRoom.reserve(finish, later.window());
+        }
     }
 
     private Loop loop() {

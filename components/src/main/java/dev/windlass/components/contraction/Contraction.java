@@ -16,6 +16,7 @@ import dev.windlass.components.contraction.query.LinkPages;
 import dev.windlass.components.contraction.removal.Expiry;
 import dev.windlass.components.contraction.removal.Retractions;
 import dev.windlass.components.contraction.split.Effort;
+import dev.windlass.components.contraction.split.ExpiryRoom;
 import dev.windlass.components.contraction.store.Binding;
 import dev.windlass.components.contraction.store.Corrections;
 import dev.windlass.components.contraction.store.Forest;
@@ -117,6 +118,7 @@ public final class Contraction implements Job {
             RetractingPass.declareIn(flow);
             flow.declare(Rejoining.LINKS, Finish.WAKE);
             Retractions.declareIn(flow);
+            ExpiryRoom.declareIn(flow);
             LinkPages.declareQueries(flow);
             GraphExport.declareIn(flow);
             NeighbourQuery.declareIn(flow);
@@ -125,8 +127,9 @@ public final class Contraction implements Job {
                 new ContractionLoop(context, strategy, keepsLinks, prefixes, expiry, rules, copies);
         flow.source(Link.FORMAT)
                 .window()
-                .iterateIncrementally(context ->
-                        keepsLinks ? new ComponentsPass(context, strategy, loops) : loops.apply(context, null));
+                .iterateIncrementally(context -> keepsLinks
+                        ? new ComponentsPass(context, strategy, !expiry.ages().isEmpty(), loops)
+                        : loops.apply(context, null));
     }
 
     private static boolean isOn(String setting) {

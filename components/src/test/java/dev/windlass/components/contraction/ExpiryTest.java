@@ -60,14 +60,14 @@ class ExpiryTest {
                     var _ = meter.takeCosts();
                 }
             }
-            assertThat(Contraction.reader(runner.open(54)).components()).isEqualTo(2 * 10 + many);
+            assertThat(Contraction.reader(runner.open(54)).components()).isEqualTo(2L * 10 + many);
             assertThat(meter.takeCosts().get(Meter.Cost.ENTRIES)).isLessThan(many / 10);
 
             long window = 55;
             do {
                 var _ = runner.run(window, List.of());
             } while (new RetractionReader(runner.open(window++)).appliedInAll() < 3);
-            assertThat(Contraction.reader(runner.open(window - 1)).components()).isEqualTo(2 * (10 + many));
+            assertThat(Contraction.reader(runner.open(window - 1)).components()).isEqualTo(2L * (10 + many));
         }
     }
 

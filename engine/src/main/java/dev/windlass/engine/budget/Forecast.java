@@ -23,6 +23,19 @@ public record Forecast(Room room, long inputBytes) {
                 (Math.max(0, settled.limitBytes() - needed) / bytesPerInputByte));
     }
 
+    /** Returns what is left once so many further bytes are needed. */
+    public Forecast reserving(long bytes) {
+        if (bytes == 0) {
+            return this;
+        }
+        long left = room.limitBytes() - room.neededBytes();
+        return new Forecast(
+                new Room(room.resource(), room.node(), room.neededBytes() + bytes, room.limitBytes()),
+                left - bytes <= room.limitBytes() / LIMIT_PER_NEGLIGIBLE_BYTE
+                        ? 0
+                        : (long) ((double) inputBytes * (left - bytes) / left));
+    }
+
     public Forecast orTighter(Forecast other) {
         boolean tighter =
                 other.inputBytes == inputBytes ? other.room.share() > room.share() : other.inputBytes < inputBytes;

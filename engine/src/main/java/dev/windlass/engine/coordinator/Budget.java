@@ -1,5 +1,7 @@
 package dev.windlass.engine.coordinator;
 
+import dev.windlass.api.Aggregate;
+import dev.windlass.api.Finish;
 import dev.windlass.engine.budget.Allowance;
 import dev.windlass.engine.budget.DiskForecast;
 import dev.windlass.engine.budget.Footprints;
@@ -67,6 +69,10 @@ final class Budget {
     private final Timeout sinceWarning;
     private final Map<Resource, Forecast> forecasts = new EnumMap<>(Resource.class);
     private final Map<Resource, Room> roomsWithAllUp = new EnumMap<>(Resource.class);
+
+    /** What the job has asked to be kept for its own work, as a part of each need. */
+    private final Map<Resource, Long> reserved = new EnumMap<>(Resource.class);
+
     private final Map<Integer, Allowance> allowances = new HashMap<>();
     private Version reached = Version.EMPTY;
     private long pendingBytes;
@@ -120,19 +126,21 @@ final class Budget {
                 Assignment.workersIfAllUp(plan, roster.lineup()),
                 roster.lineup().losableZones());
         pendingBytes = live.values().stream().mapToLong(Usage::pendingBytes).sum();
+        noteReserve(Resource.MEMORY, Finish.RESERVED_MEMORY, control);
+        noteReserve(Resource.DISK, Finish.RESERVED_DISK, control);
         forecasts.clear();
         Optional.ofNullable(overload)
                 .map(room -> new Forecast(room, 0))
-                .or(() -> MemoryForecast.of(layout, live, pendingBytes).map(this::unlessStillShort))
+                .or(() -> MemoryForecast.of(layout, live, pendingBytes).map(this::settle))
                 .ifPresent(memory -> forecasts.put(Resource.MEMORY, memory));
         boolean allUp = live.size() == roster.lineup().count();
-        Forecast disk = unlessStillShort(DiskForecast.of(layout, live, allUp, pendingBytes));
+        Forecast disk = settle(DiskForecast.of(layout, live, allUp, pendingBytes));
         forecasts.put(Resource.DISK, disk);
         diskAfterAnyLoss = DiskForecast.afterAnyLoss(layout, live, allUp, pendingBytes);
         nodesToSpare = DiskForecast.nodesToSpare(layout, live);
         Stream.of(RowForecast.of(layout, pendingBytes), MetadataForecast.of(layout, live, pendingBytes))
                 .flatMap(Optional::stream)
-                .forEach(notable -> forecasts.put(notable.room().resource(), unlessStillShort(notable)));
+                .forEach(notable -> forecasts.put(notable.room().resource(), settle(notable)));
         Forecast besideMemory = forecasts.values().stream()
                 .filter(forecast -> forecast.room().resource() != Resource.MEMORY)
                 .reduce(disk, Forecast::orTighter);
@@ -151,7 +159,7 @@ final class Budget {
         long laterBytes = live.values().stream().mapToLong(Usage::laterBytes).sum();
         Forecast nextWindow = overload != null
                 ? tightest
-                : MemoryForecast.forNextWindow(layout, live, pendingBytes, laterBytes, this::unlessStillShort)
+                : MemoryForecast.forNextWindow(layout, live, pendingBytes, laterBytes, this::settle)
                         .map(besideMemory::orTighter)
                         .orElse(besideMemory);
         // What later input needs is a guess until it runs, and the next window's sender may be what keeps it from
@@ -160,7 +168,7 @@ final class Budget {
         long ownBytes = overload != null
                 ? 0
                 : MemoryForecast.of(layout, live, pendingBytes - laterBytes)
-                        .map(this::unlessStillShort)
+                        .map(this::settle)
                         .map(besideMemory::orTighter)
                         .orElse(besideMemory)
                         .inputBytes();
@@ -193,7 +201,7 @@ final class Budget {
                         RowForecast.of(layout, 0),
                         MetadataForecast.of(layout, live, 0))
                 .flatMap(Optional::stream)
-                .mapToLong(forecast -> unlessStillShort(forecast).inputBytes())
+                .mapToLong(forecast -> settle(forecast).inputBytes())
                 .reduce(Long.MAX_VALUE, Math::min);
     }
 
@@ -203,18 +211,32 @@ final class Budget {
         if (forecast == null) {
             return 0;
         }
+        long reserve = reservedOf(resource);
+        long limit = forecast.room().limitBytes();
+        long needed = forecast.room().neededBytes() - reserve;
+        long spare = Math.max((long) (limit * RELIEVED_SHARE) - needed, Math.min(reserve, limit - needed));
+        return Math.max(0, spare) / takersOf(resource, plan);
+    }
+
+    /** Returns for how many partitions, or copies of them, a budget must have room. */
+    private long takersOf(Resource resource, Plan plan) {
         int partitions = plan.owners().length;
-        long takers = resource == Resource.DISK
+        return resource == Resource.DISK
                 ? (long) partitions * DISK_COPIES
                 : Layout.mostAfterLoss(
                         partitions,
                         Assignment.workersIfAllUp(plan, roster.lineup()),
                         roster.lineup().losableZones());
-        return Math.max(
-                        0,
-                        (long) (forecast.room().limitBytes() * RELIEVED_SHARE)
-                                - forecast.room().neededBytes())
-                / takers;
+    }
+
+    private void noteReserve(Resource resource, Aggregate forEachPartition, Control control) {
+        long bytes = control.results().latest(forEachPartition);
+        reserved.put(resource, bytes <= 0 ? 0 : bytes * takersOf(resource, control.plan()));
+    }
+
+    /** An overloaded node's need is that of its partitions alone. */
+    private long reservedOf(Resource resource) {
+        return resource == Resource.MEMORY && overload != null ? 0 : reserved.getOrDefault(resource, 0L);
     }
 
     /** Returns what fits where after a plan, by the latest reports. */
@@ -283,7 +305,9 @@ final class Budget {
         return before.deservesWarning() && before.share() > room.share() && !room.equals(shortage) ? before : room;
     }
 
-    private Forecast unlessStillShort(Forecast forecast) {
+    /** Adds the job's reserve to a forecast, and leaves it no room while a shortage is not yet relieved. */
+    private Forecast settle(Forecast plain) {
+        Forecast forecast = plain.reserving(reservedOf(plain.room().resource()));
         Room room = forecast.room();
         return shortage != null && shortage.resource() == room.resource() && room.share() > RELIEVED_SHARE
                 ? new Forecast(room, 0)

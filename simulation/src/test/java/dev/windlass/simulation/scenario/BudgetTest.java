@@ -8,6 +8,7 @@ import dev.windlass.api.PublishedWindow;
 import dev.windlass.api.RowLimit;
 import dev.windlass.api.Rows;
 import dev.windlass.components.ComponentsJob;
+import dev.windlass.components.contraction.removal.Expiry;
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.Failure;
 import dev.windlass.engine.budget.MemoryForecast;
@@ -20,12 +21,14 @@ import dev.windlass.engine.memory.Use;
 import dev.windlass.engine.platform.Lineup;
 import dev.windlass.simulation.platform.Site;
 import dev.windlass.simulation.workload.Components;
+import dev.windlass.simulation.workload.RetractedLinks;
 import dev.windlass.simulation.workload.Sums;
 import dev.windlass.simulation.workload.Workload;
 import dev.windlass.simulation.world.Machine;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
@@ -89,6 +92,28 @@ class BudgetTest {
             s.clients.readWhole(status().published());
 
             assertThat(fullestPool).isLessThanOrEqualTo(1.0);
+        });
+    }
+
+    @Test
+    void linksThatHaveFilledTheMemoryCanStillExpire() {
+        int age = 1_000;
+        s.nodes = 1;
+        s.partitions = 1;
+        var workload = new RetractedLinks(
+                1_000_000, 16_384, Map.of(Expiry.AGES, "%2A=" + age * Scenario.WINDOW_MILLIS, Expiry.EVERY, "1000000"));
+        s.workload = workload;
+        s.run(() -> {
+            restartWithPages(s.cluster.nodes(), 3 * PAGE_BYTES);
+            fill(Resource.MEMORY);
+            writing = false;
+
+            for (long window = 2L * age; workload.applied() == 0; window++) {
+                assertThat(window).as("The expiry has no room").isLessThan(2L * age + 100);
+                s.clients.publish(window);
+                s.clients.readWhole(window);
+                s.world.sleep(Scenario.WINDOW_MILLIS);
+            }
         });
     }
 

@@ -69,7 +69,7 @@ public final class Rebuild {
 
     private static final int ACCOUNTS_PER_EXTRA_NODE = 4;
     /** Where further moves would soon take the memory for a first rebuild, which alone frees theirs. */
-    private static final int ACCOUNTS_PER_EXTRA_NODE_IF_TIGHT = 16;
+    static final int ACCOUNTS_PER_EXTRA_NODE_IF_TIGHT = 16;
 
     private static final int TOLERATED_EXTRA_NODES = 1 << 15;
 

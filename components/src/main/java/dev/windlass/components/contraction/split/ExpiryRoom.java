@@ -1,0 +1,43 @@
+package dev.windlass.components.contraction.split;
+
+import dev.windlass.api.Dataflow;
+import dev.windlass.api.Finish;
+import dev.windlass.components.contraction.store.ForestPhase;
+import dev.windlass.components.contraction.store.HeightParts;
+import dev.windlass.components.contraction.store.NodeTable;
+import dev.windlass.components.contraction.store.Nodes;
+
+/**
+ * The room that the budgets keep in a cluster whose links expire. Without it, links could fill the cluster so far that no expiry can take effect,
+ * and nothing would ever free any room.
+ *
+ * <p>A {@link Rebuild} can apply any removal, so its room is kept. Heights and moves would use that up first, so theirs is kept too. Tables never
+ * shrink, so the memory is kept only as far as they have yet to grow.
+ */
+public final class ExpiryRoom {
+    private static final int BYTES_PER_HEIGHT = 8;
+
+    /** With its index. */
+    private static final int BYTES_PER_EXTRA_ROW = 64;
+
+    private ExpiryRoom() {}
+
+    public static void declareIn(Dataflow flow) {
+        flow.declare(Finish.RESERVED_MEMORY, Finish.RESERVED_DISK);
+    }
+
+    public static void reserve(Finish finish, long window) {
+        ForestPhase live = ForestPhase.live(finish, window);
+        NodeTable second = ForestPhase.nodes(ForestPhase.building(finish));
+        long slots = second.size();
+        long heights = slots - live.table(HeightParts.ROWS).size();
+        long extraRows = slots / Rebuild.ACCOUNTS_PER_EXTRA_NODE_IF_TIGHT
+                - live.table(Nodes.EXTRA).size();
+        finish.publish(
+                Finish.RESERVED_MEMORY,
+                (long) second.missingRows() * Rebuild.MEMORY_PER_ACCOUNT
+                        + Math.max(0, heights) * BYTES_PER_HEIGHT
+                        + Math.max(0, extraRows) * BYTES_PER_EXTRA_ROW);
+        finish.publish(Finish.RESERVED_DISK, slots * Rebuild.DISK_PER_ACCOUNT);
+    }
+}
