@@ -16,6 +16,7 @@
     <maven.build.timestamp.format>yyyyMMdd'T'HHmmss</maven.build.timestamp.format>
     <!-- An upgrade unpacks over the release that runs, so no two builds share a folder of jars. -->
     <windlass.libraries>lib/${project.version}-${maven.build.timestamp}</windlass.libraries>
+    <staged>${project.build.directory}/staged</staged>
   </properties>
 
   <dependencies>
@@ -34,9 +35,15 @@
       <artifactId>windlass-checker</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <!-- The archive's Maven repository holds it, so it must be built first. -->
     <dependency>
       <groupId>dev.windlass</groupId>
-      <artifactId>windlass-ports</artifactId>
+      <artifactId>windlass-testkit</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.windlass</groupId>
+      <artifactId>windlass-fixtures</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>
@@ -66,6 +73,47 @@
               <excludedScopes>test,provided</excludedScopes>
               <failOnMissing>true</failOnMissing>
               <force>true</force>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
+        <artifactId>maven-antrun-plugin</artifactId>
+        <version>3.1.0</version>
+        <executions>
+          <execution>
+            <phase>prepare-package</phase>
+            <goals>
+              <goal>run</goal>
+            </goals>
+            <configuration>
+              <target>
+                <delete dir="${staged}"/>
+                <!-- The archive leaves the journal out, so each link to it becomes plain text. -->
+                <copy todir="${staged}" encoding="UTF-8">
+                  <fileset dir=".." includes="*.md docs/**/*.md"/>
+                  <filterchain>
+                    <replaceregex pattern="\[([^\[\]]*)\]\((\.\./)*journal/[^)]*\)" replace="\1" flags="g"/>
+                  </filterchain>
+                </copy>
+                <!-- The libraries that users build against, laid out as a Maven repository. -->
+                <copy file="../pom.xml"
+                      tofile="${staged}/maven/dev/windlass/windlass-parent/${project.version}/windlass-parent-${project.version}.pom"/>
+                <macrodef name="library">
+                  <attribute name="module"/>
+                  <sequential>
+                    <copy file="../@{module}/target/windlass-@{module}-${project.version}.jar"
+                          todir="${staged}/maven/dev/windlass/windlass-@{module}/${project.version}"/>
+                    <copy file="../@{module}/pom.xml"
+                          tofile="${staged}/maven/dev/windlass/windlass-@{module}/${project.version}/windlass-@{module}-${project.version}.pom"/>
+                  </sequential>
+                </macrodef>
+                <library module="api"/>
+                <library module="client"/>
+                <library module="engine"/>
+                <library module="examples"/>
+                <library module="testkit"/>
+              </target>
             </configuration>
           </execution>
         </executions>

@@ -41,16 +41,26 @@
   </files>
 
   <fileSets>
+    <!-- The manual's pages and the Maven repository, as pom.xml has prepared them. -->
+    <fileSet>
+      <directory>${staged}</directory>
+      <outputDirectory>.</outputDirectory>
+    </fileSet>
+    <fileSet>
+      <directory>../examples/src/main/java/dev/windlass/examples</directory>
+      <outputDirectory>examples</outputDirectory>
+    </fileSet>
     <fileSet>
       <directory>..</directory>
       <outputDirectory>.</outputDirectory>
       <includes>
-        <include>*.md</include>
         <include>LICENSE*</include>
         <include>deploy/**</include>
         <include>docs/**</include>
-        <include>journal/**</include>
       </includes>
+      <excludes>
+        <exclude>docs/**/*.md</exclude>
+      </excludes>
     </fileSet>
     <!-- scripts/release builds the wheel first. Maven alone makes an archive without it. -->
     <fileSet>

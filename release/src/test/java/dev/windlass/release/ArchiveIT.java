@@ -3,6 +3,7 @@ package dev.windlass.release;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.windlass.fixtures.Tutorial;
 import dev.windlass.ports.FreePorts;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -43,6 +44,18 @@ class ArchiveIT {
     @Test
     void runsTheMainJobOverAFile() throws IOException {
         assertThat(run(windlass("components", "links.csv")).lines()).containsExactlyInAnyOrderElementsOf(LABELS);
+    }
+
+    @Test
+    void hasAllThatTheTutorialNeeds(@TempDir Path folder) throws IOException, InterruptedException {
+        Tutorial tutorial = new Tutorial(home.resolve("docs/tutorial.md"), folder);
+        run(new ProcessBuilder("cp", "-R", home + "/maven/.", tutorial.repository() + "/"));
+        tutorial.build();
+
+        ProcessBuilder job = windlass(
+                "run", "demo.Trace", "payments.csv", "--jar=target/trace-1.jar", "--param=thief=eve", "--window=1d");
+        assertThat(run(job.directory(tutorial.project().toFile())).lines())
+                .containsExactlyInAnyOrderElementsOf(Tutorial.OUTPUT);
     }
 
     @Test
@@ -134,6 +147,7 @@ class ArchiveIT {
     @Test
     void holdsTheJavadocAndAllThatTheManualLinksTo() throws IOException {
         assertThat(home.resolve("javadoc/dev/windlass/api/Dataflow.html")).isNotEmptyFile();
+        assertThat(home.resolve("journal")).doesNotExist();
 
         List<Path> targets = new ArrayList<>();
         try (Stream<Path> files = Files.walk(home)) {

@@ -6,6 +6,7 @@ import dev.windlass.cli.CommandRun;
 import dev.windlass.fixtures.Caller;
 import dev.windlass.fixtures.Launch;
 import dev.windlass.fixtures.RunningCluster;
+import dev.windlass.fixtures.Tutorial;
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
@@ -25,8 +26,6 @@ import tools.jackson.databind.JsonNode;
 /** Follows docs/tutorial.md as a user would, in a Maven project outside the checkout. */
 class TutorialIT {
     private static final Path ROOT = Path.of(System.getProperty("windlass.root"));
-    private static final Pattern FILE_IN_PAGE =
-            Pattern.compile("^`(\\S+)`\n\n```\\w+\n(.*?)^```", Pattern.MULTILINE | Pattern.DOTALL);
     private static final List<String> JOB = List.of("--jar", "trace.jar", "--param", "thief=eve");
 
     @TempDir
@@ -36,16 +35,10 @@ class TutorialIT {
 
     @BeforeAll
     static void buildAgainstTheInstalledArtifacts() throws Exception {
-        layerRepository(
-                Path.of(System.getProperty("windlass.repository")), directory.resolve("repository"), "dev/windlass");
-        maven(copyOfTheLibrary(), "install", "-Dmaven.test.skip=true", "--projects", "testkit", "--also-make");
-
-        project = directory.resolve("project");
-        Matcher file = FILE_IN_PAGE.matcher(Files.readString(ROOT.resolve("docs/tutorial.md")));
-        while (file.find()) {
-            write(project.resolve(file.group(1)), file.group(2));
-        }
-        assertThat(maven(project, "package")).contains("Tests run: 1, Failures: 0, Errors: 0");
+        Tutorial tutorial = new Tutorial(ROOT.resolve("docs/tutorial.md"), directory);
+        tutorial.maven(copyOfTheLibrary(), "install", "-Dmaven.test.skip=true", "--projects", "testkit", "--also-make");
+        tutorial.build();
+        project = tutorial.project();
         Files.move(project.resolve("target/trace-1.jar"), project.resolve("trace.jar"));
 
         Path source = project.resolve("src/main/java/demo/Trace.java");
@@ -53,7 +46,7 @@ class TutorialIT {
                 source,
                 Files.readString(source)
                         .replace("account.set(since, offer);", "account.set(since, offer + 0 / (60_000 - offer));"));
-        maven(project, "package", "-Dmaven.test.skip=true");
+        tutorial.maven(project, "package", "-Dmaven.test.skip=true");
         Files.move(project.resolve("target/trace-1.jar"), project.resolve("broken.jar"));
     }
 
@@ -63,8 +56,7 @@ class TutorialIT {
             Launch run = Launch.start(project, "run", "demo.Trace", "payments.csv", JOB, how);
 
             assertThat(run.output().lines())
-                    .containsExactlyInAnyOrder(
-                            "key,value", "eve,0", "bob,1767261600000", "cy,1767265200000", "al,1767344400000");
+                    .containsExactlyInAnyOrderElementsOf(Tutorial.OUTPUT);
         }
     }
 
@@ -160,23 +152,6 @@ class TutorialIT {
                 .json();
     }
 
-    /** Makes a repository that links to all of the usual one but one group, so that nothing is installed into that. */
-    private static void layerRepository(Path usual, Path layer, String group) throws IOException {
-        String[] names = group.split("/", 2);
-        Files.createDirectories(layer);
-        if (Files.isDirectory(usual)) {
-            try (Stream<Path> entries = Files.list(usual)) {
-                for (Path entry :
-                        entries.filter(each -> !each.endsWith(names[0])).toList()) {
-                    Files.createSymbolicLink(layer.resolve(entry.getFileName()), entry);
-                }
-            }
-        }
-        if (names.length == 2) {
-            layerRepository(usual.resolve(names[0]), layer.resolve(names[0]), names[1]);
-        }
-    }
-
     /** Installing from the checkout itself would rewrite jars that other tests are running. */
     private static Path copyOfTheLibrary() throws IOException {
         Path copy = directory.resolve("library");
@@ -190,21 +165,6 @@ class TutorialIT {
             }
         }
         return copy;
-    }
-
-    private static String maven(Path in, String... arguments) throws IOException, InterruptedException {
-        List<String> command = new ArrayList<>(
-                List.of("mvn", "--batch-mode", "-Dmaven.repo.local=" + directory.resolve("repository")));
-        command.addAll(List.of(arguments));
-        Path log = Files.createTempFile(directory, "maven", ".log");
-        ProcessBuilder builder = new ProcessBuilder(command)
-                .directory(in.toFile())
-                .redirectErrorStream(true)
-                .redirectOutput(log.toFile());
-        builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
-        builder.environment().remove("MAVEN_PROJECTBASEDIR");
-        assertThat(builder.start().waitFor()).as(Files.readString(log)).isZero();
-        return Files.readString(log);
     }
 
     private static void write(Path file, String text) throws IOException {
