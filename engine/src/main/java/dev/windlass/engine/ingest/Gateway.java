@@ -89,7 +89,6 @@ public final class Gateway {
 
     private long takePlace(Plan plan) {
         int partition = LoopContext.ORDERED_PARTITION;
-        try {
             return node.rpc()
                     .call(
                             plan.owners()[partition],
@@ -97,13 +96,6 @@ public final class Gateway {
                             TimeLimits.RESEND_MILLIS,
                             () -> node.view().plan().ownedSince()[partition] == plan.ownedSince()[partition])
                     .place();
-        } catch (EngineException e) {
-            // An owner of release 0.5.0 keeps no places.
-            if (Rpc.isForUnknownRequest(e)) {
-                return 0;
-            }
-            throw e;
-        }
     }
 
     public KeyState stateOf(String key) {

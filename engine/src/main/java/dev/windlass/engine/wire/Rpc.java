@@ -39,7 +39,6 @@ public final class Rpc {
     private static final long LINE_DOUBT_MILLIS = 2_500;
 
     /** Nodes of all releases know such a refusal by these words. */
-    private static final String UNKNOWN_REQUEST = " runs a release that does not know this request";
 
     private final int self;
     private final Fibers fibers;
@@ -406,11 +405,6 @@ public final class Rpc {
         network.send(node, lane, aside ? fibers.compute(() -> frame.toBytes(0)) : frame.toBytes(0));
     }
 
-    /** Tells whether a call has failed because the node's release is too old for it. */
-    public static boolean isForUnknownRequest(EngineException refusal) {
-        return String.valueOf(refusal.getMessage()).endsWith(UNKNOWN_REQUEST);
-    }
-
     /** What this release does not know is passed over, but a caller need not wait for its time-out. */
     private void receive(int sender, Envelope envelope) {
         Route route = routes.get(envelope.body().getClass());
@@ -419,7 +413,7 @@ public final class Rpc {
         } else if (route != null) {
             route.runner().accept(() -> route.handler().accept(sender, envelope));
         } else if (envelope.kind() == Envelope.Kind.REQUEST) {
-            var refusal = new Envelope.Refusal(EngineException.Reason.UNAVAILABLE, "Node " + self + UNKNOWN_REQUEST);
+            var refusal = new Envelope.Refusal(EngineException.Reason.UNAVAILABLE, "Node " + self + " runs a release that does not know this request");
             send(sender, Network.Lane.CONTROL, envelope.answer(refusal), /* mayWait= */ false);
         }
     }

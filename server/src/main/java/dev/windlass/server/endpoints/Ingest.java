@@ -90,7 +90,7 @@ public record Ingest(Backend backend) {
     public <O extends Screen.Outcome> void submit(
             Call call, Reply reply, Encoding encoding, Function<byte[], Batch> decoder, Screen<O> screen)
             throws InterruptedException {
-        BatchTerms terms = termsOf(call);
+        BatchTerms terms = BatchTerms.of(call);
         Batch batch;
         O now;
         Verdict verdict;
@@ -114,7 +114,7 @@ public record Ingest(Backend backend) {
     /** Like {@link #submit}, without a thread. Returns null if the screen would have to wait, or the batch for its memory. */
     public <O extends Screen.Outcome> @Nullable CompletableFuture<QuickReply> submitQuickly(
             QuickCall call, Encoding encoding, Function<byte[], Batch> decoder, Screen<O> screen) {
-        BatchTerms terms = termsOf(call);
+        BatchTerms terms = BatchTerms.of(call);
         long fingerprint = encoding.fingerprint(call.body());
         Batch batch = decode(call.body(), terms.checking(decoder));
         // The body, the rows, and their frame on its way to another node.
@@ -147,12 +147,6 @@ public record Ingest(Backend backend) {
             }
             header.accept(PARTITIONS_HEADER, list.append('/').append(all).toString());
         }
-    }
-
-    private BatchTerms termsOf(CallHead call) {
-        BatchTerms terms = BatchTerms.of(call);
-        EarlierSources.refuseInNewCluster(terms, backend);
-        return terms;
     }
 
     private BatchArrival expect(BatchTerms terms) {

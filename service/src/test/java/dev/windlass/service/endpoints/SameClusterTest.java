@@ -36,21 +36,6 @@ class SameClusterTest extends ServedInMemory {
     }
 
     @Test
-    void aKafkaSourceOfRelease3MayFeedOnlyAClusterThatWasUpgraded() throws IOException {
-        String key = "kafka-csv-" + UUID.randomUUID();
-        Backend upgraded = serve(ComponentsJob.CONTRACTION);
-        upgraded.attach(engine);
-        upgraded.node().identity().bind(UUID.randomUUID(), "The test");
-        assertThat(node.csv(key, "1,2,0").status()).isEqualTo(200);
-
-        Backend created = serve(ComponentsJob.CONTRACTION);
-        created.attach(engine);
-        created.node().identity().bind(IdentityRecord.draw(), "The test");
-        node.csv(key, "1,2,0").problem(400, "0.3.0");
-        assertThat(node.csv("kafka-csv-1", "1,2,0").status()).isEqualTo(200);
-    }
-
-    @Test
     void aReaderThatNamesAnotherClusterGetsNoAnswerAndCannotResumeAStream() throws IOException {
         Backend backend = serve(ComponentsJob.CONTRACTION);
         backend.attach(engine);
