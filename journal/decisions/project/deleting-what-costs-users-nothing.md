@@ -41,6 +41,8 @@ Some measurements are gone, and need release 0.6.0's `bench`: the lag for plain 
 
 The upgrade to 0.7.0 stops all nodes, so a node never meets an older one. We read every line of main code that names a release, about 120. **Most of them read stored data,** and stay.
 What went was the flag `isUpgrading` with its wrapper of every loop, probes for whether a node knows a query, and the clients' ways round calls that 0.5.0 lacks.
+Two more went later: `Gateway`'s way round an owner of 0.5.0 that keeps no places, and a new cluster's refusal of the keys of a Kafka source of 0.3.0. That refusal was a guard and no way round, so it has a price:
+such a source may now skip links in a new or restored cluster without a word. The upgrade page says never to run one there.
 
 Three things looked like candidates, and stay:
 

@@ -42,3 +42,39 @@ So the packages are layered, but `NodeContext` still hides which of its nine par
 
 Making a window's `accounts` and `components` a service's fields moved them to the end of the JSON. That is the same JSON, but `StoredFormatsIT` looked for
 the text with its comma, as a user's script might. The order is pinned again.
+
+## The Kafka source and the remote commands
+
+`kafka` had 70 classes in one package, and `cli/remote` had 64. Nothing showed which class builds on which, and names such as `Sequel` and `Scouts` said nothing to a stranger.
+
+I listed which class uses which, put them in layers by job, and printed every use that pointed upwards. The commands had two, a constant and a nested record. The source had about twenty. Most were constants and small static functions in the wrong class, and three needed a decision:
+
+| Cycle | Decision |
+|---|---|
+| The bookmarks and the delivery of batches use each other. | One package, `delivery`. A bookmark is stored in the same write as its batch, so they are one mechanism. My first draft had two. |
+| `Closer` looks at each `Feed`, and a feed asks `Closer` about time. | `Closer` sees only the five methods of `OwnPartition`. |
+| The parser reads headers that `DeadLetters` writes. | `LetterHeaders`, at the bottom. |
+
+The source now has ten packages and the commands eleven, the largest with 14 classes. **The price is about 500 more `public` declarations,** since Java has nothing between a package and everybody. A program on the compiler's own tree
+made public only what another package uses. `ArchitectureTest` keeps the layers free of cycles.
+
+Earlier entries of this journal use the old names:
+
+| Was | Is | Was | Is |
+|---|---|---|---|
+| `Beginning` | `FirstBookmark` | `Sighting` | `PartitionSighting` |
+| `Entry` | `ParsedRecord` | `Standing` | `PartitionTime` |
+| `Floors` | `TimeBounds` | `Tally` | `VerdictCounts` |
+| `Keys` | `LastingKeys` | `Times` | `LinkTimes` |
+| `Leaders` | `LeaderEpochs` | `Topics` | `SourceTopic` |
+| `Mark` | `RecordChecksum` | `Horizon` | `WatermarkLimit` |
+| `Memos` | `BookmarkStore` | `JoinedId` | `DashedIdOption` |
+| `MemosTest` | `BookmarkStoreTest` | `LastCheck` | `RetractionRecheck` |
+| `Parcel` | `PendingBatch` | `Memos` of the commands | `StoredTexts` |
+| `Place` | `BackupPlace` | `NamedIds` | `IdArguments` |
+| `Preview` | `TimePreview` | `Pace` | `InFlightLimit` |
+| `Progress` | `ReadProgress` | `PaceTest` | `InFlightLimitTest` |
+| `Readers` | `ReadingGroups` | `Rejudging` | `LastingBatches` |
+| `Repayment` | `OwedLetterWriter` | `Renewed` | `RefreshedValue` |
+| `Scouts` | `Lookahead` | `RenewedTest` | `RefreshedValueTest` |
+| `Sequel` | `RecordsAfterLeap` | `VouchedLinks` | `AllowedIdLinks` |

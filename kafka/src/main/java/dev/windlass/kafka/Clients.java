@@ -1,5 +1,6 @@
 package dev.windlass.kafka;
 
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -20,8 +21,14 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 
 /** Makes Kafka's clients. */
 public final class Clients {
+    /** How long a source waits for a broker's answer. */
+    public static final Duration ANSWER_PATIENCE = Duration.ofSeconds(15);
+
+    /** This bounds how long a new partition goes unread, while windows wait for it. */
+    public static final int METADATA_AGE_MILLIS = 2_000;
+
     /** No broker's name resolves. That is an outage too, since a container that is down has no name. */
-    static final class Unresolved extends RetriableException {
+    public static final class Unresolved extends RetriableException {
         private static final long serialVersionUID = 1;
 
         Unresolved(Object brokers) {
@@ -32,12 +39,12 @@ public final class Clients {
     private Clients() {}
 
     /** Overwrites the settings that the promises depend on. */
-    static Consumer<byte[], byte[]> consumer(Map<String, Object> config, IsolationLevel isolation) {
+    public static Consumer<byte[], byte[]> consumer(Map<String, Object> config, IsolationLevel isolation) {
         // Under the newer protocol, a member that has been put out commits as no member at all. Kafka takes that while
         // the group is empty, so a source that wakes from a pause could move the offsets back.
         config.put(ConsumerConfig.GROUP_PROTOCOL_CONFIG, GroupProtocol.CLASSIC.name());
         config.remove(ConsumerConfig.GROUP_REMOTE_ASSIGNOR_CONFIG);
-        config.put(ConsumerConfig.METADATA_MAX_AGE_CONFIG, Topics.METADATA_AGE_MILLIS);
+        config.put(ConsumerConfig.METADATA_MAX_AGE_CONFIG, METADATA_AGE_MILLIS);
         config.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, isolation.toString());
         config.put(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, false);
         config.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");

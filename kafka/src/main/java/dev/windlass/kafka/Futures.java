@@ -4,21 +4,21 @@ import java.util.concurrent.Future;
 import org.apache.kafka.common.KafkaException;
 
 /** Takes what work in the background has come to. */
-final class Futures {
+public final class Futures {
     private Futures() {}
 
-    static <T> T resultOf(Future<T> ended) {
+    public static <T> T resultOf(Future<T> ended) {
         if (ended.state() != Future.State.SUCCESS) {
             throw failureOf(ended);
         }
         return ended.resultNow();
     }
 
-    static RuntimeException failureOf(Future<?> failed) {
+    public static RuntimeException failureOf(Future<?> failed) {
         return unchecked(failed.exceptionNow());
     }
 
-    static RuntimeException unchecked(Throwable cause) {
+    public static RuntimeException unchecked(Throwable cause) {
         return cause instanceof RuntimeException unchecked ? unchecked : new KafkaException(cause);
     }
 }

@@ -3,7 +3,7 @@ package dev.windlass.kafka;
 import java.util.regex.Pattern;
 
 /** Prepares other programs' messages for the log. */
-final class LogText {
+public final class LogText {
     private static final int MAX_CHARS = 300;
     private static final Pattern NUMBER = Pattern.compile("[0-9][0-9.,]*");
     private static final Pattern CONTROL = Pattern.compile("[\\p{Cc}\\p{Zl}\\p{Zp}]");
@@ -11,12 +11,12 @@ final class LogText {
     private LogText() {}
 
     /** Returns what messages about the same cause have in common. */
-    static String withoutNumbers(String message) {
+    public static String withoutNumbers(String message) {
         return NUMBER.matcher(oneLine(message)).replaceAll("");
     }
 
     /** A message that quotes a record must not be able to forge a line of the log. */
-    static String oneLine(String message) {
+    public static String oneLine(String message) {
         return CONTROL.matcher(message.substring(0, Math.min(message.length(), MAX_CHARS)))
                 .replaceAll(" ");
     }

@@ -1,5 +1,6 @@
 package dev.windlass.kafka;
 
+import dev.windlass.kafka.source.KafkaSource;
 import java.time.Duration;
 import java.util.Map;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -42,7 +43,7 @@ public record SourceSettings(
     }
 
     /** On a live topic, a window waits for the longer of the grace and the time after which a partition is idle. */
-    Duration idleBeyondGrace() {
+    public Duration idleBeyondGrace() {
         return idleAfter.compareTo(grace) > 0 ? idleAfter.minus(grace) : Duration.ZERO;
     }
 }

@@ -1,5 +1,6 @@
 package dev.windlass.kafka;
 
+import dev.windlass.kafka.source.KafkaSource;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Set;

@@ -1,2 +1,5 @@
-/** Feeds a cluster from a Kafka topic. Start at {@link dev.windlass.kafka.KafkaSource}. */
+/**
+ * Kafka's clients and what else the {@linkplain dev.windlass.kafka.source source} and the {@linkplain
+ * dev.windlass.kafka.sink sink} are built on.
+ */
 package dev.windlass.kafka;

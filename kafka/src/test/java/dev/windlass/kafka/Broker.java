@@ -34,7 +34,7 @@ public final class Broker implements AutoCloseable {
     private @Nullable KafkaRaftServer server;
 
     /** Whether a log has been truncated or restored since a test has cleared this. */
-    boolean hasLostRecords;
+    public boolean hasLostRecords;
 
     public Broker() throws IOException {
         this("");
@@ -50,7 +50,7 @@ public final class Broker implements AutoCloseable {
     }
 
     /** Adds a broker to the cluster of another. */
-    Broker(int id, Broker first) throws IOException {
+    public Broker(int id, Broker first) throws IOException {
         this.id = id;
         clusterId = first.clusterId;
         controllerPort = first.controllerPort;
@@ -110,7 +110,7 @@ public final class Broker implements AutoCloseable {
     }
 
     /** Restarts the broker, and copies all its files meanwhile. */
-    void backUp() throws IOException {
+    public void backUp() throws IOException {
         stop();
         Path logs = folder.resolve("logs");
         Utils.delete(folder.resolve("backup").toFile());
@@ -123,7 +123,7 @@ public final class Broker implements AutoCloseable {
     }
 
     /** Restarts the broker from the copy that {@link #backUp} has made. */
-    void restore() throws IOException {
+    public void restore() throws IOException {
         hasLostRecords = true;
         stop();
         Utils.delete(folder.resolve("logs").toFile());
@@ -146,7 +146,7 @@ public final class Broker implements AutoCloseable {
         }
     }
 
-    int id() {
+    public int id() {
         return id;
     }
 

@@ -4,7 +4,8 @@ import static dev.windlass.kafka.SourceStats.Dependency.CLUSTER;
 import static dev.windlass.kafka.SourceStats.Dependency.KAFKA;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.windlass.kafka.DeadLetters.Letter;
+import dev.windlass.kafka.source.delivery.Letter;
+import dev.windlass.kafka.source.letters.VerdictCounts;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -47,7 +48,7 @@ class LogLinesTest {
 
     @Test
     void deadLettersOfOneKindHaveOneLineAnHour() {
-        Tally tally = new Tally(log, "rejected");
+        VerdictCounts tally = new VerdictCounts(log, "rejected");
         List<Letter> letters = IntStream.range(0, 10_000)
                 .mapToObj(offset -> letter(offset, offset == 0 ? "denied" : "invalid", "src is missing"))
                 .toList();
@@ -69,10 +70,10 @@ class LogLinesTest {
                 .mapToObj(offset -> letter(offset, "invalid", "x".repeat(offset) + "\r\nWARN " + "y".repeat(9_000)))
                 .toList();
 
-        new Tally(log, "rejected").count(0, letters, 0);
+        new VerdictCounts(log, "rejected").count(0, letters, 0);
 
         assertThat(lines())
-                .hasSize(Tally.MAX_KINDS_PER_REASON)
+                .hasSize(VerdictCounts.MAX_KINDS_PER_REASON)
                 .allSatisfy(line -> assertThat(line).doesNotContain("\r", "\n").hasSizeLessThan(500));
     }
 

@@ -9,24 +9,27 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A command that calls a cluster and prints CSV. */
-abstract class CsvCommand extends RemoteCommand {
+public abstract class CsvCommand extends RemoteCommand {
+    /** Starts the name of a column that counts the accounts with a tag. */
+    public static final String BY_TAG = "tag:";
+
     private final CsvWriter csv = new CsvWriter(System.out);
 
-    final void row(@Nullable Object... values) {
+    public final void row(@Nullable Object... values) {
         csv.row(Arrays.stream(values).map(value -> Objects.toString(value, "")).toArray(String[]::new));
     }
 
-    final void headerWithTags(List<String> tags, String... names) {
-        row(Stream.concat(Stream.of(names), tags.stream().map(tag -> ReadCommands.BY_TAG + tag))
+    public final void headerWithTags(List<String> tags, String... names) {
+        row(Stream.concat(Stream.of(names), tags.stream().map(tag -> BY_TAG + tag))
                 .toArray());
     }
 
-    final void rowWithTags(List<String> tags, Map<String, Long> counts, @Nullable Object... values) {
+    public final void rowWithTags(List<String> tags, Map<String, Long> counts, @Nullable Object... values) {
         row(Stream.concat(Arrays.stream(values), tags.stream().map(tag -> counts.getOrDefault(tag, 0L)))
                 .toArray());
     }
 
-    final void flushRows() {
+    public final void flushRows() {
         csv.flush();
     }
 }

@@ -18,7 +18,8 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** What every command that calls a cluster has: its URL, a client, and errors in plain words. */
-@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+@SuppressWarnings("NullAway.Init")
+public // picocli sets the fields.
 abstract class RemoteCommand implements Callable<Integer> {
     /** Someone is waiting at a terminal, and a cluster that is silent for this long has more likely a wrong URL. */
     private static final Duration SHORT_PATIENCE = Duration.ofSeconds(15);
@@ -40,7 +41,7 @@ abstract class RemoteCommand implements Callable<Integer> {
     private final AtomicLong lastNoticeNanos = new AtomicLong(System.nanoTime());
 
     /** Does the command's work, and returns its exit code. */
-    abstract int run(WindlassClient client) throws IOException, InterruptedException;
+    protected abstract int run(WindlassClient client) throws IOException, InterruptedException;
 
     @Override
     public final Integer call() throws InterruptedException {
@@ -57,7 +58,7 @@ abstract class RemoteCommand implements Callable<Integer> {
         }
     }
 
-    final WindlassClient connect(Duration patience) {
+    public final WindlassClient connect(Duration patience) {
         try {
             ClientOptions options = ClientOptions.defaults()
                     .withLogin(Login.fromEnvironment())
@@ -71,12 +72,12 @@ abstract class RemoteCommand implements Callable<Integer> {
     }
 
     /** Lets a command change the options of its client. */
-    ClientOptions adjust(ClientOptions options) {
+    protected ClientOptions adjust(ClientOptions options) {
         return options;
     }
 
     /** Stops the command if it was given one of some options, which would have no effect beside something else. */
-    final void refuse(String beside, String... options) {
+    public final void refuse(String beside, String... options) {
         for (String option : options) {
             if (spec.commandLine().getParseResult().hasMatchedOption(option)) {
                 throw new CommandFailure(option + " does not go with " + beside);
@@ -85,14 +86,14 @@ abstract class RemoteCommand implements Callable<Integer> {
     }
 
     /** Returns the options that the command line gives to one of the command's mixins, each as {@code NAME=VALUE}. */
-    final List<String> optionsOfMixin(String field) {
+    public final List<String> optionsOfMixin(String field) {
         return Objects.requireNonNull(spec.mixins().get(field)).options().stream()
                 .flatMap(option ->
                         option.originalStringValues().stream().map(value -> option.longestName() + "=" + value))
                 .toList();
     }
 
-    final PrintWriter err() {
+    public final PrintWriter err() {
         return spec.commandLine().getErr();
     }
 

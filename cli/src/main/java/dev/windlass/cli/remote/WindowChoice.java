@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options that name the window that a command reads. */
-final class WindowChoice {
+public final class WindowChoice {
     @Option(names = "--window", paramLabel = "W", description = "The window's number. Default: the latest.")
     private @Nullable Long number;
 
@@ -27,7 +27,7 @@ final class WindowChoice {
             description = "The last window that ends by a time, and so has no later link.")
     private @Nullable String before;
 
-    WindowReader open(WindlassClient client) {
+    public WindowReader open(WindlassClient client) {
         if (Stream.of(number, time, before).filter(Objects::nonNull).count() > 1) {
             throw new CommandFailure("Give only one of --window, --at and --before");
         }
@@ -40,7 +40,7 @@ final class WindowChoice {
         return number == null ? client.latest() : client.window(number, Duration.ZERO);
     }
 
-    static long millisOf(String text) {
+    public static long millisOf(String text) {
         return CommandFailure.onBadInput(() -> Times.parseMillis(text));
     }
 }

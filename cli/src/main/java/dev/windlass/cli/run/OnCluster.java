@@ -2,7 +2,7 @@ package dev.windlass.cli.run;
 
 import dev.windlass.api.Rows;
 import dev.windlass.cli.local.TemporaryCluster;
-import dev.windlass.cli.remote.RecordUpload;
+import dev.windlass.cli.remote.ingest.records.RecordUpload;
 import dev.windlass.client.ClientOptions;
 import dev.windlass.client.Status;
 import dev.windlass.client.WindlassClient;

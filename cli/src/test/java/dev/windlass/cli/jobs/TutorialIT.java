@@ -12,10 +12,7 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.BeforeAll;
@@ -55,8 +52,7 @@ class TutorialIT {
         for (List<String> how : List.of(List.of("--window", "1d"), List.of("--window", "1h", "--nodes", "1"))) {
             Launch run = Launch.start(project, "run", "demo.Trace", "payments.csv", JOB, how);
 
-            assertThat(run.output().lines())
-                    .containsExactlyInAnyOrderElementsOf(Tutorial.OUTPUT);
+            assertThat(run.output().lines()).containsExactlyInAnyOrderElementsOf(Tutorial.OUTPUT);
         }
     }
 

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.cli.CommandRun;
+import dev.windlass.cli.remote.ingest.sending.KnownLinks;
 import dev.windlass.client.Batch;
 import dev.windlass.client.WindlassClient;
 import dev.windlass.fixtures.Launch;

@@ -15,7 +15,6 @@ import dev.windlass.engine.protocol.Plan;
 import dev.windlass.engine.protocol.Senders;
 import dev.windlass.engine.protocol.TimeLimits;
 import dev.windlass.engine.wire.Message;
-import dev.windlass.engine.wire.Rpc;
 import dev.windlass.engine.writers.WriterRelay;
 import java.util.Objects;
 import java.util.Optional;
@@ -89,13 +88,13 @@ public final class Gateway {
 
     private long takePlace(Plan plan) {
         int partition = LoopContext.ORDERED_PARTITION;
-            return node.rpc()
-                    .call(
-                            plan.owners()[partition],
-                            new TakePlace(),
-                            TimeLimits.RESEND_MILLIS,
-                            () -> node.view().plan().ownedSince()[partition] == plan.ownedSince()[partition])
-                    .place();
+        return node.rpc()
+                .call(
+                        plan.owners()[partition],
+                        new TakePlace(),
+                        TimeLimits.RESEND_MILLIS,
+                        () -> node.view().plan().ownedSince()[partition] == plan.ownedSince()[partition])
+                .place();
     }
 
     public KeyState stateOf(String key) {

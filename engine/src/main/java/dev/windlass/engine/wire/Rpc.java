@@ -39,8 +39,8 @@ public final class Rpc {
     private static final long LINE_DOUBT_MILLIS = 2_500;
 
     /** Nodes of all releases know such a refusal by these words. */
-
     private final int self;
+
     private final Fibers fibers;
     private final Network network;
     private final int largeMessageBytes;
@@ -413,7 +413,9 @@ public final class Rpc {
         } else if (route != null) {
             route.runner().accept(() -> route.handler().accept(sender, envelope));
         } else if (envelope.kind() == Envelope.Kind.REQUEST) {
-            var refusal = new Envelope.Refusal(EngineException.Reason.UNAVAILABLE, "Node " + self + " runs a release that does not know this request");
+            var refusal = new Envelope.Refusal(
+                    EngineException.Reason.UNAVAILABLE,
+                    "Node " + self + " runs a release that does not know this request");
             send(sender, Network.Lane.CONTROL, envelope.answer(refusal), /* mayWait= */ false);
         }
     }

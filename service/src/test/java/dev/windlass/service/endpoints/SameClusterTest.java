@@ -2,7 +2,6 @@ package dev.windlass.service.endpoints;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.windlass.cluster.metadata.IdentityRecord;
 import dev.windlass.components.ComponentsJob;
 import dev.windlass.fixtures.Caller;
 import dev.windlass.server.endpoints.Backend;

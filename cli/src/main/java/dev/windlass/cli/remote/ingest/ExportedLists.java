@@ -1,0 +1,68 @@
+package dev.windlass.cli.remote.ingest;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import dev.windlass.client.Tag;
+import dev.windlass.client.WindlassClient;
+import dev.windlass.files.export.ExportFolder;
+import dev.windlass.files.export.ExportTable;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Gives a cluster the tags and the deny-list of an export. */
+final class ExportedLists {
+    private static final int ACCOUNTS_IN_A_CHANGE = 10_000;
+
+    private record Change(String tag, boolean adds) {}
+
+    private final WindlassClient client;
+    private final ExportFolder folder;
+    private final ExportFolder.Description export;
+    private int changesSent;
+    private long accountsSent;
+
+    ExportedLists(WindlassClient client, ExportFolder folder, ExportFolder.Description export) {
+        this.client = client;
+        this.folder = folder;
+        this.export = export;
+    }
+
+    /** The tags count from the first open window. This comes after the links, some of which the deny-list may name. */
+    void send() throws IOException {
+        Map<Change, List<String>> gathered = new LinkedHashMap<>();
+        for (int part = 0; part < export.parts(); part++) {
+            folder.read(ExportTable.TAGS, part, row -> {
+                Change change = new Change(row.getString("tag"), row.getBoolean("added"));
+                List<String> accounts = gathered.computeIfAbsent(change, _ -> new ArrayList<>());
+                accounts.add(row.getString("account"));
+                if (accounts.size() == ACCOUNTS_IN_A_CHANGE) {
+                    send(change, accounts);
+                    gathered.remove(change);
+                }
+            });
+        }
+        gathered.forEach(this::send);
+        ExportFolder.Denials denials = folder.denials();
+        if (!denials.accounts().isEmpty()) {
+            var _ = client.denyList().add(denials.accounts());
+        }
+        if (!denials.prefixes().isEmpty()) {
+            var _ = client.denyList().addPrefixes(denials.prefixes());
+        }
+        System.out.printf(
+                "%d changes of tags, and %d entries of the deny-list%n",
+                accountsSent, denials.accounts().size() + denials.prefixes().size());
+    }
+
+    /** The key lasts, so a second run does not undo what has been changed by hand since the first. */
+    private void send(Change change, List<String> accounts) {
+        String key = "export-"
+                + Hashing.murmur3_128().hashString(export.checksums().toString(), UTF_8) + "-" + changesSent++;
+        var _ = client.tag(change.tag).changeInTurn(key, Tag.ONLY_TURN, change.adds, accounts);
+        accountsSent += accounts.size();
+    }
+}

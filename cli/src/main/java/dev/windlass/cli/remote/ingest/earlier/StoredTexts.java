@@ -1,0 +1,56 @@
+package dev.windlass.cli.remote.ingest.earlier;
+
+import dev.windlass.api.Rows;
+import dev.windlass.cli.remote.ingest.sending.FileBatches;
+import dev.windlass.client.Turn;
+import dev.windlass.client.WindlassClient;
+import dev.windlass.client.WindlassException;
+import dev.windlass.files.FileLinks;
+import java.net.HttpURLConnection;
+import java.util.function.BiConsumer;
+import java.util.function.UnaryOperator;
+
+/**
+ * Keeps a text in the cluster, as the memo of a lasting key.
+ *
+ * @param sendEmpty sends a batch without rows under a key
+ */
+public record StoredTexts(WindlassClient client, BiConsumer<String, Turn> sendEmpty) {
+    private static final int KEY_REUSED = 422;
+
+    static StoredTexts ofLinks(WindlassClient client) {
+        return new StoredTexts(client, (key, turn) -> {
+            var _ = client.send(
+                    FileBatches.encode(key, new Rows(FileLinks.WIDTH)).inTurn(turn));
+        });
+    }
+
+    public String read(String key) {
+        return client.turnOf(key).memo();
+    }
+
+    /** Returns the memo from before the change, which is empty at first. A change that is made twice must change nothing more. */
+    public String update(String key, UnaryOperator<String> change) {
+        Turn turn = client.turnOf(key);
+        while (true) {
+            String earlier = turn.memo();
+            Turn next = new Turn(turn.number() + 1, change.apply(earlier));
+            if (next.memo().equals(earlier)) {
+                return earlier;
+            }
+            try {
+                sendEmpty.accept(key, next);
+            } catch (WindlassException e) {
+                // Another command's empty batch has another body if it names its file.
+                if (e.status() != HttpURLConnection.HTTP_CONFLICT && e.status() != KEY_REUSED) {
+                    throw e;
+                }
+            }
+            // Another run may have taken the turn first.
+            turn = client.turnOf(key);
+            if (turn.equals(next)) {
+                return earlier;
+            }
+        }
+    }
+}

@@ -1,0 +1,336 @@
+package dev.windlass.kafka.source.closing;
+
+import dev.windlass.client.Status;
+import dev.windlass.client.WindlassClient;
+import dev.windlass.kafka.Futures;
+import dev.windlass.kafka.SourceSettings;
+import dev.windlass.kafka.source.brokers.LogProbe;
+import dev.windlass.kafka.source.brokers.SourceTopic;
+import dev.windlass.kafka.source.delivery.Commits;
+import dev.windlass.kafka.source.delivery.LastingKeys;
+import dev.windlass.kafka.source.delivery.ParsedRecord;
+import dev.windlass.kafka.source.delivery.ReadingGroups;
+import dev.windlass.kafka.source.time.ClusterClock;
+import dev.windlass.kafka.source.time.FirmTime;
+import dev.windlass.kafka.source.time.PartitionSighting;
+import dev.windlass.kafka.source.time.Watermark;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Future;
+import org.apache.kafka.common.errors.RetriableException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells the cluster what the {@link Watermark} decides: on the manual clock by closing the windows, and on the wall clock
+ * or in a restored cluster only by the mark of the {@link GroupWriter}. It looks at the partitions in the background, one look at a time.
+ */
+public final class Closer {
+    private static final Duration MIN_LOOK_INTERVAL = Duration.ofMillis(100);
+
+    /** It takes three looks to see that a partition has passed a window, so they come faster while one has just become due. */
+    private static final Duration HASTY_LOOK_INTERVAL = Duration.ofMillis(10);
+
+    private static final Duration HASTE = Duration.ofMillis(500);
+
+    /** A longer time between two looks is a pause of this source, in which it could read nothing. */
+    private static final Duration MAX_COUNTED_INTERVAL = Duration.ofSeconds(2);
+
+    /** A status takes longer than all the rest of a look. */
+    private static final Duration MAX_STATUS_AGE = Duration.ofMillis(500);
+
+    /** Longer than a change of coordinator takes. */
+    private static final Duration CLUSTER_PATIENCE = Duration.ofSeconds(15);
+
+    private final WindlassClient client;
+    private final SourceTopic topics;
+    private final LogProbe probe;
+    private final Commits commits;
+    private final Watermark watermark;
+    private final ClusterClock clock;
+    private final GroupWriter writer;
+
+    private final LastingKeys keys;
+    private final StoredHold storedHold;
+    private final ChangeDates changeDates;
+    private final TagMarks tagMarks;
+    private final Duration grace;
+
+    /** Outside a replay, no window waits for changes of a tag. */
+    private final boolean sendsLinks;
+
+    private volatile Status cluster;
+    private volatile int partitions;
+    private volatile long statusDueNanos = System.nanoTime();
+    private volatile boolean hasLostCluster;
+    private boolean hasLooked;
+
+    /** Whether the windows of a restored cluster's original closed as time passed, once that is known. */
+    private @Nullable Boolean wasOriginalLive;
+
+    /** The end of the last look, or of a later outage. */
+    private volatile long countedFromNanos = System.nanoTime();
+
+    /** While it is under way, the fields below are its own. */
+    private @Nullable Future<Boolean> look;
+
+    private long lookedAtNanos = System.nanoTime();
+    private long lookIntervalNanos;
+
+    /** Where a topic of tags ended when Kafka was last asked, and when to ask again. */
+    private List<PartitionSighting> ends = List.of();
+
+    private long topicDueNanos = System.nanoTime();
+
+    /** A source that stops at each start is as good as stopped, and must not use up the group's hold. */
+    private boolean countsForGroup;
+
+    /** When the first of the latest looks began that all got no sure status. */
+    private OptionalLong unsureSinceNanos = OptionalLong.empty();
+
+    /** The status must be {@linkplain #isSure sure}. */
+    public Closer(
+            SourceSettings settings,
+            WindlassClient client,
+            SourceTopic topics,
+            LogProbe probe,
+            Commits commits,
+            Status cluster,
+            boolean sendsLinks) {
+        this.sendsLinks = sendsLinks;
+        this.client = client;
+        this.topics = topics;
+        this.probe = probe;
+        this.commits = commits;
+        this.cluster = cluster;
+        watermark = new Watermark(settings);
+        clock = new ClusterClock(Objects.requireNonNull(cluster.clusterTime()));
+        grace = settings.grace();
+        writer = new GroupWriter(settings, client, commits, cluster);
+        keys = new LastingKeys(client, commits, /* tag= */ null);
+        storedHold = new StoredHold(keys, watermark);
+        changeDates = new ChangeDates(clock);
+        tagMarks = new TagMarks(client, keys.prefix());
+    }
+
+    /** A node that is starting or cut off answers too, but leaves out what only the coordinator knows. */
+    public static boolean isSure(Status status) {
+        return status.firstOpenWindow() != null && status.clusterTime() != null;
+    }
+
+    /** Returns the last status that was sure. */
+    public Status cluster() {
+        return cluster;
+    }
+
+    /** Returns the time before which links were late at the last look. */
+    public long openFrom() {
+        return cluster.startOf(Objects.requireNonNullElse(cluster.firstOpenWindow(), 0L));
+    }
+
+    public ClusterClock clock() {
+        return clock;
+    }
+
+    /**
+     * Tells whether a partition should send no more until the others have come nearer, or its leap is checked. It holds an earlier
+     * window till that check, so its batches would take the room that the cluster keeps for that window's links.
+     */
+    public boolean holdsBack(OwnPartition feed) {
+        FirmTime time = feed.firmTime();
+        return watermark.isFarAhead(feed.bookmark().times().firm(), cluster)
+                || (time.expectsCheck() && watermark.isPastFirstOpenWindow(time.shown(), cluster));
+    }
+
+    /** Tells whether a change of a tag may be sent now. */
+    public boolean isDue(ParsedRecord change) {
+        return changeDates.isDue(change, cluster, openFrom());
+    }
+
+    /** Tells whether the first open window waits for a partition. */
+    public boolean isAwaited(OwnPartition feed) {
+        return watermark.timeHeldBy(feed.partition()) < openFrom() + cluster.windowMs();
+    }
+
+    public boolean hasLostCluster() {
+        return hasLostCluster;
+    }
+
+    /** Until then, the group's writer may not exist, and a commit that must stop the source may be unseen. */
+    public boolean hasLooked() {
+        return hasLooked;
+    }
+
+    public boolean isLooking() {
+        return look != null;
+    }
+
+    public Watermark watermark() {
+        return watermark;
+    }
+
+    /** Returns how many the topic had at the last look. */
+    public int partitions() {
+        return partitions;
+    }
+
+    public boolean isLive() {
+        return watermark.isLive(cluster);
+    }
+
+    public Duration untilLook() {
+        return isLooking()
+                ? HASTY_LOOK_INTERVAL
+                : Duration.ofNanos(lookIntervalNanos - (System.nanoTime() - lookedAtNanos));
+    }
+
+    /** Starts a look if one is due, or throws why the last one has failed. */
+    public void tend(Collection<? extends OwnPartition> feeds, ExecutorService background) {
+        Future<Boolean> ended = look;
+        if (ended != null && ended.isDone()) {
+            look = null;
+            hasLooked |= Futures.resultOf(ended);
+        } else if (!untilLook().isPositive()) {
+            long waitedNanos = Math.min(System.nanoTime() - countedFromNanos, MAX_COUNTED_INTERVAL.toNanos());
+            boolean isStarting = feeds.stream().anyMatch(feed -> !feed.hasCommitted() && isAwaited(feed));
+            countsForGroup |= feeds.stream().anyMatch(OwnPartition::hasCommitted);
+            List<TagMarks.Unsent> changes =
+                    sendsLinks ? List.of() : feeds.stream().map(this::unsentIn).toList();
+            look = background.submit(() -> look(waitedNanos, isStarting, changes));
+        }
+    }
+
+    private TagMarks.Unsent unsentIn(OwnPartition feed) {
+        return new TagMarks.Unsent(
+                feed.partition(),
+                feed.bookmark().offset(),
+                feed.firstChange().stream()
+                        .mapToLong(change -> changeDates.dateOf(change, openFrom()))
+                        .findFirst());
+    }
+
+    /** Lets the windows close that all partitions have passed. It returns false if the cluster's status is not sure. */
+    private boolean look(long waitedNanos, boolean isStarting, List<TagMarks.Unsent> changes)
+            throws InterruptedException {
+        try {
+            if (System.nanoTime() - statusDueNanos >= 0 && !renewStatus()) {
+                return false;
+            }
+            if (!sendsLinks) {
+                lookAtChanges(changes);
+                return true;
+            }
+            learnOfReplay();
+            storedHold.recall();
+            tell(firstOpenWindow(clock.millis(), waitedNanos, isStarting));
+            writer.succeed(topics, keys);
+            if (countsForGroup) {
+                storedHold.store();
+            }
+            return true;
+        } finally {
+            lookedAtNanos = System.nanoTime();
+            countedFromNanos = lookedAtNanos;
+            hasLostCluster = lookedAtNanos - unsureSinceNanos.orElse(lookedAtNanos) >= CLUSTER_PATIENCE.toNanos();
+        }
+    }
+
+    /** Kafka is asked only now and then, since a record that was written in between is of the present. */
+    private void lookAtChanges(List<TagMarks.Unsent> changes) throws InterruptedException {
+        boolean isReplaying = tagMarks.areNeededIn(cluster);
+        lookIntervalNanos = (isReplaying ? MIN_LOOK_INTERVAL : MAX_COUNTED_INTERVAL).toNanos();
+        if (System.nanoTime() - topicDueNanos >= 0) {
+            topics.requireSameTopic(commits);
+            ends = isReplaying ? topics.sightings(commits) : List.of();
+            topicDueNanos = System.nanoTime() + MAX_COUNTED_INTERVAL.toNanos();
+        }
+        if (isReplaying && tagMarks.tend(changes, ends, cluster) && !cluster.awaitingSenders()) {
+            // The whole replay may be waiting for this source to see that a window is open.
+            lookIntervalNanos = HASTY_LOOK_INTERVAL.toNanos();
+            statusDueNanos = System.nanoTime();
+        }
+    }
+
+    /** A group that going live has found behind is still replaying, which only the reply to a mark tells. So the first lets nothing close. */
+    private void learnOfReplay() {
+        if (!writer.hasRegistered() && cluster.restored()) {
+            writer.markAt(0, /* isCaughtUp= */ false, cluster);
+        }
+        if (writer.isReplaying() && wasOriginalLive == null) {
+            wasOriginalLive = keys.backedUp(ReadingGroups.LIVE_KEY).number() > 0;
+        }
+        watermark.noteReplay(writer.isReplaying(), Objects.requireNonNullElse(wasOriginalLive, false));
+    }
+
+    /** Lets the windows before this one close. */
+    private void tell(long window) {
+        if (writer.isReplaying() && !isLive() && watermark.holdsNothing()) {
+            // A mark at the present would close all windows up to it, and such a topic may go on with history.
+            writer.restAt(window, cluster);
+        } else {
+            // In a backfill the mark holds nothing, but it must be in place when the cluster goes live.
+            writer.markAt(window, watermark.isCaughtUp(), cluster);
+        }
+        if (writer.isReplaying() || cluster.startOf(window) <= openFrom()) {
+            return;
+        }
+        statusDueNanos = System.nanoTime();
+        if (cluster.isOnManualClock()) {
+            client.advanceWatermark(cluster.startOf(window));
+        }
+    }
+
+    /** Returns whether the new one is sure. */
+    private boolean renewStatus() {
+        unsureSinceNanos = OptionalLong.of(unsureSinceNanos.orElse(System.nanoTime()));
+        Status latest = client.recentStatus();
+        if (latest.clusterId() != null && !commits.clusterId().equals(latest.clusterId())) {
+            throw commits.otherCluster();
+        }
+        if (!isSure(latest)) {
+            return false;
+        }
+        cluster = latest;
+        unsureSinceNanos = OptionalLong.empty();
+        clock.set(Objects.requireNonNull(latest.clusterTime()));
+        statusDueNanos = System.nanoTime() + MAX_STATUS_AGE.toNanos();
+        return true;
+    }
+
+    /** An outage of the cluster, or of all of Kafka, must not use up a lagging partition's time. */
+    public void noteOutage() {
+        countedFromNanos = System.nanoTime();
+        statusDueNanos = countedFromNanos;
+    }
+
+    private List<PartitionSighting> sightings() throws InterruptedException {
+        try {
+            return probe.withHiddenRecords(topics.sightings(commits));
+        } catch (RetriableException e) {
+            watermark.noteKafkaOutage();
+            throw e;
+        }
+    }
+
+    private Duration minLookInterval(long nowMillis) {
+        long overdueMillis = nowMillis - (openFrom() + cluster.windowMs() + grace.toMillis());
+        boolean isHasty = isLive() && overdueMillis > -MIN_LOOK_INTERVAL.toMillis() && overdueMillis < HASTE.toMillis();
+        return isHasty ? HASTY_LOOK_INTERVAL : MIN_LOOK_INTERVAL;
+    }
+
+    private long firstOpenWindow(long nowMillis, long waitedNanos, boolean isStarting) throws InterruptedException {
+        long start = System.nanoTime();
+        List<PartitionSighting> sightings = sightings();
+        partitions = sightings.size();
+        countsForGroup |= sightings.stream().anyMatch(sighting -> sighting.end() == null);
+        long lookNanos = System.nanoTime() - start;
+        // An unreachable partition makes each look slow, and the others still need their share of the time.
+        lookIntervalNanos = Math.max(minLookInterval(nowMillis).toNanos(), lookNanos);
+        long countedNanos = waitedNanos + Math.min(lookNanos, SourceTopic.END_OFFSET_PATIENCE.toNanos());
+        boolean counts = cluster.ready() && !isStarting;
+        return watermark.advance(sightings, cluster, nowMillis, Duration.ofNanos(counts ? countedNanos : 0));
+    }
+}

@@ -1,0 +1,135 @@
+package dev.windlass.kafka.source.closing;
+
+import dev.windlass.client.Status;
+import dev.windlass.client.Turn;
+import dev.windlass.client.WindlassClient;
+import dev.windlass.client.Writers.Receipt;
+import dev.windlass.kafka.SourceSettings;
+import dev.windlass.kafka.source.brokers.SourceTopic;
+import dev.windlass.kafka.source.delivery.Commits;
+import dev.windlass.kafka.source.delivery.LastingKeys;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The named writer that all of a group's sources of one topic are. Its mark is that of the slowest partition, which each source works
+ * out alike. With a writer for each partition, none of them would be the cluster's sole sender.
+ */
+public final class GroupWriter {
+    private static final Logger LOG = LoggerFactory.getLogger(GroupWriter.class);
+
+    private static final Duration RENEWAL = Duration.ofSeconds(1);
+
+    // The cluster's limits on a writer.
+    private static final Duration MAX_TIMEOUT = Duration.ofHours(1);
+    private static final int MAX_GROUP_CHARS_OF_HOLD = 100;
+
+    private final WindlassClient client;
+    private final Commits commits;
+    private final String name;
+    private final String earlierHold;
+    private final Duration timeout;
+
+    private @Nullable Receipt last;
+    private boolean hasEnded;
+    private long sentMark;
+    private boolean hasSucceeded;
+    private long renewAtNanos = System.nanoTime();
+
+    public GroupWriter(SourceSettings settings, WindlassClient client, Commits commits, Status cluster) {
+        this.client = client;
+        this.commits = commits;
+        name = commits.writerName();
+        earlierHold = commits.nameInCluster(MAX_GROUP_CHARS_OF_HOLD);
+        // With no source running, every partition lags, and a window's wait for those only starts when it is due.
+        Duration wanted = settings.maxHold().plus(settings.grace()).plusMillis(cluster.windowMs());
+        timeout = Duration.ofMillis(Math.clamp(wanted.toMillis(), 5 * RENEWAL.toMillis(), MAX_TIMEOUT.toMillis()));
+    }
+
+    boolean hasRegistered() {
+        return last != null;
+    }
+
+    /** Tells whether the group is sending a restored cluster what its backup lacks, as of the last mark. */
+    boolean isReplaying() {
+        return last != null && last.replaying();
+    }
+
+    /**
+     * Says that windows before this one may close. Call it often: it asks the cluster only if that may gain something.
+     *
+     * @param isCaughtUp whether every partition has just been read to its end
+     */
+    public void markAt(long window, boolean isCaughtUp, Status cluster) {
+        long mark = cluster.startOf(window);
+        // Outside a replay marks are not stored, so a new coordinator must hear this one again.
+        boolean isNeeded = !isReplaying()
+                && cluster.dueWindow() != null
+                && cluster.firstOpenWindow() != null
+                && cluster.firstOpenWindow() < Math.min(window, cluster.dueWindow() + 1);
+        if (mark <= sentMark && !isNeeded && !hasEnded && System.nanoTime() - renewAtNanos < 0) {
+            return;
+        }
+        Receipt receipt = isCaughtUp && isReplaying()
+                ? client.writers().markAsCaughtUp(name, mark, timeout)
+                : client.writers().markAsSole(name, mark, timeout);
+        if (last == null) {
+            // A source of release 0.4.0 leaves a hold, which nobody would move on.
+            client.releaseHold(earlierHold);
+            if (receipt.awaitingSenders()) {
+                LOG.info(
+                        "Registered as the writer {}. This restored cluster closes no window until an admin runs 'windlass replay'",
+                        name);
+            }
+        } else if (!hasEnded && receipt.promisedFromWindow() != last.promisedFromWindow()) {
+            LOG.warn(
+                    "Windows had stopped waiting for this group. Its links before window {} are late",
+                    receipt.promisedFromWindow());
+        }
+        last = receipt;
+        hasEnded = false;
+        sentMark = mark;
+        renewAtNanos = System.nanoTime() + RENEWAL.toNanos();
+    }
+
+    /**
+     * Says that the group has no more to replay, and that its links end in this window. The writer ends until the next mark. Before an
+     * admin has seen it in the list, it stays.
+     */
+    void restAt(long window, Status cluster) {
+        if (!hasEnded || cluster.startOf(window) > sentMark) {
+            markAt(window, /* isCaughtUp= */ true, cluster);
+        } else if (System.nanoTime() - renewAtNanos < 0) {
+            return;
+        }
+        if (last != null && !last.awaitingSenders()) {
+            // It is repeated, since another source may register the group and then fail.
+            hasEnded = true;
+            client.writers().end(name);
+            renewAtNanos = System.nanoTime() + RENEWAL.toNanos();
+        }
+    }
+
+    /**
+     * Ends the group's writer for a deleted topic of this name. Call it once this one is registered, so that no window closes between
+     * the two. A writer's name would not do to find it, since a topic of another Kafka may have the same name and group.
+     */
+    void succeed(SourceTopic topics, LastingKeys keys) throws InterruptedException {
+        if (hasSucceeded) {
+            return;
+        }
+        String key = LastingKeys.prefixOf(topics.kafkaId(), commits.topic(), commits.group()) + "writer";
+        Turn earlier = keys.get(key);
+        if (!earlier.memo().equals(name)) {
+            // The other may be this one's successor.
+            topics.requireSameTopic(commits);
+            if (earlier.number() > 0) {
+                client.writers().end(earlier.memo());
+            }
+            keys.offer(key, new Turn(earlier.number() + 1, name));
+        }
+        hasSucceeded = true;
+    }
+}

@@ -1,0 +1,48 @@
+package dev.windlass.kafka.source.delivery;
+
+import dev.windlass.client.Status;
+import dev.windlass.kafka.source.log.Position;
+import dev.windlass.kafka.source.log.RecordChecksum;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The part of a {@link Bookmark} that a backup keeps: {@code 7/POSITION/[MARK_FROM:CHECKSUM]/BEGINNING[,TIME@POSITION]...[,TIME!POSITION]...}. */
+public record BackupPlace(Position position, @Nullable RecordChecksum mark, TimeBounds floors) {
+    /** Stands for a place that nobody knows. */
+    public static final String UNKNOWN = "?";
+
+    /** It comes before the place, which ends a memo. */
+    static final String SIGN = "#";
+
+    /** Returns the word of a memo's place. */
+    static String wordIn(String memo) {
+        return memo.contains(SIGN) ? memo.substring(memo.indexOf(SIGN) + 1) : UNKNOWN;
+    }
+
+    /** A place before which no link counts in a later window than this. */
+    public record OfWindow(long window, BackupPlace place) {
+        public TimeBounds.BackedUp asBound(Status cluster) {
+            return new TimeBounds.BackedUp(place.position(), cluster.startOf(window + 1));
+        }
+    }
+
+    /** Reads a backup's {@code WINDOW=PLACE;...}, less the places that are unknown. */
+    public static List<OfWindow> byWindow(String memo) {
+        return Stream.of(memo.split(";", -1))
+                .map(word -> word.split("=", 2))
+                .filter(fields -> fields.length == 2 && !fields[1].equals(UNKNOWN))
+                .map(fields -> new OfWindow(Long.parseLong(fields[0]), parse(fields[1])))
+                .toList();
+    }
+
+    String word() {
+        return String.join("/", Bookmark.FORMAT, position.word(), mark == null ? "" : mark.word(), floors.word());
+    }
+
+    public static BackupPlace parse(String word) {
+        String[] words = word.split("/", -1);
+        Bookmark.requireCurrent(words[0]);
+        return new BackupPlace(Position.parse(words[1]), RecordChecksum.parse(words[2]), TimeBounds.parse(words[3]));
+    }
+}

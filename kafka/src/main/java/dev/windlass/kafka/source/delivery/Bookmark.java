@@ -1,0 +1,269 @@
+package dev.windlass.kafka.source.delivery;
+
+import static java.util.stream.Collectors.joining;
+
+import dev.windlass.client.Turn;
+import dev.windlass.kafka.source.delivery.Rejections.Span;
+import dev.windlass.kafka.source.log.Position;
+import dev.windlass.kafka.source.log.ReadProgress;
+import dev.windlass.kafka.source.log.RecordChecksum;
+import dev.windlass.kafka.source.time.LinkTimes;
+import java.util.List;
+import org.apache.kafka.common.KafkaException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What has become of a partition's records. Each batch brings one along, which the cluster stores in the same write as its links.
+ * As a memo it is these words, with slashes between them, and then its {@link BackupPlace}:
+ *
+ * <pre>
+ * windlass 7 KNOWN_FROM LATEST_TIMESTAMP ASKED_AT MILESTONES [REACHED,]... REACH [BATCH_FROM:RECORDS] TIMES PAGES SPANS
+ * </pre>
+ *
+ * <p>Format 6 has no place. It has the beginning, the position and the mark where this has the timestamp and the milestones.
+ *
+ * @param turn how many bookmarks the partition has had
+ * @param progress the records that have their verdicts
+ * @param mark null if the last of them is not known
+ * @param latestTimestamp none of them has a later one. It is {@link #ANY_TIMESTAMP} if that is not known.
+ * @param knownFrom records before this offset were skipped, or sent by a release that kept no account of them
+ * @param askedAt the group's offset when a source stopped for an operator's answer, or {@link #NOT_ASKED}
+ * @param batch the last records, if their verdict is not yet in {@code times}, {@code rejections} and the milestones
+ * @param milestones those of the windows that the cluster has chosen
+ * @param reach those of the latest window that any link has gone to by its own time
+ */
+public record Bookmark(
+        long turn,
+        ReadProgress progress,
+        @Nullable RecordChecksum mark,
+        long latestTimestamp,
+        long knownFrom,
+        TimeBounds floors,
+        long askedAt,
+        @Nullable Batch batch,
+        LinkTimes times,
+        Rejections rejections,
+        Milestones milestones,
+        Milestones reach) {
+    public static final long NOT_ASKED = Long.MAX_VALUE;
+    static final long ANY_TIMESTAMP = Long.MAX_VALUE;
+    public static final String FORMAT = "7";
+    static final String FORMAT_WITHOUT_PLACE = "6";
+
+    /** So many records, all of the position's epoch, from an offset up to the position. */
+    public record Batch(long from, int records) {}
+
+    public static Bookmark startingAt(Position place) {
+        return new Bookmark(
+                0,
+                ReadProgress.upTo(place),
+                null,
+                LinkTimes.UNKNOWN,
+                place.offset(),
+                TimeBounds.UNKNOWN,
+                NOT_ASKED,
+                null,
+                LinkTimes.NONE,
+                Rejections.NONE,
+                Milestones.NONE,
+                Milestones.NONE);
+    }
+
+    public Position position() {
+        return progress.position();
+    }
+
+    public long offset() {
+        return position().offset();
+    }
+
+    public BackupPlace place() {
+        return new BackupPlace(position(), mark, floors);
+    }
+
+    /** Returns the bookmark of the next turn, whose batch has the entries, if any, and takes the partition to {@code end}. */
+    public Bookmark next(List<ParsedRecord> entries, Position end) {
+        return new Bookmark(
+                turn + 1,
+                progress.movedTo(end),
+                entries.isEmpty() ? mark : RecordChecksum.of(entries.getLast().record()),
+                entries.stream().mapToLong(ParsedRecord::timestamp).reduce(latestTimestamp, Math::max),
+                knownFrom,
+                floors.from(offset()),
+                askedAt,
+                entries.isEmpty() ? null : new Batch(offset(), entries.size()),
+                times,
+                rejections,
+                milestones,
+                reach);
+    }
+
+    /** Takes in the verdict on the batch. */
+    public Bookmark settled(LinkTimes reached, List<Span> rejected) {
+        return new Bookmark(
+                turn,
+                progress,
+                mark,
+                latestTimestamp,
+                knownFrom,
+                floors,
+                askedAt,
+                null,
+                reached,
+                rejections.with(rejected),
+                milestones,
+                reach);
+    }
+
+    public Bookmark with(LinkTimes other) {
+        return new Bookmark(
+                turn,
+                progress,
+                mark,
+                latestTimestamp,
+                knownFrom,
+                floors,
+                askedAt,
+                batch,
+                other,
+                rejections,
+                milestones,
+                reach);
+    }
+
+    public Bookmark with(Rejections other) {
+        return new Bookmark(
+                turn,
+                progress,
+                mark,
+                latestTimestamp,
+                knownFrom,
+                floors,
+                askedAt,
+                batch,
+                times,
+                other,
+                milestones,
+                reach);
+    }
+
+    public Bookmark with(Milestones other) {
+        return new Bookmark(
+                turn,
+                progress,
+                mark,
+                latestTimestamp,
+                knownFrom,
+                floors,
+                askedAt,
+                batch,
+                times,
+                rejections,
+                other,
+                reach);
+    }
+
+    public Bookmark with(TimeBounds other) {
+        return new Bookmark(
+                turn,
+                progress,
+                mark,
+                latestTimestamp,
+                knownFrom,
+                other,
+                askedAt,
+                batch,
+                times,
+                rejections,
+                milestones,
+                reach);
+    }
+
+    Bookmark reaching(Milestones other) {
+        return new Bookmark(
+                turn,
+                progress,
+                mark,
+                latestTimestamp,
+                knownFrom,
+                floors,
+                askedAt,
+                batch,
+                times,
+                rejections,
+                milestones,
+                other);
+    }
+
+    public Bookmark asking(long groupOffset) {
+        return new Bookmark(
+                turn,
+                progress,
+                mark,
+                latestTimestamp,
+                knownFrom,
+                floors,
+                groupOffset,
+                batch,
+                times,
+                rejections,
+                milestones,
+                reach);
+    }
+
+    /** Goes on at a place that has been checked against the log, so that no question is left. */
+    public Bookmark resumed(ReadProgress checked, RecordChecksum last, long known, long nowMillis) {
+        long timestamp = latestTimestamp == ANY_TIMESTAMP ? nowMillis : latestTimestamp;
+        return new Bookmark(
+                turn, checked, last, timestamp, known, floors, NOT_ASKED, batch, times, rejections, milestones, reach);
+    }
+
+    Turn asTurn() {
+        String words = String.join(
+                "/",
+                Commits.OURS,
+                FORMAT,
+                Long.toString(knownFrom),
+                Long.toString(latestTimestamp),
+                Long.toString(askedAt),
+                milestones.word(),
+                progress.reached().stream().map(Position::word).collect(joining(",")),
+                reach.word(),
+                batch == null ? "" : batch.from() + ":" + batch.records(),
+                times.word(),
+                Long.toString(rejections.pages()),
+                Rejections.wordOf(rejections.latest()));
+        return new Turn(turn, words + BackupPlace.SIGN + place().word());
+    }
+
+    public static Bookmark of(Turn stored) {
+        String[] words = stored.memo().split("[/" + BackupPlace.SIGN + "]", -1);
+        boolean hasPlace = !words[1].equals(FORMAT_WITHOUT_PLACE);
+        if (hasPlace) {
+            requireCurrent(words[1]);
+        }
+        BackupPlace place = hasPlace
+                ? BackupPlace.parse(BackupPlace.wordIn(stored.memo()))
+                : new BackupPlace(Position.parse(words[5]), RecordChecksum.parse(words[7]), TimeBounds.parse(words[3]));
+        String[] batch = words[8].split(":", -1);
+        return new Bookmark(
+                stored.number(),
+                new ReadProgress(place.position(), Position.parseAll(words[6])),
+                place.mark(),
+                hasPlace ? Long.parseLong(words[3]) : ANY_TIMESTAMP,
+                Long.parseLong(words[2]),
+                place.floors(),
+                Long.parseLong(words[4]),
+                words[8].isEmpty() ? null : new Batch(Long.parseLong(batch[0]), Integer.parseInt(batch[1])),
+                LinkTimes.parse(words[9]),
+                new Rejections(Long.parseLong(words[10]), Rejections.spansOf(words[11])),
+                hasPlace ? Milestones.parse(words[5]) : Milestones.NOT_KEPT,
+                hasPlace ? Milestones.parse(words[7]) : Milestones.NONE);
+    }
+
+    static void requireCurrent(String format) {
+        if (!format.equals(FORMAT)) {
+            throw new KafkaException("The group's progress is in format " + format + ", which needs a newer Windlass");
+        }
+    }
+}

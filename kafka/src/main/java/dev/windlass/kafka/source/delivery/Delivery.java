@@ -1,0 +1,233 @@
+package dev.windlass.kafka.source.delivery;
+
+import static java.util.stream.Collectors.joining;
+
+import dev.windlass.client.Batch;
+import dev.windlass.client.CompactLinks;
+import dev.windlass.client.Link;
+import dev.windlass.client.Status;
+import dev.windlass.client.Turn;
+import dev.windlass.client.Verdict.Rejection;
+import dev.windlass.client.WindlassException;
+import dev.windlass.kafka.source.delivery.RestoredRetractions.Doubt;
+import dev.windlass.kafka.source.parsing.CountedLinks;
+import dev.windlass.kafka.source.parsing.LetterHeaders;
+import dev.windlass.kafka.source.parsing.RecordParser;
+import dev.windlass.kafka.source.parsing.RecordParser.TagChange;
+import dev.windlass.kafka.source.time.ClusterClock;
+import dev.windlass.kafka.source.time.LinkTimes;
+import java.net.HttpURLConnection;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Gets the cluster's verdicts on one partition's batches.
+ *
+ * @param heldTime the time whose window stays open until the batch has its verdict
+ */
+public record Delivery(
+        BookmarkStore bookmarkStore,
+        RecordParser parser,
+        Status cluster,
+        ClusterClock clock,
+        boolean isLive,
+        boolean restamps,
+        RestoredRetractions retractions,
+        long heldTime) {
+    /** A round trip has a fixed part, so this bounds what one partition can send in a second. */
+    public static final int MAX_BATCH_RECORDS = 64_000;
+
+    private static final int KEY_REUSED = 422;
+    private static final Set<String> SHOWING_TIME = Set.of("late", LetterHeaders.PARTIAL);
+
+    /** The cluster has accepted links of a record that gets one of these letters here. */
+    private static final Set<String> ACCEPTED_IN_PART = Set.of(LetterHeaders.PARTIAL, Letter.UNCONFIRMED);
+
+    /**
+     * What became of a batch's records.
+     *
+     * @param shownTimes those that tell how far its partition has come, in order
+     * @param links how many keep the partition from being idle. In a backfill late ones do, since timely ones may follow them.
+     * @param chosenWindow the one that the cluster has given to its changes or its restamped links, or 0
+     * @param reachedWindow the latest in which a link that counts has its time, or 0
+     */
+    @SuppressWarnings("ArrayRecordComponent")
+    public // It is never compared.
+    record Judgement(
+            long[] shownTimes, long accepted, long links, List<Letter> letters, long chosenWindow, long reachedWindow) {
+        public LinkTimes after(LinkTimes before) {
+            return before.after(shownTimes).counting(links);
+        }
+    }
+
+    /** Tells whether another batch has taken the turn. */
+    public static boolean isLostTurn(RuntimeException failure) {
+        return failure instanceof WindlassException call
+                && (call.status() == KEY_REUSED || call.status() == HttpURLConnection.HTTP_CONFLICT);
+    }
+
+    /** A proxy may take less than a node does. */
+    public static boolean isTooLarge(RuntimeException failure) {
+        return failure instanceof WindlassException call && call.status() == HttpURLConnection.HTTP_ENTITY_TOO_LARGE;
+    }
+
+    public Judgement judge(Bookmark bookmark, List<ParsedRecord> entries) {
+        return judge(
+                bookmark.asTurn(),
+                entries,
+                restamps ? bookmark.floors() : bookmark.floors().withoutBeginning(),
+                restamps,
+                cluster.startOf(bookmark.milestones().window()));
+    }
+
+    /** Restamps no link. */
+    Judgement judge(Turn turn, List<ParsedRecord> entries) {
+        return judge(turn, entries, TimeBounds.UNKNOWN, /* isRestamping= */ false, 0);
+    }
+
+    /**
+     * Links below the {@link TimeBounds} get letters as late.
+     *
+     * @param lastStamp the time that links were last restamped to. A node that lags could choose an earlier one, which no milestone could tell.
+     */
+    private Judgement judge(
+            Turn turn, List<ParsedRecord> entries, TimeBounds floors, boolean isRestamping, long lastStamp) {
+        List<CompactLinks> links = new ArrayList<>(entries.size());
+        List<TagChange> changes = new ArrayList<>();
+        List<Letter> letters = new ArrayList<>();
+        long[] times = new long[entries.size()];
+        // For each entry, the index in the batch after its last link.
+        int[] ends = new int[entries.size()];
+        for (int place = 0, sent = 0; place < entries.size(); place++) {
+            ParsedRecord entry = entries.get(place);
+            times[place] = entry.shownTime();
+            if (entry.change() != null) {
+                changes.add(entry.change());
+            } else if (entry.links() == null) {
+                letters.add(new Letter(entry.record(), Letter.INVALID, String.valueOf(entry.fault())));
+            } else if (entry.time() < floors.of(entry)) {
+                String detail = entry.time() < floors.beginning()
+                        ? "its window had closed before this group began"
+                        : "it had its verdict before the backup that this cluster was restored from";
+                letters.add(new Letter(entry.record(), "late", detail));
+            } else {
+                links.add(isRestamping && entry.time() < lastStamp ? entry.linksAt(lastStamp, parser) : entry.links());
+                sent += entry.linkCount();
+            }
+            ends[place] = sent;
+        }
+        LastingKeys.Reply reply = bookmarkStore.send(turn, links, changes, batch -> placed(batch, isRestamping));
+        Deque<Rejection> rejections = new ArrayDeque<>(reply.rejected());
+        for (int place = 0; place < entries.size(); place++) {
+            List<Rejection> own = new ArrayList<>();
+            while (!rejections.isEmpty() && rejections.getFirst().index() < ends[place]) {
+                own.add(rejections.removeFirst());
+            }
+            boolean wasSent = ends[place] > (place == 0 ? 0 : ends[place - 1]);
+            ParsedRecord entry = entries.get(place);
+            long time = Math.max(entry.time(), Math.max(lastStamp, reply.restampedTo()));
+            if (!own.isEmpty() || (wasSent && entry.fault() != null)) {
+                letters.add(letterFor(entry, own, ends[place], time));
+                // Late links count, or the few from fast clocks among them would seem to come in a row.
+                times[place] = SHOWING_TIME.contains(letters.getLast().reason()) ? times[place] : LinkTimes.UNKNOWN;
+            } else if (wasSent && isRestamping) {
+                retractions
+                        .doubtAbout(entry, time, () -> entry.sentLinks(parser), cluster)
+                        .ifPresent(doubt -> letters.add(letterFor(entry, doubt)));
+            }
+        }
+        letters.sort(Comparator.comparingLong(letter -> letter.record().offset()));
+        long rejected = letters.stream()
+                .filter(letter -> !ACCEPTED_IN_PART.contains(letter.reason()))
+                .filter(letter -> isLive || !letter.reason().equals("late"))
+                .count();
+        return new Judgement(
+                Arrays.stream(times).filter(time -> time != LinkTimes.UNKNOWN).toArray(),
+                entries.size() - letters.size(),
+                entries.size() - rejected,
+                letters,
+                reply.chosenWindow(cluster),
+                cluster.windowOf(latestCountedTime(entries, letters)));
+    }
+
+    /** The letters must be in order. */
+    private static long latestCountedTime(List<ParsedRecord> entries, List<Letter> letters) {
+        long latest = 0;
+        int next = 0;
+        for (ParsedRecord entry : entries) {
+            boolean hasLetter =
+                    next < letters.size() && letters.get(next).record().equals(entry.record());
+            boolean counts =
+                    !hasLetter || ACCEPTED_IN_PART.contains(letters.get(next++).reason());
+            latest = counts ? Math.max(latest, entry.time()) : latest;
+        }
+        return latest;
+    }
+
+    /** A record gets one letter, however many of its links are rejected. */
+    private Letter letterFor(ParsedRecord entry, List<Rejection> rejected, int end, long time) {
+        if (rejected.size() == entry.linkCount()) {
+            return new Letter(
+                    entry.record(),
+                    rejected.getFirst().reason(),
+                    rejected.getFirst().explanation());
+        }
+        int first = end - entry.linkCount();
+        Stream<String> byCluster = rejected.stream()
+                .map(link -> "link " + (link.index() - first + 1) + " is " + link.reason() + ": " + link.explanation());
+        String detail = Stream.concat(byCluster, Stream.ofNullable(entry.fault()))
+                .collect(joining("; ", "Its other links count, but ", ""));
+        List<Link> links = entry.sentLinks(parser);
+        List<Link> accepted = IntStream.range(0, links.size())
+                .filter(place -> rejected.stream().noneMatch(link -> link.index() == first + place))
+                .mapToObj(links::get)
+                .toList();
+        Optional<Doubt> doubt = retractions.doubtAbout(entry, time, () -> accepted, cluster);
+        return new Letter(
+                entry.record(),
+                LetterHeaders.PARTIAL,
+                detail + doubt.map(found -> "; " + found.detail()).orElse(""),
+                CountedLinks.with(entry.record(), doubt.map(Doubt::counting).orElse(accepted).stream()));
+    }
+
+    private static Letter letterFor(ParsedRecord entry, Doubt doubt) {
+        return doubt.counting().isEmpty()
+                ? new Letter(entry.record(), Letter.UNCONFIRMED, doubt.detail())
+                : new Letter(
+                        entry.record(),
+                        Letter.UNCONFIRMED,
+                        doubt.detail(),
+                        CountedLinks.with(entry.record(), doubt.counting().stream()));
+    }
+
+    /** Returns nothing if the cluster has judged other links in this turn, or has read the same ones by other rules. */
+    public static Optional<Judgement> repeat(Supplier<Judgement> batch) {
+        try {
+            return Optional.of(batch.get());
+        } catch (WindlassException e) {
+            if (e.status() != KEY_REUSED && e.status() != HttpURLConnection.HTTP_INTERNAL_ERROR) {
+                throw e;
+            }
+            return Optional.empty();
+        }
+    }
+
+    private Batch placed(Batch links, boolean isRestamping) {
+        Batch batch = links.holding(heldTime);
+        if (cluster.isOnManualClock()) {
+            // One partition may be far ahead of the watermark without being wrong, but not far ahead of the present.
+            long present = cluster.windowOf(clock.millis());
+            batch = batch.acceptedUntil(cluster.startOf(present + cluster.futureWindows() + 1));
+        }
+        return isRestamping ? batch.restamping() : batch;
+    }
+}

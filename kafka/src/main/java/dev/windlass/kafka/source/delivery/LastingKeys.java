@@ -1,0 +1,102 @@
+package dev.windlass.kafka.source.delivery;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.windlass.client.Batch;
+import dev.windlass.client.CompactLinks;
+import dev.windlass.client.Status;
+import dev.windlass.client.Tag;
+import dev.windlass.client.Turn;
+import dev.windlass.client.Verdict;
+import dev.windlass.client.Verdict.Rejection;
+import dev.windlass.client.WindlassClient;
+import dev.windlass.client.WindlassException;
+import dev.windlass.kafka.source.parsing.RecordParser.TagChange;
+import java.util.Comparator;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** The cluster's keys that last, as one group uses them for one topic. Those of tags are apart from those of links. For any thread. */
+public final class LastingKeys {
+    /**
+     * What the cluster has said to a turn.
+     *
+     * @param rejected in order
+     * @param changedWindow that of its changes of a tag, or 0
+     * @param restampedTo the time that its late links got, or 0
+     */
+    record Reply(List<Rejection> rejected, long changedWindow, long restampedTo) {
+        /** Returns the window that the cluster has chosen for some of its records, or 0. */
+        long chosenWindow(Status cluster) {
+            return Math.max(changedWindow, cluster.windowOf(restampedTo));
+        }
+    }
+
+    private final WindlassClient client;
+    private final String prefix;
+    private final String writer;
+
+    /** The tag that the records change, or null if they have links. Its calls then carry the turns. */
+    private final @Nullable Tag tag;
+
+    public LastingKeys(WindlassClient client, Commits commits, @Nullable String tag) {
+        this.tag = tag == null ? null : client.tag(tag);
+        this.client = client;
+        prefix = prefixOf(commits.topicId(), commits.group());
+        writer = commits.writerName();
+    }
+
+    public static String prefixOf(String... names) {
+        return "kafka-" + UUID.nameUUIDFromBytes(String.join(" ", names).getBytes(UTF_8)) + "-";
+    }
+
+    /** Returns how the keys start that belong to this group and topic. */
+    public String prefix() {
+        return prefix;
+    }
+
+    String writer() {
+        return writer;
+    }
+
+    public Turn get(String key) {
+        return tag == null ? client.turnOf(key) : tag.turnOf(key);
+    }
+
+    /** Returns what a restored cluster's backup holds under a name. */
+    public Turn backedUp(String name) {
+        return client.backups().savedTurn(tag == null ? name : name + "-tags");
+    }
+
+    /** Stores a memo, unless the key has that turn or a later one. */
+    public void offer(String key, Turn turn) {
+        try {
+            var _ = send(key, turn, List.of(), List.of(), batch -> batch);
+        } catch (WindlassException e) {
+            if (!Delivery.isLostTurn(e)) {
+                throw e;
+            }
+        }
+    }
+
+    /** Sends a turn's links, or its changes, which must all go the same way. */
+    Reply send(String key, Turn turn, List<CompactLinks> links, List<TagChange> changes, UnaryOperator<Batch> placing) {
+        if (tag != null) {
+            List<String> accounts = changes.stream().map(TagChange::account).toList();
+            long window = tag.changeInTurn(key, turn, changes.stream().anyMatch(TagChange::isAdded), accounts);
+            return new Reply(List.of(), changes.isEmpty() ? 0 : window, 0);
+        }
+        Verdict verdict =
+                client.send(placing.apply(Batch.joining(key, links).inTurn(turn).fromWriter(writer)));
+        return new Reply(
+                verdict.rejected().stream()
+                        .sorted(Comparator.comparingInt(Rejection::index))
+                        .toList(),
+                0,
+                verdict.restamped().isEmpty()
+                        ? 0
+                        : verdict.restamped().getFirst().time());
+    }
+}

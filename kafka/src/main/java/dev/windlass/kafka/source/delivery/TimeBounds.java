@@ -1,0 +1,89 @@
+package dev.windlass.kafka.source.delivery;
+
+import static java.util.stream.Collectors.joining;
+
+import dev.windlass.kafka.source.log.Position;
+import dev.windlass.kafka.source.time.LinkTimes;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The times before which, or from which on, a partition's links are not sent, because they may have had their verdicts.
+ *
+ * @param beginning the start of the first open window when the group began, or {@link LinkTimes#UNKNOWN}. Others may have sent earlier links.
+ * @param ceilings a backup's cluster had rejected all links from these times on, although they may be valid by now
+ */
+public record TimeBounds(long beginning, List<BackedUp> backups, List<BackedUp> ceilings) {
+    public static final TimeBounds UNKNOWN = new TimeBounds(LinkTimes.UNKNOWN, List.of());
+
+    public TimeBounds(long beginning, List<BackedUp> backups) {
+        this(beginning, backups, List.of());
+    }
+
+    /** A backup has those links of the records before a position that are before a time, unless they were rejected. */
+    public record BackedUp(Position until, long time) {
+        /** A later leader's record has taken the place of one that was lost. */
+        boolean covers(ParsedRecord entry) {
+            return entry.record().offset() < until.offset() && entry.epoch() <= until.epoch();
+        }
+    }
+
+    long of(ParsedRecord entry) {
+        for (BackedUp ceiling : ceilings) {
+            if (ceiling.covers(entry) && entry.time() >= ceiling.time()) {
+                return Long.MAX_VALUE;
+            }
+        }
+        long floor = beginning;
+        for (BackedUp backup : backups) {
+            floor = backup.covers(entry) ? Math.max(floor, backup.time()) : floor;
+        }
+        return floor;
+    }
+
+    /** The cluster itself rejects a link from before the beginning, unless it is to restamp that. */
+    TimeBounds withoutBeginning() {
+        return new TimeBounds(LinkTimes.UNKNOWN, backups, ceilings);
+    }
+
+    public TimeBounds and(BackedUp backup) {
+        return new TimeBounds(
+                beginning, Stream.concat(backups.stream(), Stream.of(backup)).toList(), ceilings);
+    }
+
+    public TimeBounds under(List<BackedUp> otherCeilings) {
+        return new TimeBounds(beginning, backups, otherCeilings);
+    }
+
+    /** Leaves out what concerns only records before an offset. */
+    public TimeBounds from(long offset) {
+        return new TimeBounds(beginning, past(offset, backups), past(offset, ceilings));
+    }
+
+    private static List<BackedUp> past(long offset, List<BackedUp> bounds) {
+        return bounds.stream().filter(bound -> bound.until().offset() > offset).toList();
+    }
+
+    String word() {
+        return beginning + wordOf(backups, "@") + wordOf(ceilings, "!");
+    }
+
+    private static String wordOf(List<BackedUp> bounds, String sign) {
+        return bounds.stream()
+                .map(bound -> "," + bound.time() + sign + bound.until().word())
+                .collect(joining());
+    }
+
+    static TimeBounds parse(String word) {
+        List<String> parts = List.of(word.split(",", -1));
+        return new TimeBounds(Long.parseLong(parts.getFirst()), boundsIn(parts, "@"), boundsIn(parts, "!"));
+    }
+
+    private static List<BackedUp> boundsIn(List<String> parts, String sign) {
+        return parts.stream()
+                .filter(part -> part.contains(sign))
+                .map(part -> part.split(sign, -1))
+                .map(fields -> new BackedUp(Position.parse(fields[1]), Long.parseLong(fields[0])))
+                .toList();
+    }
+}

@@ -1,0 +1,79 @@
+package dev.windlass.kafka.source.feeds;
+
+import dev.windlass.kafka.Futures;
+import dev.windlass.kafka.source.delivery.Bookmark;
+import dev.windlass.kafka.source.delivery.Delivery;
+import dev.windlass.kafka.source.delivery.Delivery.Judgement;
+import dev.windlass.kafka.source.delivery.ParsedRecord;
+import dev.windlass.kafka.source.letters.DeadLetters;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+
+/** A partition's next batch with the bookmark behind it, and the latest attempt to deliver them. */
+public final class PendingBatch {
+    /** Each record is accepted by the cluster, or its dead letter is written or owed. */
+    public record Outcome(Bookmark stored, Judgement judgement, DeadLetters.Posting posting) {}
+
+    private final Bookmark bookmark;
+    private final List<ParsedRecord> entries;
+    private final long earliestWindow;
+    private @Nullable Future<Outcome> attempt;
+    private @Nullable RuntimeException failure;
+
+    /** Makes one with no records. */
+    PendingBatch(Bookmark bookmark) {
+        this(bookmark, List.of(), 0);
+    }
+
+    /** Links for windows before {@code earliestWindow} are restamped to that. */
+    PendingBatch(Bookmark bookmark, List<ParsedRecord> entries, long earliestWindow) {
+        this.earliestWindow = earliestWindow;
+        this.bookmark = bookmark;
+        this.entries = entries;
+    }
+
+    List<ParsedRecord> entries() {
+        return entries;
+    }
+
+    /** Starts an attempt, unless one is under way or has succeeded. */
+    void send(Delivery delivery, DeadLetters deadLetters, ExecutorService senders) {
+        if (attempt == null) {
+            attempt = senders.submit(() -> {
+                Bookmark stored = delivery.bookmarkStore()
+                        .shelve(delivery.bookmarkStore().noteChosenWindow(bookmark, earliestWindow));
+                Judgement judgement = delivery.judge(stored, entries);
+                Bookmark noted = delivery.bookmarkStore().noteWindows(stored, judgement);
+                // Only now, so that an outage of the cluster does not write the same letters at every attempt.
+                return new Outcome(noted, judgement, deadLetters.post(judgement.letters()));
+            });
+        }
+    }
+
+    boolean hasEnded() {
+        return attempt != null && attempt.isDone();
+    }
+
+    /** Returns the outcome if there is one by now. An attempt that is found to have failed can be made again. */
+    public Optional<Outcome> outcome() {
+        Future<Outcome> ended = attempt;
+        if (ended == null || !ended.isDone()) {
+            return Optional.empty();
+        }
+        if (ended.state() == Future.State.SUCCESS) {
+            failure = null;
+            return Optional.of(ended.resultNow());
+        }
+        attempt = null;
+        failure = Futures.failureOf(ended);
+        return Optional.empty();
+    }
+
+    /** Returns why the last attempt that ended has failed, as of the last look at the outcome. */
+    public Optional<RuntimeException> failure() {
+        return Optional.ofNullable(failure);
+    }
+}

@@ -1,0 +1,67 @@
+package dev.windlass.kafka.source.parsing;
+
+import dev.windlass.kafka.source.takeover.FieldSearch;
+
+/**
+ * A field that an option names, and that a record may lack. A mistyped name looks the same, and would lose what the field holds. So a
+ * record may lack it only once another has had it: see {@link FieldSearch}. For any thread.
+ */
+public final class NamedField {
+    /** Most records lack some link, so a new partition's first few say little of the names. See {@code MissedLinks}. */
+    public static final int OFFSETS_WITHOUT_PROOF = 1_000;
+
+    /** Unlike an invalid record, this one gets no verdict. */
+    public static final class Unseen extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        Unseen(NamedField field) {
+            super(
+                    field + " has been in no record",
+                    null,
+                    /* enableSuppression= */ false,
+                    /* writableStackTrace= */ false);
+        }
+    }
+
+    private final String option;
+    private final String name;
+    private volatile boolean isSeen;
+    private volatile boolean wasMissed;
+
+    public NamedField(String option, String name) {
+        this.option = option;
+        this.name = name;
+    }
+
+    public String name() {
+        return name;
+    }
+
+    public boolean isSeen() {
+        return isSeen;
+    }
+
+    /** A null shows just as well that the name is right. */
+    public void noteSeen() {
+        if (!isSeen) {
+            isSeen = true;
+        }
+    }
+
+    /** A parser calls this before it gives links without what the field holds. */
+    public void requireSeen() {
+        if (!isSeen) {
+            wasMissed = true;
+            throw new Unseen(this);
+        }
+    }
+
+    public boolean isInDoubt() {
+        return wasMissed && !isSeen;
+    }
+
+    @Override
+    public String toString() {
+        return "the field '" + name + "' of " + option;
+    }
+}

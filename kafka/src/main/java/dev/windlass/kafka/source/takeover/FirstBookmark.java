@@ -1,0 +1,345 @@
+package dev.windlass.kafka.source.takeover;
+
+import dev.windlass.client.BackupClient;
+import dev.windlass.client.Status;
+import dev.windlass.client.Turn;
+import dev.windlass.client.WindlassClient;
+import dev.windlass.client.WindlassException;
+import dev.windlass.kafka.Clients;
+import dev.windlass.kafka.source.closing.Closer;
+import dev.windlass.kafka.source.delivery.BackupPlace;
+import dev.windlass.kafka.source.delivery.Bookmark;
+import dev.windlass.kafka.source.delivery.BookmarkStore;
+import dev.windlass.kafka.source.delivery.EarlierBookmark;
+import dev.windlass.kafka.source.delivery.LastingKeys;
+import dev.windlass.kafka.source.delivery.ParsedRecord;
+import dev.windlass.kafka.source.delivery.TimeBounds;
+import dev.windlass.kafka.source.log.LeaderLog;
+import dev.windlass.kafka.source.log.Position;
+import dev.windlass.kafka.source.log.ReadProgress;
+import dev.windlass.kafka.source.log.RecordChecksum;
+import dev.windlass.kafka.source.log.Rereading;
+import dev.windlass.kafka.source.takeover.Takeover.Halt;
+import dev.windlass.kafka.source.time.LinkTimes;
+import java.net.HttpURLConnection;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
+
+/** Finds how a partition begins of which this cluster has had no batch. Its backup may have some of the records all the same. */
+public final class FirstBookmark {
+    private static final String BEGAN = "began";
+    private static final String FIRST_PARTITIONS = "first-partitions";
+
+    /** With a topic's id, it is the name under which a backup has the writer of a group with places in that topic. */
+    private static final String TOPIC = "kafka-topic-";
+
+    /** Where reading starts. */
+    record Start(long offset, TimeBounds floors) {}
+
+    private final Takeover.Means means;
+    private final LastingKeys keys;
+    private final Status cluster;
+    private final TopicPartition partition;
+    private final Rereading records;
+
+    FirstBookmark(Takeover.Means means, Status cluster, TopicPartition partition, Rereading records) {
+        this.means = means;
+        this.cluster = cluster;
+        this.partition = partition;
+        this.records = records;
+        keys = means.keys();
+    }
+
+    /**
+     * Returns a status that tells for good whether the cluster comes from a backup. One that awaits or runs a restore does not let a
+     * source list its group, and one that lists a group refuses a restore.
+     */
+    public static Status afterAnyRestore(Status cluster, WindlassClient client, Runnable listGroup) {
+        if (!cluster.isOnManualClock() || !Objects.equals(cluster.firstOpenWindow(), 0L)) {
+            return cluster;
+        }
+        listGroup.run();
+        Status now = client.status();
+        if (!Closer.isSure(now) || (now.restored() && Objects.equals(now.firstOpenWindow(), 0L))) {
+            throw new TimeoutException("The cluster does not tell yet whether it has been restored");
+        }
+        return now;
+    }
+
+    /** Returns nothing if the restore has not ended, or the node that answers is starting. */
+    static OptionalLong restoredWindow(BackupClient backups) {
+        try {
+            return backups.restoredWindow();
+        } catch (WindlassException e) {
+            if (e.status() != HttpURLConnection.HTTP_UNAVAILABLE) {
+                throw e;
+            }
+            return OptionalLong.empty();
+        }
+    }
+
+    /** Tells whether a group has read for this cluster before, or for the one that it was restored from. */
+    public static boolean isPast(LastingKeys keys, Status cluster) {
+        // Earlier releases noted no beginning, but have used the key of the first partition's first turn.
+        return keys.get(keys.prefix() + BEGAN).number() > 0
+                || new BookmarkStore(keys, 0).get("1").number() > 0
+                || (cluster.restored() && keys.backedUp(keys.prefix() + 0).number() > 0);
+    }
+
+    /** Returns the start for a group whose offset is this one, or throws a {@link Halt}. */
+    Start from(long offset, boolean isByTool) throws InterruptedException {
+        Turn saved = backedUp(partition.partition());
+        boolean isAdded = cluster.restored() && partition.partition() >= firstPartitionCount();
+        if (saved.memo().isEmpty() || (saved.number() == 0 && isAdded)) {
+            requireNoneSkipped(offset, isByTool);
+            requireConsentToNewGroup();
+            return new Start(offset, floorsFrom(0));
+        }
+        long lackedFrom = cluster.startOf(saved.number());
+        Optional<BackupPlace> place = placeIn(saved);
+        long logStart = records.logStart();
+        // A link for a later window may have been read long before the backup's window closed.
+        Turn savedReach = keys.backedUp(keys.prefix() + partition.partition() + "-reach");
+        Optional<BackupPlace> reach = placeIn(savedReach);
+        boolean readsLinks = means.parser().tag() == null;
+        boolean mayLackAny = readsLinks && savedReach.memo().equals(BackupPlace.UNKNOWN);
+        Optional<BackupPlace> hasAll = Stream.concat(place.stream(), reach.stream())
+                .min(Comparator.comparingLong(known -> known.position().offset()));
+        long hasAllBefore =
+                mayLackAny ? 0 : hasAll.map(known -> known.position().offset()).orElse(logStart);
+        if (place.isPresent() && place.get().position().offset() < logStart) {
+            if (isByTool) {
+                requireConsentToSkip(logStart, offset);
+            }
+            requireConsentToDeletion(hasAllBefore, logStart);
+            return new Start(
+                    isByTool ? Math.max(offset, logStart) : logStart,
+                    place.get().floors());
+        }
+        Optional<Position> unread = place.isPresent() ? firstUnread(place.get()) : Optional.empty();
+        if (place.isEmpty() || unread.isEmpty()) {
+            if (isByTool && readsLinks) {
+                long time = saved.number() > 0 ? lackedFrom : endOfBackup();
+                requireConsentToSkip(firstLinkFrom(time, logStart, offset), offset);
+            }
+            requireConsentToDeletion(place.isPresent() ? hasAllBefore : 0, logStart);
+            // Offsets expire and names change, so a group that has none need not be new.
+            boolean needsPlace = (!readsLinks || means.settings().restamps()) && offset < records.logEnd();
+            if (isByTool || saved.number() > 0 || needsPlace) {
+                requireConsentToUnknownPlace();
+            } else if (offset > logStart && means.settings().start() instanceof OffsetSpec.LatestSpec) {
+                requireConsent(
+                        "The group had no offsets, and the cluster's backup does not tell whether it has read %s. So --from latest may skip records that the backup lacks. To read them: %s. To skip them"
+                                .formatted(partition, means.commits().resetCommand(partition, logStart)));
+            }
+            return new Start(offset, floorsFrom(lackedFrom));
+        }
+        long lacked = unread.get().offset();
+        long firstLacked = isByTool
+                ? firstLinkFrom(lackedFrom, Math.max(hasAllBefore, logStart), Math.min(offset, lacked))
+                : offset;
+        requireConsentToSkip(firstLacked, offset);
+        requireConsentToDeletion(hasAllBefore, logStart);
+        long first = isByTool ? offset : logStart;
+
+        TimeBounds floors = place.get().floors().and(new TimeBounds.BackedUp(unread.get(), lackedFrom));
+        BackupPlace whole = hasAll.orElseThrow();
+        if (reach.isPresent() && first < hasAllBefore && isInLog(whole)) {
+            // A link before it with a later time was rejected, though it may be valid by now.
+            floors = floors.and(new TimeBounds.BackedUp(whole.position(), Long.MAX_VALUE));
+        }
+        return readsLinks
+                ? new Start(first, floors.under(ceilingsFrom(first)))
+                : new Start(Math.max(first, lacked), floors);
+    }
+
+    /** The first cluster went on after the backup's window. Until the backup was taken, it is known how far its links reached. */
+    private List<TimeBounds.BackedUp> ceilingsFrom(long offset) throws InterruptedException {
+        List<TimeBounds.BackedUp> ceilings = new ArrayList<>();
+        String reaches = keys.backedUp(keys.prefix() + partition.partition() + "-later-reach")
+                .memo();
+        for (BackupPlace.OfWindow reach : BackupPlace.byWindow(reaches)) {
+            if (reach.place().position().offset() > offset && isInLog(reach.place())) {
+                ceilings.add(reach.asBound(cluster));
+            }
+        }
+        return ceilings;
+    }
+
+    private boolean isInLog(BackupPlace place) throws InterruptedException {
+        return firstUnread(place).equals(Optional.of(place.position()));
+    }
+
+    /** The backup of a restored cluster lacks every record of a partition that had not been read. */
+    private void requireNoneSkipped(long offset, boolean isByTool) throws InterruptedException {
+        if (!cluster.restored()) {
+            return;
+        }
+        long logStart = records.logStart();
+        if (isByTool) {
+            boolean goesByTime =
+                    means.parser().tag() == null && !means.settings().restamps();
+            requireConsentToSkip(
+                    firstLinkFrom(goesByTime ? endOfBackup() : LinkTimes.UNKNOWN, logStart, offset), offset);
+        }
+        if (isByTool || backedUp(0).number() > 0) {
+            requireConsentToDeletion(0, logStart);
+        }
+    }
+
+    /** Returns the start of the first window that the backup lacks. Other groups may have closed windows since. */
+    private long endOfBackup() {
+        return cluster.startOf(restoredWindow(means.client().backups())
+                        .orElseThrow(() -> new TimeoutException("The cluster does not tell its backup's window"))
+                + 1);
+    }
+
+    /** It comes after any question about the reset, since one consent answers both. */
+    private void requireConsentToDeletion(long firstLacked, long logStart) {
+        if (firstLacked < logStart) {
+            requireConsent(
+                    "Kafka has deleted offsets %d to %d of %s, and the backup lacks or may lack some of them. To go on without them"
+                            .formatted(firstLacked, logStart - 1, partition));
+        }
+    }
+
+    private void requireConsentToSkip(long firstLacked, long offset) {
+        if (firstLacked < offset) {
+            requireConsent(
+                    "The group's offset of %s is %d, but the backup lacks records from offset %d on. To read them: %s. To skip them"
+                            .formatted(
+                                    partition,
+                                    offset,
+                                    firstLacked,
+                                    means.commits().resetCommand(partition, firstLacked)));
+        }
+    }
+
+    /** Returns how many the topic had when the group first read for this cluster, and stores that if it is now. */
+    private int firstPartitionCount() throws InterruptedException {
+        String key = keys.prefix() + FIRST_PARTITIONS;
+        if (keys.get(key).number() == 0) {
+            // The broker that answers may know of fewer than the consumer does.
+            int count = Math.max(
+                    partition.partition() + 1,
+                    means.topics().partitionsOf(means.commits()).size());
+            keys.offer(key, new Turn(1, Integer.toString(count)));
+        }
+        return Integer.parseInt(keys.get(key).memo());
+    }
+
+    /** Returns the first offset between two whose links are not before a time, or else the second. With consent to skip any, it does not look. */
+    private long firstLinkFrom(long time, long from, long until) throws InterruptedException {
+        for (long next = from; next < until && !means.settings().believesOffsets(); ) {
+            List<ParsedRecord> entries = ParsedRecord.of(records.head(next, until), means.parser());
+            for (ParsedRecord entry : entries) {
+                if (entry.time() >= time) {
+                    return entry.record().offset();
+                }
+            }
+            next = entries.isEmpty() ? until : entries.getLast().record().offset() + 1;
+        }
+        return until;
+    }
+
+    /** Returns nothing if the log is not the one that was read. */
+    private Optional<Position> firstUnread(BackupPlace place) throws InterruptedException {
+        Position read = place.position();
+        int leaderEpoch =
+                means.topics().endOf(partition, Clients.ANSWER_PATIENCE).epoch();
+        Optional<Position> unread = leaderEpoch < read.epoch()
+                ? Optional.empty()
+                : means.probe()
+                        .survey(partition, ReadProgress.upTo(read), leaderEpoch)
+                        .map(LeaderLog::firstUnread);
+        RecordChecksum mark = place.mark();
+        return unread.equals(Optional.of(read)) && mark != null && mark.isReplacedIn(records, read.offset())
+                ? Optional.empty()
+                : unread;
+    }
+
+    /** Any other link shows by its time whether the backup has it. */
+    private void requireConsentToUnknownPlace() {
+        String cause = "The cluster's backup does not tell which records of " + partition
+                + " it has: release 0.5.0 or an earlier one has read them, or Kafka's log has changed since. ";
+        if (means.parser().tag() != null) {
+            requireConsent(cause
+                    + "A change that applies again undoes later ones, so name exactly the first that the backup lacks: "
+                    + means.commits().resetCommand(partition, "OFFSET") + ". Then, or if the group is new");
+        } else if (means.settings().restamps()) {
+            requireConsent(
+                    cause
+                            + "So links that were restamped after the backup will get letters as late, like those that it has. To go on all the same");
+        }
+    }
+
+    /** Places go by a group's name. Only an operator knows whether this one takes over from the backup's, or reads the topic another way. */
+    private void requireConsentToNewGroup() {
+        String harm;
+        if (means.parser().tag() != null) {
+            harm =
+                    "changes that the backup has would apply again, unless the offsets name exactly the first that it lacks";
+        } else if (means.settings().restamps()) {
+            harm = "links that were restamped after the backup would get letters as late";
+        } else if (means.settings().start() instanceof OffsetSpec.LatestSpec) {
+            harm = "--from latest would skip records that the backup lacks";
+        } else {
+            return;
+        }
+        Turn other = cluster.restored() ? keys.backedUp(TOPIC + means.commits().topicId()) : new Turn(0, "");
+        if (other.number() > 0 && !isPast(keys, cluster)) {
+            requireConsent(
+                    ("The cluster's backup does not know group '%s', but has the places of another in %s, whose writer is %s. If this one takes over from that, %s. "
+                                    + "So reset that group, and give its name as --group. If this one is new, or to go on all the same")
+                            .formatted(means.commits().group(), partition.topic(), other.memo(), harm));
+        }
+    }
+
+    private void requireConsent(String question) {
+        if (!means.settings().believesOffsets()) {
+            throw new Halt(question + ", start with --from offsets");
+        }
+    }
+
+    /** All partitions share the group's beginning, whenever they are first read. */
+    private TimeBounds floorsFrom(long earliest) throws InterruptedException {
+        String key = keys.prefix() + BEGAN;
+        Turn began = keys.get(key);
+        if (began.number() == 0) {
+            long time = placeOfFirstPartition()
+                    .map(place -> place.floors().beginning())
+                    .filter(beginning -> beginning != LinkTimes.UNKNOWN)
+                    .orElse(cluster.startOf(Objects.requireNonNull(cluster.firstOpenWindow())));
+            keys.offer(key, new Turn(1, Long.toString(time)));
+            began = keys.get(key);
+        }
+        return new TimeBounds(Math.max(earliest, Long.parseLong(began.memo())), List.of());
+    }
+
+    /** It tells when the group began, if that was under an earlier release or before a restore. */
+    private Optional<BackupPlace> placeOfFirstPartition() throws InterruptedException {
+        Turn latest = new BookmarkStore(keys, 0).latest();
+        return latest.number() > 0 && !EarlierBookmark.isOne(latest.memo())
+                ? Optional.of(Bookmark.of(latest).place())
+                : placeIn(backedUp(0));
+    }
+
+    /** Returns the first window that the backup lacks, with a partition's place. That is empty if nothing had been read. */
+    private Turn backedUp(int number) {
+        return cluster.restored() ? keys.backedUp(keys.prefix() + number) : new Turn(0, "");
+    }
+
+    private static Optional<BackupPlace> placeIn(Turn saved) {
+        return Optional.of(saved.memo())
+                .filter(word -> !word.isEmpty() && !word.equals(BackupPlace.UNKNOWN))
+                .map(BackupPlace::parse);
+    }
+}

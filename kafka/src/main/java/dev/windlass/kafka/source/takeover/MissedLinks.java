@@ -1,0 +1,219 @@
+package dev.windlass.kafka.source.takeover;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+
+import dev.windlass.client.Link;
+import dev.windlass.client.Turn;
+import dev.windlass.kafka.source.delivery.BackupPlace;
+import dev.windlass.kafka.source.delivery.Bookmark;
+import dev.windlass.kafka.source.delivery.BookmarkStore;
+import dev.windlass.kafka.source.delivery.LastingKeys;
+import dev.windlass.kafka.source.delivery.Letter;
+import dev.windlass.kafka.source.delivery.Rejections.Span;
+import dev.windlass.kafka.source.letters.DeadLetters;
+import dev.windlass.kafka.source.letters.VerdictCounts;
+import dev.windlass.kafka.source.log.Rereading;
+import dev.windlass.kafka.source.parsing.CountedLinks;
+import dev.windlass.kafka.source.parsing.LetterHeaders;
+import dev.windlass.kafka.source.parsing.NamedField;
+import dev.windlass.kafka.source.parsing.RecordParser;
+import dev.windlass.kafka.source.parsing.RecordParser.Links;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A partition's first records count even if a field has been in none of them, so a mistyped name leaves out their links. Once it is
+ * corrected, each record that has such a link gets a dead letter, which brings only that link when it is tried again.
+ *
+ * <p>For that, the partition's keys {@code parts-0} and on list the {@linkplain RecordParser#parts parts} that it has been read with, as
+ * {@code 7/DIGEST/...}. Each one's turn is one more than the offset at which that began. Another key says that the group has seen all fields of a list.
+ * In a restored cluster, the lists of the backup come before these.
+ */
+record MissedLinks(Takeover.Means means, TopicPartition partition, BookmarkStore bookmarkStore, Rereading records) {
+    private static final Logger LOG = LoggerFactory.getLogger(MissedLinks.class);
+    private static final String KEY = "parts-";
+
+    /** A list of parts, and the offset from which it was used. */
+    private record Reading(long from, String parts, boolean isProven, boolean isOfBackup) {}
+
+    /** Offsets that were read with one list, and the lists that have followed it. */
+    private record Stretch(Reading reading, long until, String laterParts) {}
+
+    /** Notes that all of a parser's fields have been in a record, so that it has missed nothing. */
+    static void ruleOut(RecordParser parser, LastingKeys keys) {
+        if (!parser.parts().isEmpty()) {
+            keys.offer(keyOfProof(partsOf(parser), keys), new Turn(1, ""));
+        }
+    }
+
+    /** Writes the letters for the records before a bookmark that has its last verdict. It must come before any later record is read. */
+    void makeUp(Bookmark read) throws InterruptedException {
+        if (means.parser().parts().isEmpty()) {
+            return;
+        }
+        String own = partsOf(means.parser());
+        List<Reading> here = Stream.iterate(0, index -> index + 1)
+                .map(index -> bookmarkStore.get(KEY + index))
+                .takeWhile(list -> list.number() > 0)
+                .map(list ->
+                        new Reading(list.number() - 1, list.memo(), /* isProven= */ false, /* isOfBackup= */ false))
+                .toList();
+        if (!here.isEmpty() && here.getLast().parts().equals(own)) {
+            return;
+        }
+        List<Reading> readings = new ArrayList<>();
+        long readUntil = read.offset();
+        if (means.closer().cluster().restored()) {
+            String place = backedUp(Integer.toString(partition.partition())).memo();
+            Turn lists = backedUp("parts");
+            if (lists.number() == 0 && !place.isEmpty() && here.isEmpty()) {
+                requireSameFieldsAsBackup();
+            }
+            readings.addAll(readingsIn(lists.memo()));
+            if (!place.isEmpty() && !place.equals(BackupPlace.UNKNOWN)) {
+                readUntil =
+                        Math.max(readUntil, BackupPlace.parse(place).position().offset());
+            }
+        }
+        readings.addAll(here);
+        if (!readings.isEmpty() && readings.getLast().parts().equals(own)) {
+            return;
+        }
+        if (readings.isEmpty() && read.offset() > read.knownFrom()) {
+            LOG.warn(
+                    "No source has noted with which fields of --link {} was read up to offset {}. If you have corrected a name, the links that it left out get no letters",
+                    partition,
+                    read.offset());
+        }
+        long until = Math.min(readUntil, NamedField.OFFSETS_WITHOUT_PROOF);
+        StringBuilder later = new StringBuilder();
+        for (Reading reading : readings.reversed()) {
+            if (reading.from() < until && !isProven(reading)) {
+                writeLetters(read, new Stretch(reading, until, later.toString()));
+            }
+            until = Math.min(until, reading.from());
+            later.append(reading.parts());
+        }
+        bookmarkStore.offer(KEY + here.size(), new Turn(readUntil + 1, own));
+    }
+
+    private boolean isProven(Reading reading) {
+        return reading.isProven()
+                || means.keys().get(keyOfProof(reading.parts(), means.keys())).number() > 0;
+    }
+
+    private Turn backedUp(String name) {
+        return means.keys().backedUp(means.keys().prefix() + name);
+    }
+
+    /** Takes this partition's lists from a backup's {@code PARTITION:TURN:PROVEN:LIST;...}. */
+    private List<Reading> readingsIn(String memo) {
+        return Stream.of(memo.split(";", -1))
+                .map(word -> word.split(":", 4))
+                .filter(fields -> fields[0].equals(Integer.toString(partition.partition())))
+                .map(fields -> new Reading(
+                        Long.parseLong(fields[1]) - 1,
+                        fields[3],
+                        Boolean.parseBoolean(fields[2]),
+                        /* isOfBackup= */ true))
+                .toList();
+    }
+
+    /** A backup without lists still tells which fields its group had seen. Any other may be a name that has been corrected since. */
+    private void requireSameFieldsAsBackup() {
+        if (means.settings().believesOffsets() || records.logStart() >= NamedField.OFFSETS_WITHOUT_PROOF) {
+            return;
+        }
+        String seen = backedUp(FieldSearch.KEY).memo();
+        for (NamedField field : means.parser().namedFields()) {
+            if (!seen.contains(FieldSearch.digestOf(field))) {
+                throw new Takeover.Halt(
+                        ("The cluster's backup does not tell whether %s was read with %s. If that name was mistyped then, its links are missing from the first records, and get no letters: "
+                                        + "send those links another way. Then, or if the name has not changed, start with --from offsets")
+                                .formatted(partition, field));
+            }
+        }
+    }
+
+    private void writeLetters(Bookmark read, Stretch stretch) throws InterruptedException {
+        boolean isOfBackup = stretch.reading().isOfBackup();
+        long from = Math.max(stretch.reading().from(), Math.max(isOfBackup ? 0 : read.knownFrom(), records.logStart()));
+        long until = stretch.until();
+        // The letters that these have will bring all links that have not counted. But nobody tries those again that
+        // only say that the backup has the record.
+        List<Span> rejected = LongStream.rangeClosed(
+                        bookmarkStore.firstPageAfter(read.rejections(), 0),
+                        read.rejections().pages())
+                .mapToObj(page -> bookmarkStore.page(read.rejections(), page))
+                .flatMap(List::stream)
+                .takeWhile(span -> span.from() < until)
+                .filter(span -> !(isOfBackup && span.reason().equals("late")))
+                .toList();
+        VerdictCounts verdictCounts = new VerdictCounts(LOG, means.settings().deadLetterTopic());
+        try (DeadLetters deadLetters = new DeadLetters(means.settings())) {
+            records.read(from, until, some -> {
+                List<Letter> letters = some.stream()
+                        .filter(record -> rejected.stream()
+                                .noneMatch(span -> span.from() <= record.offset() && record.offset() < span.until()))
+                        .flatMap(record -> letterFor(record, stretch).stream())
+                        .toList();
+                deadLetters.write(letters);
+                verdictCounts.count(0, letters, System.nanoTime());
+            });
+        }
+    }
+
+    /** One letter brings all that its record lacks, so a record that an earlier correction has given one gets no other. */
+    private Optional<Letter> letterFor(ConsumerRecord<byte[], byte[]> record, Stretch stretch) {
+        List<Link> counted = new ArrayList<>();
+        List<String> missed = new ArrayList<>();
+        means.parser().parts().forEach((name, part) -> {
+            List<Link> links = linksOf(record, part);
+            if (stretch.reading().parts().contains(digestOf(name))) {
+                counted.addAll(links);
+            } else if (!links.isEmpty()) {
+                missed.add(digestOf(name));
+            }
+        });
+        // One that gave no link was invalid, and has its letter.
+        return missed.isEmpty() || counted.isEmpty() || missed.stream().anyMatch(stretch.laterParts()::contains)
+                ? Optional.empty()
+                : Optional.of(new Letter(
+                        record,
+                        LetterHeaders.PARTIAL,
+                        "Its other links count, but it was read before the name of a field of --link was corrected",
+                        CountedLinks.with(record, counted.stream())));
+    }
+
+    private static List<Link> linksOf(ConsumerRecord<byte[], byte[]> record, RecordParser part) {
+        try {
+            return CountedLinks.rest(record, (Links) part.parse(record));
+        } catch (IllegalArgumentException _) {
+            return List.of();
+        }
+    }
+
+    private static String partsOf(RecordParser parser) {
+        return parser.parts().keySet().stream()
+                .map(MissedLinks::digestOf)
+                .sorted()
+                .collect(joining("/", Bookmark.FORMAT + "/", ""));
+    }
+
+    private static String keyOfProof(String parts, LastingKeys keys) {
+        return keys.prefix() + "parts-" + digestOf(parts);
+    }
+
+    private static String digestOf(String text) {
+        return UUID.nameUUIDFromBytes(text.getBytes(UTF_8)).toString();
+    }
+}

@@ -1,0 +1,43 @@
+package dev.windlass.kafka.source.time;
+
+import java.time.Duration;
+import java.util.Base64;
+import java.util.BitSet;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * How much of its patience with lagging partitions a group has used up.
+ *
+ * @param held for how long they have kept the window open
+ * @param leftBehind the partitions that no window waits for
+ */
+public record Hold(long window, Duration held, Set<Integer> leftBehind) {
+    static final Hold NONE = new Hold(0, Duration.ZERO, Set.of());
+
+    /** Their bits fit a memo. A later partition gets its time again from the next source. */
+    private static final int MAX_PARTITIONS = 20_000;
+
+    /** Nearly every window is held for less than a second, which is not worth a write. */
+    public String word() {
+        BitSet partitions = new BitSet();
+        leftBehind.stream().filter(partition -> partition < MAX_PARTITIONS).forEach(partitions::set);
+        return held.toSeconds() == 0 && leftBehind.isEmpty()
+                ? ""
+                : window + "/" + held.toMillis() + "/"
+                        + Base64.getUrlEncoder().encodeToString(partitions.toByteArray());
+    }
+
+    public static Hold parse(String word) {
+        if (word.isEmpty()) {
+            return NONE;
+        }
+        String[] words = word.split("/", -1);
+        return new Hold(
+                Long.parseLong(words[0]),
+                Duration.ofMillis(Long.parseLong(words[1])),
+                BitSet.valueOf(Base64.getUrlDecoder().decode(words[2])).stream()
+                        .boxed()
+                        .collect(Collectors.toSet()));
+    }
+}

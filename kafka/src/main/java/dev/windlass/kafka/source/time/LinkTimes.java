@@ -1,0 +1,54 @@
+package dev.windlass.kafka.source.time;
+
+import java.util.stream.Stream;
+
+/**
+ * How far a partition's links have come in time.
+ *
+ * @param firm a time that so many of its latest links have reached that the unread ones need not be waited for
+ * @param tip where its very last links stand. They may come from a fast clock, so unread links can still prove it wrong.
+ * @param last the time of the last link
+ * @param links how many of its records have been links that a window may wait for
+ * @param recoveredAt until when its producers may keep records back after a broker's failure
+ * @param cleared how far it may go although some of those records are not delivered
+ */
+public record LinkTimes(long firm, long tip, long last, long links, long recoveredAt, long cleared) {
+    public static final long UNKNOWN = Long.MIN_VALUE;
+    public static final LinkTimes NONE = new LinkTimes(UNKNOWN, UNKNOWN, UNKNOWN, 0, UNKNOWN, UNKNOWN);
+
+    /** It takes two links in a row to move the tip, either way. */
+    public LinkTimes after(long... linkTimes) {
+        long nextTip = tip;
+        long previous = last;
+        for (long time : linkTimes) {
+            nextTip = Math.clamp(nextTip, Math.min(previous, time), Math.max(previous, time));
+            previous = time;
+        }
+        return new LinkTimes(firm, nextTip, previous, links, recoveredAt, cleared);
+    }
+
+    public String word() {
+        return firm + "," + tip + "," + last + "," + links + "," + recoveredAt + "," + cleared;
+    }
+
+    public static LinkTimes parse(String word) {
+        long[] times = Stream.of(word.split(",", -1)).mapToLong(Long::parseLong).toArray();
+        return new LinkTimes(times[0], times[1], times[2], times[3], times[4], times[5]);
+    }
+
+    public LinkTimes withFirm(long time) {
+        return new LinkTimes(time, tip, last, links, recoveredAt, cleared);
+    }
+
+    public LinkTimes counting(long more) {
+        return new LinkTimes(firm, tip, last, links + more, recoveredAt, cleared);
+    }
+
+    public LinkTimes recoveringUntil(long time) {
+        return new LinkTimes(firm, tip, last, links, time, cleared);
+    }
+
+    public LinkTimes clearedUntil(long time) {
+        return new LinkTimes(firm, tip, last, links, recoveredAt, time);
+    }
+}

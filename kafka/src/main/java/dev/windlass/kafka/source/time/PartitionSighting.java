@@ -1,0 +1,42 @@
+package dev.windlass.kafka.source.time;
+
+import dev.windlass.kafka.source.log.Position;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where a partition stood just after a moment.
+ *
+ * @param read the offset up to which its records have their verdicts, with the epoch of the leader whose log that was
+ * @param end its high watermark with its leader's epoch, or null if no leader answers
+ * @param hidesRecords whether the leader may have records past that end, which it shows once its followers have them
+ * @param sending whether its next records only wait for the cluster's verdict, for the check of a leap, or behind
+ *     those that a backup has or a check has read
+ * @param refusesWrites whether too few of its replicas are in sync, so that producers keep their records back
+ */
+public record PartitionSighting(
+        int partition,
+        Position read,
+        LinkTimes times,
+        @Nullable Position end,
+        boolean hidesRecords,
+        boolean sending,
+        boolean refusesWrites) {
+    public PartitionSighting(
+            int partition,
+            Position read,
+            LinkTimes times,
+            @Nullable Position end,
+            boolean hidesRecords,
+            boolean sending) {
+        this(partition, read, times, end, hidesRecords, sending, /* refusesWrites= */ false);
+    }
+
+    /** Under another leader, the same offsets may hold other records. */
+    public boolean isCaughtUp() {
+        return read.equals(end) && !hidesRecords;
+    }
+
+    public PartitionSighting hidingRecords() {
+        return new PartitionSighting(partition, read, times, end, true, sending, refusesWrites);
+    }
+}

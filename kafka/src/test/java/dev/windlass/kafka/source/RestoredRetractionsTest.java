@@ -1,0 +1,190 @@
+package dev.windlass.kafka.source;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.windlass.server.backup.SavedTurns;
+import java.time.Duration;
+import java.util.List;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The backup is of window 0, and has a retraction of all before 5,000. It removes only what it removed in the first cluster. */
+class RestoredRetractionsTest extends SourceFixture {
+    private static final Duration IDLE_AFTER = Duration.ofSeconds(2);
+
+    private int written;
+
+    @BeforeEach
+    void restore() throws Exception {
+        restamps = true;
+        grace = Duration.ofSeconds(1);
+        write(500, 500);
+        readUpTo(written);
+        cluster.closeBefore(1);
+        // Another sender keeps the restored cluster's first window open.
+        cluster.windowOfOthers = 1;
+        cluster.restore(0, cluster.backUp(0));
+        cluster.retractedUntil = List.of(5_000L);
+        resetTo(0);
+    }
+
+    @Test
+    void linksThatCameAfterAPauseAreRestampedPastIt() throws Exception {
+        write(1_500, 1_500);
+        write(500, 9_000);
+        write(1_500, 9_000);
+        write(9_000, 9_000);
+
+        assertThat(replay()).containsExactly("1@1500", "2@5000", "3@5000", "4@9000");
+    }
+
+    @Test
+    void soAreThoseAmongPunctualOnesThoughTheirWindowIsOpenAgain() throws Exception {
+        for (long time = 1_500; time <= 6_500; time += 1_000) {
+            write(time, time);
+        }
+        write(1_500, 6_600);
+
+        assertThat(replay()).startsWith("1@1500").endsWith("6@6500", "7@5000");
+    }
+
+    @Test
+    void andALateOneThatIsTheFirstToBeRead() throws Exception {
+        write(500, 9_000);
+        resetTo(1);
+
+        assertThat(replay()).containsExactly("1@5000");
+    }
+
+    /** The first cluster may have read it before window 4 closed, or after that. */
+    @Test
+    void oneWhoseRecordHasOnlyItsOwnTimeGetsALetterThatBringsItBack() throws Exception {
+        write(500, 500);
+        write(5_000, 5_000);
+
+        assertThat(replay()).containsExactly("1@1000", "2@5000");
+        assertThat(inDoubt()).singleElement().asString().contains("/0/1 ", "removes a link of it here");
+
+        cluster.closeBefore(6);
+        var letter = letters((int) letterCount()).getLast();
+        producer.send(new ProducerRecord<>(topic, 0, letter.key(), letter.value(), letter.headers()))
+                .get();
+        written++;
+        assertThat(replay()).endsWith("1@6000");
+        assertThat(inDoubt()).hasSize(1);
+    }
+
+    @Test
+    void soDoesOneThatIsMovedPastItWhileWindowsMayHaveWaited() throws Exception {
+        write(500, 9_000);
+        write(500, 2 * NEVER.toMillis());
+
+        assertThat(replay()).containsExactly("1@5000", "2@5000");
+        assertThat(inDoubt()).singleElement().asString().contains("/0/1 ", "counts here");
+    }
+
+    @Test
+    void butNoneThatTheBackupShowsToHaveComeFirst() throws Exception {
+        cluster.retractedUntil = List.of();
+        write(1_500, 1_500);
+        write(500, 9_000);
+        replay();
+        SavedTurns backup = cluster.backUp(0);
+        write(500, 500);
+        cluster.restore(0, backup);
+        cluster.retractedUntil = List.of(5_000L);
+        resetTo(0);
+
+        assertThat(replay()).containsExactly("1@1500", "2@1000", "3@1000");
+        assertThat(inDoubt()).singleElement().asString().contains("/0/3 ");
+    }
+
+    @Test
+    void aSuccessorWritesTheLetterOfABatchWhoseVerdictWasLost() throws Exception {
+        write(500, 500);
+        cluster.losesReply = () -> !cluster.accepted().isEmpty();
+        Running first = start(IDLE_AFTER, NEVER);
+        await(() -> !cluster.accepted().isEmpty());
+        first.stop();
+        cluster.losesReply = () -> false;
+
+        assertThat(replay()).containsExactly("1@1000");
+        assertThat(inDoubt()).singleElement().asString().contains("/0/1 ");
+    }
+
+    /** Returns the origin and the detail of each letter as unconfirmed. */
+    private List<String> inDoubt() throws Exception {
+        return letters((int) letterCount()).stream()
+                .filter(letter -> header(letter, "reason").equals("unconfirmed"))
+                .map(letter -> header(letter, "origin") + " " + header(letter, "detail"))
+                .toList();
+    }
+
+    @Test
+    void eachGoesPastOnlyTheRetractionsBeforeIt() throws Exception {
+        cluster.retractedUntil = List.of(5_000L, 20_000L);
+        write(500, 5_900);
+        write(500, 9_000);
+        write(500, 30_000);
+
+        assertThat(replay()).containsExactly("1@1000", "2@5000", "3@20000");
+    }
+
+    @Test
+    void theLinksOfAProducerThatLagsStayInIt() throws Exception {
+        for (long time = 1_000; time < 5_000; time += 1_000) {
+            write(time, 2 * time);
+            write(500, 2 * time + 1_000);
+        }
+
+        assertThat(replay()).hasSize(8).noneMatch(stamp -> stamp.endsWith("@5000"));
+    }
+
+    @Test
+    void soDoThoseOfAHistoryThatWasLoadedWithPauses() throws Exception {
+        long later = 2 * NEVER.toMillis();
+        write(1_500, later);
+        write(500, 2 * later);
+        write(2_500, 3 * later);
+        resetTo(1);
+
+        assertThat(replay()).containsExactly("1@1500", "2@1000", "3@2500");
+    }
+
+    @Test
+    void aSuccessorRepeatsSuchABatchAndALaterBackupKnowsThatItLacksIt() throws Exception {
+        write(500, 9_000);
+        cluster.losesReply = () -> !cluster.accepted().isEmpty();
+        Running first = start(IDLE_AFTER, NEVER);
+        await(() -> !cluster.accepted().isEmpty());
+        first.stop();
+        cluster.losesReply = () -> false;
+        cluster.closeBefore(3);
+        SavedTurns without = cluster.backUp(2);
+        write(3_500, 9_000);
+        assertThat(replay()).containsExactly("1@5000", "2@5000");
+
+        cluster.restore(2, without);
+        resetTo(0);
+
+        assertThat(replay()).containsExactly("1@5000", "2@5000");
+    }
+
+    private void write(long time, long timestamp) throws Exception {
+        producer.send(new ProducerRecord<>(topic, 0, timestamp, null, link(written++, time)))
+                .get();
+    }
+
+    private void resetTo(long offset) throws Exception {
+        admin.deleteConsumerGroups(List.of(group)).all().get();
+        commit(offset, "");
+    }
+
+    private List<String> replay() throws Exception {
+        Running running = start(IDLE_AFTER, NEVER);
+        await(() -> committedOffsets() == written);
+        running.stop();
+        return cluster.stamps();
+    }
+}
