@@ -73,6 +73,11 @@ final class LoadOptions {
     @Option(names = "--retract", description = "Also retracts accounts, pairs and ranges of time.")
     boolean retracts;
 
+    /**
+     * Checks the rules by which windows wait for senders that register no name. It is off because our own clients are
+     * named writers. Turn it on after a change to those rules. See
+     * journal/decisions/closing/rules-for-plain-senders.md.
+     */
     @Option(names = "--plain", description = "On the wall clock, sends plain batches and not as named writers.")
     boolean plain;
 

@@ -56,6 +56,10 @@ public final class LookupsCommand extends ManualClockCommand {
             description = "Accounts in each lookup. More than one go by POST. Each number gets all --rates.")
     List<Integer> ids = List.of();
 
+    /**
+     * Measures lookups beside senders that register no name. It is off because windows wait longer for those after a
+     * failure. Turn it on to repeat the runs in journal/decisions/reads/lookups-near-the-floor.md.
+     */
     @Option(names = "--plain", description = "Sends plain batches, and not as a named writer.")
     boolean plain;
 

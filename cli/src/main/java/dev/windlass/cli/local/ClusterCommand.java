@@ -52,6 +52,10 @@ public final class ClusterCommand implements Callable<Integer> {
             description = "Node I takes 10 ports from P + 10 I, and serves HTTP on the first. Default: 7400.")
     private @Nullable Integer port;
 
+    /**
+     * Lets a test lose a whole zone. It is off because the nodes of one machine fail together anyway. Turn it on to
+     * rehearse that loss. See journal/decisions/cluster/losing-a-zone.md.
+     */
     @Option(
             names = "--zones",
             paramLabel = "N",

@@ -34,6 +34,11 @@ public final class BindingOptions {
     /** A space or quotes around it would give a kind that no link has, and so would a wildcard. */
     private static final Pattern MISTYPED_KIND = Pattern.compile("^[\\s'\"]|[\\s'\"]$|^\\*$");
 
+    /**
+     * Keeps links of weak kinds, such as payments, from joining everybody into one ring. It is off because only the
+     * user knows which kinds mean something. Turn it on for a new cluster whose largest ring would hold most accounts.
+     * See journal/decisions/state/links-that-bind.md.
+     */
     @Option(
             names = KINDS,
             paramLabel = "K[,K...]",
@@ -41,6 +46,11 @@ public final class BindingOptions {
                     "Only links of these kinds make rings. An empty K is links without a kind. Fixed. Default: all.")
     private List<String> kindLists = new ArrayList<>();
 
+    /**
+     * Keeps an id that many share, such as a public terminal, from joining their rings. It is off because the right cap
+     * depends on the data, and it takes 1.2 to 1.5 times the processor time. Turn it on for a new cluster whose largest
+     * ring would hold most accounts. See journal/decisions/state/links-that-bind.md.
+     */
     @Option(
             names = CAP,
             paramLabel = "PREFIX=N",

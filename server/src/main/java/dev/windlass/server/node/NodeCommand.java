@@ -93,6 +93,11 @@ public final class NodeCommand implements Callable<Integer> {
     @Option(names = "--data", required = true, paramLabel = "DIR", description = "Holds all that this node stores.")
     private Path data;
 
+    /**
+     * Puts the copies of all data in different zones, so that the cluster survives the loss of one. It is off because a
+     * node cannot tell its zone, and hosts stand in for zones then. Give it to all nodes if several can fail together.
+     * See journal/decisions/storage/copy-groups-and-zones.md.
+     */
     @Option(
             names = "--zone",
             paramLabel = "NAME",

@@ -38,9 +38,11 @@ public final class SettingsOptions {
             description = "How long a window stays open after its end, on the wall clock. Default: 5s.")
     private @Nullable Duration grace;
 
-    // With 0s a failure costs only its failover: 2.5 s in place of 12 (journal/decisions/closing/named-writers.md). It
-    // is not the
-    // default, because a failure then makes a plain sender's links late. Set it once every sender is a named writer.
+    /**
+     * With 0s a failure costs only its failover: 2.5 s in place of 12. That is not the default, because a failure then
+     * makes a plain sender's links late. Set it once every sender is a named writer. See
+     * journal/decisions/closing/named-writers.md.
+     */
     @Option(
             names = "--max-retry-wait",
             paramLabel = "DURATION",
@@ -112,6 +114,11 @@ public final class SettingsOptions {
             description = "Gives a new cluster the settings of a backup, and implies " + AWAIT_RESTORE + ".")
     private @Nullable Path backup;
 
+    /**
+     * Keeps a sender that starts too early from writing before the backup is in. It is off because a cluster that is
+     * not restored would then never take a link. Turn it on for every cluster that is founded for a restore. See
+     * journal/decisions/kafka/no-silent-guesses-in-a-restore.md.
+     */
     @Option(names = AWAIT_RESTORE, description = "Has a new cluster refuse all writes until 'windlass restore'.")
     private boolean awaitsRestore;
 

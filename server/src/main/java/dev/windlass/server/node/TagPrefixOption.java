@@ -20,6 +20,11 @@ final class TagPrefixOption {
     private static final String PARAMETER = "tag-prefixes";
     static final String CHOICE = Choice.PARAMETER + PARAMETER;
 
+    /**
+     * Has each ring count its ids of one type, such as customers, with no call for each id. It is off because only the
+     * user knows the prefixes, and tagging every account took a fifth more memory. Turn it on for a new cluster if
+     * reads need those counts. See journal/decisions/reads/tags.md.
+     */
     @Option(
             names = NAME,
             paramLabel = "NAME=PREFIX",

@@ -127,6 +127,11 @@ public final class RetractCommands {
         @Option(names = "--kind", paramLabel = "KIND", description = "Limits --link and --seen-to to one kind.")
         private @Nullable String kind;
 
+        /**
+         * Keeps later links from bringing the accounts back. It is off because a retraction is about the past, and an
+         * account may be sound from now on. Turn it on for a placeholder or a hub that senders still use. See
+         * journal/bugs/client/refused-retraction-left-accounts-denied.md.
+         */
         @Option(names = "--deny", description = "First put the accounts on the deny-list, so that they stay away.")
         private boolean denies;
 

@@ -105,6 +105,11 @@ public final class BackupCommands {
         @Parameters(paramLabel = "DIR", description = "The backup's folder.")
         private Path folder;
 
+        /**
+         * Lets programs go on with the tokens that came with the original's credentials. It is off because such a token
+         * works again although it was revoked after the backup. Turn it on once any such token has been revoked here
+         * too. See journal/bugs/security/restore-revives-first-tokens.md.
+         */
         @Option(
                 names = "--keep-tokens",
                 description = "Restores although the cluster has its original's credentials. First revoke here any"

@@ -283,6 +283,11 @@ public final class ReadCommands {
 
     @Command(name = "merges", description = "Print how the labels changed in a window.")
     public static final class Merges extends Export {
+        /**
+         * Lets a program follow the labels through a window with retractions. It is off because one that applied only
+         * the merges would get wrong labels without noticing. Turn it on if the program applies the splits afterwards.
+         * See journal/decisions/testing/breaking-retraction.md.
+         */
         @Option(
                 names = "--splits-known",
                 description = "Also print a window with retractions, whose splits you apply afterwards.")
