@@ -36,6 +36,17 @@
                   <doclint>all,-missing</doclint>
                   <detectOfflineLinks>false</detectOfflineLinks>
                   <quiet>true</quiet>
+                  <groups>
+                    <group>
+                      <title>Start here</title>
+                      <packages>dev.windlass.api.keyed</packages>
+                    </group>
+                    <group>
+                      <title>Jobs, streams and loops on rows</title>
+                      <packages>dev.windlass.api</packages>
+                    </group>
+                  </groups>
+                  <excludePackageNames>dev.windlass.api.unstable</excludePackageNames>
                 </configuration>
               </execution>
             </executions>

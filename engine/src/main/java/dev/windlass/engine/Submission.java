@@ -1,10 +1,10 @@
 package dev.windlass.engine;
 
-import dev.windlass.api.CoveringInput;
 import dev.windlass.api.Format;
 import dev.windlass.api.LoopContext;
 import dev.windlass.api.Rows;
 import dev.windlass.api.SourceFormat;
+import dev.windlass.api.unstable.CoveringInput;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -3,7 +3,7 @@ package dev.windlass.components.contraction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.api.JobPlan;
-import dev.windlass.api.RowLimit;
+import dev.windlass.api.unstable.RowLimit;
 import dev.windlass.components.ComponentsJob;
 import dev.windlass.components.contraction.store.Forest;
 import java.util.Map;

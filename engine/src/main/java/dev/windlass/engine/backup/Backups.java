@@ -1,7 +1,7 @@
 package dev.windlass.engine.backup;
 
-import dev.windlass.api.BackedUpInput;
 import dev.windlass.api.LoopContext;
+import dev.windlass.api.unstable.BackedUpInput;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.Kept;
 import dev.windlass.engine.protocol.Commit;

@@ -1,9 +1,9 @@
 package dev.windlass.engine.backup;
 
-import dev.windlass.api.BackedUpInput;
 import dev.windlass.api.Finish;
 import dev.windlass.api.LoopContext;
 import dev.windlass.api.Rows;
+import dev.windlass.api.unstable.BackedUpInput;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.protocol.Commit;
 import dev.windlass.engine.protocol.NodeContext;

@@ -1,9 +1,9 @@
 package dev.windlass.engine.coordinator;
 
 import dev.windlass.api.Aggregate;
-import dev.windlass.api.BackedUpInput;
 import dev.windlass.api.Finish;
 import dev.windlass.api.LoopContext;
+import dev.windlass.api.unstable.BackedUpInput;
 import dev.windlass.engine.log.Attachment;
 import dev.windlass.engine.protocol.Commit;
 import dev.windlass.engine.state.CarriedState;

@@ -1,7 +1,7 @@
 package dev.windlass.engine.ingest;
 
-import dev.windlass.api.CoveringInput;
 import dev.windlass.api.Rows;
+import dev.windlass.api.unstable.CoveringInput;
 import dev.windlass.engine.InputWindows;
 import dev.windlass.engine.JobCode;
 import dev.windlass.engine.Submission;

@@ -1,9 +1,9 @@
 package dev.windlass.engine.worker;
 
 import dev.windlass.api.Aggregate;
-import dev.windlass.api.BackedUpInput;
 import dev.windlass.api.Finish;
 import dev.windlass.api.Rows;
+import dev.windlass.api.unstable.BackedUpInput;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.Limit;
 import dev.windlass.engine.exchange.Barrier;

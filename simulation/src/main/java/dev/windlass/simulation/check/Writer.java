@@ -1,7 +1,7 @@
 package dev.windlass.simulation.check;
 
-import dev.windlass.api.CoveringInput;
 import dev.windlass.api.Rows;
+import dev.windlass.api.unstable.CoveringInput;
 import dev.windlass.engine.BatchArrival;
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.EngineException;

@@ -2,11 +2,11 @@ package dev.windlass.simulation.workload;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.windlass.api.CoveringInput;
 import dev.windlass.api.Finish;
 import dev.windlass.api.JobPlan;
 import dev.windlass.api.PublishedWindow;
 import dev.windlass.api.Rows;
+import dev.windlass.api.unstable.CoveringInput;
 import dev.windlass.components.ComponentsJob;
 import dev.windlass.components.contraction.Contraction;
 import dev.windlass.components.contraction.removal.Expiry;

@@ -1,9 +1,9 @@
 package dev.windlass.simulation.workload;
 
-import dev.windlass.api.CoveringInput;
 import dev.windlass.api.JobPlan;
 import dev.windlass.api.PublishedWindow;
 import dev.windlass.api.Rows;
+import dev.windlass.api.unstable.CoveringInput;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;

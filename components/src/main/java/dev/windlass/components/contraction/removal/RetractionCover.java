@@ -1,9 +1,9 @@
 package dev.windlass.components.contraction.removal;
 
-import dev.windlass.api.CoveringInput;
 import dev.windlass.api.KeyedRows;
 import dev.windlass.api.Keys;
 import dev.windlass.api.Rows;
+import dev.windlass.api.unstable.CoveringInput;
 import dev.windlass.components.link.LinkEnd;
 import dev.windlass.components.link.LinkRows;
 import dev.windlass.components.link.RowType;

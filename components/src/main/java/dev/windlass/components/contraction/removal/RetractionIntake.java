@@ -1,7 +1,6 @@
 package dev.windlass.components.contraction.removal;
 
 import dev.windlass.api.Aggregate;
-import dev.windlass.api.BackedUpInput;
 import dev.windlass.api.Channel;
 import dev.windlass.api.Dataflow;
 import dev.windlass.api.DueWindows;
@@ -14,6 +13,7 @@ import dev.windlass.api.LoopPhase;
 import dev.windlass.api.Outbox;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
+import dev.windlass.api.unstable.BackedUpInput;
 import dev.windlass.components.common.RowOrder;
 import dev.windlass.components.contraction.backlog.Deferred;
 import dev.windlass.components.contraction.store.LinkStore;

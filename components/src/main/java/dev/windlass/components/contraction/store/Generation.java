@@ -2,9 +2,9 @@ package dev.windlass.components.contraction.store;
 
 import dev.windlass.api.ArchiveSpec;
 import dev.windlass.api.Dataflow;
-import dev.windlass.api.RowLimit;
 import dev.windlass.api.TableSpec;
 import dev.windlass.api.TableView;
+import dev.windlass.api.unstable.RowLimit;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;

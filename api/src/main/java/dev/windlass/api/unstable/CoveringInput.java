@@ -1,5 +1,7 @@
-package dev.windlass.api;
+package dev.windlass.api.unstable;
 
+import dev.windlass.api.Declaration;
+import dev.windlass.api.Rows;
 import java.util.function.Function;
 
 /**
@@ -8,7 +10,7 @@ import java.util.function.Function;
  *
  * @param coverOf returns what the rows of one such request cover
  */
-public record CoveringInput(Function<Rows, Cover> coverOf) implements Declaration {
+public record CoveringInput(Function<Rows, Cover> coverOf) implements Declaration.Unstable {
     /** Several threads may use it at once. */
     @FunctionalInterface
     public interface Cover {

@@ -1,5 +1,11 @@
-package dev.windlass.api;
+package dev.windlass.api.unstable;
 
+import dev.windlass.api.Aggregate;
+import dev.windlass.api.ArchiveSpec;
+import dev.windlass.api.Declaration;
+import dev.windlass.api.Finish;
+import dev.windlass.api.LoopContext;
+import dev.windlass.api.Rows;
 import java.util.function.UnaryOperator;
 
 /**
@@ -10,7 +16,7 @@ import java.util.function.UnaryOperator;
  * @param lastWindow a total that says which window last had such rows
  */
 public record BackedUpInput(ArchiveSpec archive, UnaryOperator<Rows> select, Aggregate lastWindow)
-        implements Declaration {
+        implements Declaration.Unstable {
     /** The value of {@link Finish#WAKE} behind {@link #needAnotherPass}. */
     public static final long UNFINISHED = Long.MIN_VALUE + 1;
 

@@ -1,4 +1,6 @@
-package dev.windlass.api;
+package dev.windlass.api.unstable;
+
+import dev.windlass.api.Declaration;
 
 /**
  * Declares that a job cannot address more than so many rows of a table or an archive in one partition. A cluster warns as one
@@ -7,7 +9,7 @@ package dev.windlass.api;
  * @param part the name of the table or the archive
  * @param rowsInAll the limit for all partitions together, of which each gets an even share
  */
-public record RowLimit(String part, int rows, long rowsInAll) implements Declaration {
+public record RowLimit(String part, int rows, long rowsInAll) implements Declaration.Unstable {
     public RowLimit(String part, int rows) {
         this(part, rows, Long.MAX_VALUE);
     }
