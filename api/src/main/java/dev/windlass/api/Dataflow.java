@@ -67,6 +67,8 @@ public final class Dataflow {
             timesDeclared.merge(part.name(), 1, Integer::sum);
             if (part instanceof SetsSpec sets) {
                 declare(sets.fences());
+            } else if (part instanceof TableSpec table && table.allowsRemoval()) {
+                declare(table.vacancies());
             }
         }
     }

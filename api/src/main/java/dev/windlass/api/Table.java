@@ -3,7 +3,7 @@ package dev.windlass.api;
 /**
  * One partition's share of keyed carried state, in memory. Each window starts with what the previous one left.
  *
- * <p>A key keeps its slot for ever, and rows are never removed. Changes stay invisible to readers until the window is
+ * <p>A key keeps its slot unless it is {@linkplain #remove removed}. Changes stay invisible to readers until the window is
  * published, and every kept window can be read as it was. That costs one copy of a row for each later window that
  * changes it, and nothing for a row that never changes.
  */
@@ -16,6 +16,22 @@ public interface Table extends TableView {
 
     /** Inserts the key of each row, and returns the slots. On a large table this is faster than one call for each. */
     int[] insertKeysOf(Rows rows);
+
+    /**
+     * Takes a slot's key out of a table {@linkplain TableSpec#withRemoval that allows it}. The slot is then <em>vacant</em>: no key leads to it,
+     * and the one that it shows means nothing. It still counts in the size, and keeps its values. Earlier windows still find the key. Once none
+     * of those is kept, the slot is <em>free</em> for another key with the same number of bytes.
+     */
+    void remove(int slot);
+
+    /**
+     * Returns the slot of a key. If it had none it gets a free one, with the values that this was left with, or else the result is {@link
+     * KeyedRows#ABSENT}. Which slots are free depends on the kept windows, so no result of the job may depend on it.
+     */
+    int reuse(long key, byte[] bytes, int offset, int length);
+
+    /** Like {@link #insertKeysOf}, but it adds a row only for a key that cannot {@link #reuse} one. */
+    int[] reuseOrInsertKeysOf(Rows rows);
 
     /** Sets any field but field 0, which is the key. */
     void set(int slot, int field, long value);

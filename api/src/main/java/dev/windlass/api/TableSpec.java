@@ -8,13 +8,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param mayStartEmpty whether a job may gain the table after it has stored data, as it may an {@linkplain ArchiveSpec archive}
  * @param packing how its rows are kept in less memory, given the number of partitions
+ * @param allowsRemoval whether its keys may be {@linkplain Table#remove removed}
  */
 public record TableSpec(
         String name,
         int width,
         boolean mayStartEmpty,
         @Nullable IntFunction<RowPacking> packing,
-        boolean isNumbered) implements Declaration {
+        boolean isNumbered,
+        boolean allowsRemoval)
+        implements Declaration {
     private static final int PACKED_WIDTH = 3;
 
     public TableSpec {
@@ -24,6 +27,18 @@ public record TableSpec(
         if (isNumbered && packing == null) {
             throw new IllegalArgumentException("The table '" + name + "' must be packed to be numbered");
         }
+        if (isNumbered && allowsRemoval) {
+            throw new IllegalArgumentException("The table '" + name + "' is numbered, so it cannot lose keys");
+        }
+    }
+
+    public TableSpec(
+            String name,
+            int width,
+            boolean mayStartEmpty,
+            @Nullable IntFunction<RowPacking> packing,
+            boolean isNumbered) {
+        this(name, width, mayStartEmpty, packing, isNumbered, false);
     }
 
     public TableSpec(String name, int width, boolean mayStartEmpty, @Nullable IntFunction<RowPacking> packing) {
@@ -36,15 +51,25 @@ public record TableSpec(
 
     /** Returns the declaration of a table that earlier versions of the job did not have. */
     public TableSpec startingEmpty() {
-        return new TableSpec(name, width, true, packing, isNumbered);
+        return new TableSpec(name, width, true, packing, isNumbered, allowsRemoval);
     }
 
     public TableSpec packedBy(IntFunction<RowPacking> packing) {
-        return new TableSpec(name, width, mayStartEmpty, packing, isNumbered);
+        return new TableSpec(name, width, mayStartEmpty, packing, isNumbered, allowsRemoval);
     }
 
     /** Returns the declaration of a packed table whose keys are its slots, and so are inserted in order. They and their index then take no memory. */
     public TableSpec numbered() {
-        return new TableSpec(name, width, mayStartEmpty, packing, true);
+        return new TableSpec(name, width, mayStartEmpty, packing, true, allowsRemoval);
+    }
+
+    /** Returns the declaration of a table whose keys may be {@linkplain Table#remove removed}. A job may turn this on at any time, but never off. */
+    public TableSpec withRemoval() {
+        return new TableSpec(name, width, mayStartEmpty, packing, isNumbered, true);
+    }
+
+    /** Returns the table in which the engine keeps which slots are vacant. Declaring a table {@link #withRemoval} declares it too. */
+    public TableSpec vacancies() {
+        return new TableSpec(name + "-vacancies", 2).startingEmpty();
     }
 }

@@ -20,8 +20,8 @@ public final class MemoryForecast {
 
     /** Returns the forecast for the worker with the least room, of those that are up. */
     public static Optional<Forecast> of(Layout layout, Map<Integer, Usage> live, long pendingBytes) {
-        Map<Integer, Long> owned = layout.owned(Footprint::pageBytes);
-        Map<Integer, Long> toCome = layout.toCome(Footprint::pageBytes);
+        Map<Integer, Long> owned = layout.owned(Footprint::takenBytes);
+        Map<Integer, Long> toCome = layout.toCome(Footprint::takenBytes);
         return layout.workers().stream()
                 .flatMap(node -> Optional.ofNullable(live.get(node))
                         .map(usage -> new Room(
@@ -37,7 +37,8 @@ public final class MemoryForecast {
     /**
      * Returns the forecast for the next window to close. Later windows show what they really need only after it, so their input
      * must not keep it out. At worst they then use up the reserve for a lost node, but they still fit where they are. That room counts
-     * to its last byte, since the nodes have kept the end of it for this window.
+     * to its last byte, since the nodes have kept the end of it for this window. Rows that are free count as taken there, since they fit only keys of
+     * their own lengths.
      *
      * @param settle applies to the forecast without the later input
      */

@@ -33,6 +33,7 @@ final class ReplicaSpace {
     private volatile long diskRestsUntil = Long.MIN_VALUE;
     private volatile long spilledBytes;
     private volatile long setsBytes;
+    private volatile long freeBytes;
     private volatile Fullness fullness = Fullness.NONE;
 
     /** As this node last heard it as a standby. */
@@ -53,7 +54,8 @@ final class ReplicaSpace {
     /** Returns what the state takes while it is in memory. */
     Footprint footprint() {
         Fullness fullest = fullness;
-        return new Footprint(partition, pages.usedBytes(), spilledBytes, fullest.rows(), fullest.limit(), setsBytes);
+        return new Footprint(
+                partition, pages.usedBytes(), spilledBytes, fullest.rows(), fullest.limit(), setsBytes, freeBytes);
     }
 
     void noteOwners(Footprint footprint) {
@@ -105,6 +107,7 @@ final class ReplicaSpace {
         spilledBytes = copy.state().spilledBytes();
         setsBytes = copy.state().sets().bytes();
         fullness = copy.state().fullness();
+        freeBytes = copy.state().freeBytes();
     }
 
     /** Does something that the disk may refuse without harm. */

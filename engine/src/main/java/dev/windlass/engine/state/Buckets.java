@@ -7,11 +7,12 @@ import dev.windlass.api.Keys;
 import dev.windlass.api.Rows;
 import dev.windlass.engine.page.PageArray;
 import dev.windlass.engine.page.PagePool;
+import java.util.function.IntPredicate;
 
 /**
  * A hash table of fixed size over the first rows of a table. A key is in the {@linkplain BucketLine line} that its hash picks, or if that was
  * full in the next that was not. Rows enter in the order of their slots, so no key probes past a later one, and taking out the latest leaves
- * no gap in any probe sequence.
+ * no gap in any probe sequence. Taking out any other row may, and a key that probed past it then moves up.
  */
 final class Buckets implements AutoCloseable {
     /** As many cache misses as are worth overlapping. */
@@ -19,6 +20,8 @@ final class Buckets implements AutoCloseable {
 
     /** Sorting this share of the rows at a time takes 1.5 bytes of heap for each row of the table. */
     private static final int SWEEPS = 8;
+
+    private static final int NO_BUCKET = -1;
 
     private final PagedRows rows;
     private final PageArray longs;
@@ -33,7 +36,7 @@ final class Buckets implements AutoCloseable {
 
     private int indexed;
 
-    /** The rows before this slot may probe past later ones among themselves, so taking any out means entering the rest again. */
+    /** The rows before this slot may probe past later ones among themselves, since they were sorted or have changed their keys. */
     private int unordered;
 
     /** Creates buckets that take no page until they are {@linkplain #reserve reserved}. */
@@ -69,13 +72,13 @@ final class Buckets implements AutoCloseable {
      * Returns the key's slot, or if it is absent the complement of the bucket where it belongs. It looks at no row from {@code end}
      * on, so another thread may be adding those.
      */
-    int probe(long key, byte[] bytes, int offset, int length, int end) {
+    int probe(long key, byte[] bytes, int offset, int length, int end, IntPredicate isVacant) {
         int hash = hash(key);
         for (int line = home(hash); ; line = after(line)) {
             long place = placeOf(line);
             for (long matches = matches(place, hash); matches != 0; matches &= matches - 1) {
                 int slot = slotAt(place, BucketLine.entryOf(matches));
-                if (slot < end && rows.hasKey(slot, key, bytes, offset, length)) {
+                if (slot < end && rows.hasKey(slot, key, bytes, offset, length) && !isVacant.test(slot)) {
                     return slot;
                 }
             }
@@ -184,19 +187,74 @@ final class Buckets implements AutoCloseable {
 
     /** Takes out the rows from a slot on. */
     void truncate(int newSize) {
-        if (newSize < unordered) {
-            longs.close();
-            indexed = 0;
-            addSorted(newSize);
-        }
         for (; indexed > newSize; indexed--) {
-            // The latest row is the last of its line.
-            int line = home(hash(rows.key(indexed - 1)));
-            while (slotAt(placeOf(line), lastIn(line)) != indexed - 1) {
-                line = after(line);
-            }
-            BucketLine.set(longs, placeOf(line), lastIn(line), 0);
+            takeOut(indexed - 1, /* mayBeProbedPast= */ indexed <= unordered);
         }
+        unordered = Math.min(unordered, newSize);
+    }
+
+    /** Comes before a row gets another key, and {@link #enterAgain} after. A probe that runs meanwhile may miss any key. */
+    void leave(int slot) {
+        if (slot < indexed) {
+            takeOut(slot, /* mayBeProbedPast= */ true);
+        }
+    }
+
+    void enterAgain(int slot) {
+        if (slot < indexed) {
+            int hash = hash(rows.key(slot));
+            long place = firstWithRoom(home(hash));
+            BucketLine.set(longs, place, BucketLine.taken(longs, place), entryFor(hash, slot));
+            unordered = indexed;
+        }
+    }
+
+    private void takeOut(int slot, boolean mayBeProbedPast) {
+        int gap = bucketOf(slot);
+        for (int filler = mayBeProbedPast ? probingPast(gap / ENTRIES) : NO_BUCKET;
+                filler != NO_BUCKET;
+                filler = probingPast(gap / ENTRIES)) {
+            copy(filler, gap);
+            gap = filler;
+        }
+        int line = gap / ENTRIES;
+        int last = lastIn(line);
+        copy(line * ENTRIES + last, gap);
+        BucketLine.set(longs, placeOf(line), last, 0);
+    }
+
+    private int bucketOf(int slot) {
+        int hash = hash(rows.key(slot));
+        for (int line = home(hash); ; line = after(line)) {
+            long place = placeOf(line);
+            for (long matches = matches(place, hash); matches != 0; matches &= matches - 1) {
+                if (slotAt(place, BucketLine.entryOf(matches)) == slot) {
+                    return line * ENTRIES + BucketLine.entryOf(matches);
+                }
+            }
+            if (BucketLine.allIfFull(longs, place) == 0) {
+                throw new IllegalStateException("Slot " + slot + " is missing from the index");
+            }
+        }
+    }
+
+    /** Returns the bucket of a key that is found only while a line stays full, if there is one. */
+    private int probingPast(int full) {
+        for (int line = full; BucketLine.allIfFull(longs, placeOf(line)) != 0; ) {
+            line = after(line);
+            for (int entry = lastIn(line); entry >= 0; entry--) {
+                int home = home(hash(rows.key(slotAt(placeOf(line), entry))));
+                if (Math.floorMod(line - home, lines) >= Math.floorMod(line - full, lines)) {
+                    return line * ENTRIES + entry;
+                }
+            }
+        }
+        return NO_BUCKET;
+    }
+
+    private void copy(int from, int to) {
+        int value = BucketLine.get(longs, placeOf(from / ENTRIES), from % ENTRIES);
+        BucketLine.set(longs, placeOf(to / ENTRIES), to % ENTRIES, value);
     }
 
     /**

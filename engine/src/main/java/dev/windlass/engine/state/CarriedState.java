@@ -26,6 +26,7 @@ import dev.windlass.engine.sets.ReplacedTimes;
 import dev.windlass.engine.sets.RunStore;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -81,6 +82,12 @@ public final class CarriedState implements AutoCloseable {
     /** The earliest window whose end state is known. Only later ones can be queried, since that needs their start. */
     private volatile long floor = NO_WINDOW;
 
+    /**
+     * Earlier windows cannot be read, whatever the {@link #floor}: the partition's owner had forgotten them, and has given some of their keys'
+     * slots to other keys.
+     */
+    private volatile long firstWithKeys;
+
     /** Changes only while no query holds {@link #shape}. */
     private volatile long rollBacks;
 
@@ -113,10 +120,16 @@ public final class CarriedState implements AutoCloseable {
             logs.add(new PageLog(pool, folder, "part-" + parts.size() + suffix, damage::complete));
             return logs.getLast();
         };
-        for (TableSpec spec : job.declared(TableSpec.class)) {
+        // A table's vacancies must be there before it.
+        for (TableSpec spec : job.declared(TableSpec.class).stream()
+                .sorted(Comparator.comparing(TableSpec::allowsRemoval))
+                .toList()) {
             RowPacking packing = spec.packing() == null ? null : spec.packing().apply(partitions);
             var rows = new PagedRows(pool, spec.width(), packing, spec.isNumbered());
-            var table = new VersionedTable(spec.name(), rows, partition, pool, newLog, shape.writeLock());
+            var vacancies = new Vacancies(
+                    rows,
+                    spec.allowsRemoval() ? declared(tables, spec.vacancies().name()) : null);
+            var table = new VersionedTable(spec.name(), rows, partition, pool, newLog, shape.writeLock(), vacancies);
             tables.put(spec.name(), table);
             parts.add(table);
         }
@@ -239,6 +252,7 @@ public final class CarriedState implements AutoCloseable {
             if (WindowTables.includes(table)) {
                 windowTables.apply(table);
             } else {
+                noteKeysLostBefore(table.firstWindow());
                 declared(tables, table.name()).apply(table);
             }
         }
@@ -349,6 +363,15 @@ public final class CarriedState implements AutoCloseable {
                 .reduce(Fullness.NONE, Fullness::orFuller);
     }
 
+    /** Returns how much of its pages is free for new keys. It may read old values from the disk. */
+    public synchronized long freeBytes() {
+        return retired
+                ? 0
+                : tables.values().stream()
+                        .mapToLong(table -> table.vacancies().freeBytes())
+                        .sum();
+    }
+
     public synchronized long spilledBytes() {
         return logs.stream().mapToLong(PageLog::spilledBytes).sum()
                 + sets.values().stream().mapToLong(StoredSets::diskBytes).sum();
@@ -367,7 +390,7 @@ public final class CarriedState implements AutoCloseable {
         requireUsable();
         Version version = Version.endOf(window);
         ImageFile.Draft pages = new ImageFile.Draft(pool, this, this::requireUsable);
-        return withoutQueries(() -> new StateImage(
+        StateImage image = withoutQueries(() -> new StateImage(
                 new StateImage.Outline(
                         window,
                         floor,
@@ -382,6 +405,15 @@ public final class CarriedState implements AutoCloseable {
                                 .map(stored -> stored.save(version, pages))
                                 .toList()),
                 pages));
+        if (allowsRemoval()) {
+            // This piece is made last, since keys may be replaced while the others are written.
+            pages.add(() -> {
+                Rows first = new Rows(1, 1);
+                first.add(firstWithKeys);
+                return first;
+            });
+        }
+        return image;
     }
 
     /**
@@ -401,6 +433,8 @@ public final class CarriedState implements AutoCloseable {
         sets.values().forEach(stored -> stored.load(setsOutlines.next(), outline.floor(), pages));
         latest = Version.endOf(outline.window());
         floor = outline.floor();
+        firstWithKeys = allowsRemoval() ? pages.next().get(0, 0) : 0;
+        tables.values().forEach(table -> table.vacancies().forgetBefore(floor));
         if (indexed) {
             catchUpIndexes();
         }
@@ -421,7 +455,8 @@ public final class CarriedState implements AutoCloseable {
                 (from, limit) -> table.pieceEnd(from, limit, pageBytes),
                 (from, to) -> {
                     Rows rows = table.copyAsOf(window, from, to);
-                    var changes = new WindowChanges.TableChanges(name, rows, new Rows(rows.width()));
+                    var changes =
+                            new WindowChanges.TableChanges(name, rows, new Rows(rows.width()), null, firstWithKeys);
                     return new WindowChanges(window, List.of(changes), List.of());
                 }));
         archives.forEach((name, archive) -> addPages(
@@ -507,7 +542,7 @@ public final class CarriedState implements AutoCloseable {
             if (!indexed) {
                 throw new IllegalStateException("Partition " + partition + " is read before its indexes are built");
             }
-            if (window <= floor) {
+            if (!isKept(window)) {
                 throw EngineException.noLongerKept(window);
             }
             return reader.apply(new View(window, onLongRead));
@@ -565,6 +600,21 @@ public final class CarriedState implements AutoCloseable {
         } finally {
             shape.writeLock().unlock();
         }
+    }
+
+    private boolean isKept(long window) {
+        return window > floor && window >= firstWithKeys;
+    }
+
+    /** Ends the queries of earlier windows, unless those are forgotten here too. */
+    private void noteKeysLostBefore(long window) {
+        if (window > firstWithKeys && isKept(window - 1)) {
+            var _ = withoutQueries(() -> firstWithKeys = window);
+        }
+    }
+
+    private boolean allowsRemoval() {
+        return tables.values().stream().anyMatch(table -> table.vacancies().areAllowed());
     }
 
     private void catchUpIndexes() {
@@ -645,7 +695,7 @@ public final class CarriedState implements AutoCloseable {
             } finally {
                 shape.readLock().lock();
             }
-            if (window <= floor) {
+            if (!isKept(window)) {
                 broken = EngineException.noLongerKept(window);
             } else if (rollBacks != rollBacksBefore) {
                 broken = EngineException.unavailable("Partition " + partition + " was rolled back during a query");
@@ -720,7 +770,7 @@ public final class CarriedState implements AutoCloseable {
                 throw new IllegalArgumentException("A query of window " + window + " cannot read window " + earlier);
             }
             Runnable requireKept = () -> {
-                if (earlier <= floor) {
+                if (!isKept(earlier)) {
                     throw EngineException.noLongerKept(earlier);
                 }
             };

@@ -4,7 +4,10 @@ import dev.windlass.api.KeyedRows;
 import dev.windlass.api.Keys;
 import dev.windlass.api.Rows;
 import dev.windlass.engine.page.PagePool;
+import java.util.Arrays;
 import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.StampedLock;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,11 +33,21 @@ final class KeyIndex implements RowIndex {
     private final PagedRows rows;
     private final Lock withoutQueries;
 
+    private final Vacancies vacancies;
+
+    /** Held while entries move. A query that misses a key meanwhile looks again. */
+    private final StampedLock moving = new StampedLock();
+
     private Buckets buckets;
     private @Nullable Buckets larger;
     private int nextStepAt;
 
     KeyIndex(PagePool pool, PagedRows rows, int partition, Lock withoutQueries) {
+        this(pool, rows, partition, withoutQueries, new Vacancies(rows, null));
+    }
+
+    KeyIndex(PagePool pool, PagedRows rows, int partition, Lock withoutQueries, Vacancies vacancies) {
+        this.vacancies = vacancies;
         this.withoutQueries = withoutQueries;
         this.pool = pool;
         this.rows = rows;
@@ -43,16 +56,45 @@ final class KeyIndex implements RowIndex {
     }
 
     @Override
-    public int find(long key, byte[] bytes, int offset, int length, int end) {
-        return end == 0 || rows.size() == 0
-                ? KeyedRows.ABSENT
-                : Math.max(KeyedRows.ABSENT, buckets.probe(key, bytes, offset, length, end));
+    public int find(long key, byte[] bytes, int offset, int length, int end, IntPredicate isVacant) {
+        if (end == 0 || rows.size() == 0) {
+            return KeyedRows.ABSENT;
+        }
+        long stamp = moving.tryOptimisticRead();
+        int found = buckets.probe(key, bytes, offset, length, end, isVacant);
+        if (found < 0 && !moving.validate(stamp)) {
+            stamp = moving.readLock();
+            try {
+                found = buckets.probe(key, bytes, offset, length, end, isVacant);
+            } finally {
+                moving.unlockRead(stamp);
+            }
+        }
+        return Math.max(KeyedRows.ABSENT, found);
+    }
+
+    /** Gives a vacant row another key with as many bytes. */
+    void replaceKey(int slot, long key, byte[] bytes, int offset, int length) {
+        long stamp = moving.writeLock();
+        try {
+            buckets.leave(slot);
+            if (larger != null) {
+                larger.leave(slot);
+            }
+            rows.replaceKey(slot, key, bytes, offset, length);
+            buckets.enterAgain(slot);
+            if (larger != null) {
+                larger.enterAgain(slot);
+            }
+        } finally {
+            moving.unlockWrite(stamp);
+        }
     }
 
     @Override
     public int insert(long key, byte[] bytes, int offset, int length) {
         buckets.reserve();
-        int found = buckets.probe(key, bytes, offset, length, Integer.MAX_VALUE);
+        int found = buckets.probe(key, bytes, offset, length, Integer.MAX_VALUE, vacancies.now());
         if (found >= 0) {
             return found;
         }
@@ -64,19 +106,32 @@ final class KeyIndex implements RowIndex {
         return slot;
     }
 
-    /** Most keys are where the buckets guess. Only the others are probed for, one by one. */
     @Override
     public int[] insertKeysOf(Rows source) {
+        return slotsOf(source, this::insert);
+    }
+
+    /** Gives a key its slot. */
+    interface Placing {
+        int slotOf(long key, byte[] bytes, int offset, int length);
+    }
+
+    /** Most keys are where the buckets guess. Only the others are placed, one by one and in order. */
+    int[] slotsOf(Rows source, Placing placing) {
         int[] slots = new int[source.size()];
         int[] missed = new int[Math.min(Buckets.PREFETCH_ROWS, slots.length)];
         long[] scratch = new long[missed.length];
         // A guess needs a row to point at.
         int first = rows.size() == 0 ? Math.min(1, slots.length) : 0;
-        insertEach(source, missed, first, slots);
+        placeEach(source, missed, first, slots, placing);
         for (int from = first; from < slots.length; from += Buckets.PREFETCH_ROWS) {
             int to = Math.min(from + Buckets.PREFETCH_ROWS, slots.length);
             buckets.guessSlots(source, from, to, slots, scratch);
-            insertEach(source, missed, rows.listWithOtherKeys(source, from, to, slots, missed, scratch), slots);
+            int count = rows.listWithOtherKeys(source, from, to, slots, missed, scratch);
+            if (vacancies.mayHaveAny()) {
+                count = listAlsoVacant(from, to, slots, missed, count);
+            }
+            placeEach(source, missed, count, slots, placing);
         }
         return slots;
     }
@@ -117,10 +172,25 @@ final class KeyIndex implements RowIndex {
         }
     }
 
-    private void insertEach(Rows source, int[] listed, int count, int[] slots) {
+    /** Adds the rows of a range whose slots are vacant to a sorted list of others, and returns its length. */
+    private int listAlsoVacant(int from, int to, int[] slots, int[] listed, int count) {
+        int[] others = Arrays.copyOf(listed, count);
+        int length = 0;
+        for (int row = from, next = 0; row < to; row++) {
+            boolean isListed = next < count && others[next] == row;
+            next += isListed ? 1 : 0;
+            if (isListed || vacancies.has(slots[row])) {
+                listed[length++] = row;
+            }
+        }
+        return length;
+    }
+
+    private static void placeEach(Rows source, int[] listed, int count, int[] slots, Placing placing) {
         for (int index = 0; index < count; index++) {
             int row = listed[index];
-            slots[row] = insert(source.get(row, 0), source.bytes(), source.bytesOffset(row), source.bytesLength(row));
+            slots[row] = placing.slotOf(
+                    source.get(row, 0), source.bytes(), source.bytesOffset(row), source.bytesLength(row));
         }
     }
 

@@ -140,6 +140,20 @@ final class PagedRows implements AutoCloseable {
         size += source.size();
     }
 
+    /** Gives a row another key with as many bytes. */
+    void replaceKey(int slot, long key, byte[] bytes, int offset, int length) {
+        if (length != textLength(slot)) {
+            throw new IllegalStateException("Slot " + slot + " has no room for a key of " + length + " bytes");
+        }
+        fields.setLong((long) slot * longsPerRow, key);
+        text.setBytes(textOffset(slot), bytes, offset, length);
+    }
+
+    /** Returns the memory that a row takes with a key of so many bytes, without its index. */
+    long bytesOfRow(int length) {
+        return (long) longsPerRow * Long.BYTES + length + (textBytes == 0 ? 0 : Integer.BYTES);
+    }
+
     boolean hasKey(int slot, long key, byte[] bytes, int offset, int length) {
         if (key(slot) != key || textLength(slot) != length) {
             return false;

@@ -2,8 +2,9 @@ package dev.windlass.engine.state;
 
 import dev.windlass.api.TableView;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 
-/** What all windows' views of a table share: keys never change, so only the size and the values differ. */
+/** What all windows' views of a table share: a key changes only in a slot that all of them have vacant. So only the size, the values and the vacancies differ. */
 abstract class TableKeys implements TableView {
     static final byte[] NO_BYTES = {};
 
@@ -23,6 +24,8 @@ abstract class TableKeys implements TableView {
     /** Returns the view that holds the one copy of the text. */
     abstract TableKeys newest();
 
+    abstract IntPredicate vacant();
+
     @Override
     public final int find(long key) {
         return find(key, NO_BYTES, 0, 0);
@@ -30,7 +33,12 @@ abstract class TableKeys implements TableView {
 
     @Override
     public final int find(long key, byte[] bytes, int offset, int length) {
-        return index.find(key, bytes, offset, length, size());
+        return index.find(key, bytes, offset, length, size(), vacant());
+    }
+
+    @Override
+    public final boolean isVacant(int slot) {
+        return vacant().test(slot);
     }
 
     @Override
@@ -58,9 +66,9 @@ abstract class TableKeys implements TableView {
         rows.copyText(rows.textOffset(slot), target, offset, rows.textLength(slot));
     }
 
-    /** Comes after rows have been dropped. */
-    final synchronized void forgetDroppedText() {
-        copiedBytes = (int) Math.min(copiedBytes, rows.textOffset(rows.size()));
+    /** Comes after the rows from a slot on have been dropped, or after that one has got another key. */
+    final synchronized void forgetTextFrom(int slot) {
+        copiedBytes = (int) Math.min(copiedBytes, rows.textOffset(slot));
     }
 
     /** Queries and a step may each ask for it, side by side. */

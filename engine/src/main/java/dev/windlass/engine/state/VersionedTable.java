@@ -1,5 +1,6 @@
 package dev.windlass.engine.state;
 
+import dev.windlass.api.KeyedRows;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Table;
 import dev.windlass.api.TableView;
@@ -11,6 +12,7 @@ import java.util.Arrays;
 import java.util.Optional;
 import java.util.concurrent.locks.Lock;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The first write to an older row in a pass logs the row. The same log serves to read earlier windows, to roll
  * back, to list a window's changes, and to copy a published window while later ones run. Rows are only ever appended, so a
- * new row needs no entry.
+ * new row needs no entry. Nor does a key that takes over a slot: see {@link Vacancies}.
  */
 final class VersionedTable extends TableKeys implements Table, Part {
     /**
@@ -39,6 +41,14 @@ final class VersionedTable extends TableKeys implements Table, Part {
     private final Marks rowMarks;
     private final Marks undoMarks;
     private final ChangedRows.Recent changedRows = new ChangedRows.Recent();
+    private final Vacancies vacancies;
+
+    /** The keys that have taken vacant slots in the pass that began last, each with its slot. */
+    private Rows reused = new Rows(2);
+
+    /** Earlier windows may have had other keys in the slots that have been taken over. */
+    private long firstWithKeys;
+
     private int carriedSize;
     private long carriedUndoSize;
     private int sampledSize;
@@ -72,7 +82,23 @@ final class VersionedTable extends TableKeys implements Table, Part {
             PagePool pool,
             Function<String, PageLog> logs,
             Lock withoutQueries) {
-        super(rows, rows.isNumbered() ? new RowNumbers(rows) : new KeyIndex(pool, rows, partition, withoutQueries));
+        this(name, rows, partition, pool, logs, withoutQueries, new Vacancies(rows, null));
+    }
+
+    VersionedTable(
+            String name,
+            PagedRows rows,
+            int partition,
+            PagePool pool,
+            Function<String, PageLog> logs,
+            Lock withoutQueries,
+            Vacancies vacancies) {
+        super(
+                rows,
+                rows.isNumbered()
+                        ? new RowNumbers(rows)
+                        : new KeyIndex(pool, rows, partition, withoutQueries, vacancies));
+        this.vacancies = vacancies;
         this.name = name;
         this.undoLog = new UndoLog(pool, rows, logs.apply(""));
         this.rowMarks = new Marks(pool, logs.apply("-row-marks"));
@@ -83,6 +109,7 @@ final class VersionedTable extends TableKeys implements Table, Part {
     public void begin(Version version) {
         lastBegun = version;
         lastRead = null;
+        forgetReused();
         carriedSize = rows.size();
         carriedUndoSize = undoLog.size();
         rowMarks.begin(version, carriedSize);
@@ -102,6 +129,35 @@ final class VersionedTable extends TableKeys implements Table, Part {
     @Override
     public int[] insertKeysOf(Rows source) {
         return index.insertKeysOf(source);
+    }
+
+    @Override
+    public void remove(int slot) {
+        vacancies.set(slot, /* isVacant= */ true);
+    }
+
+    @Override
+    public int reuse(long key, byte[] bytes, int offset, int length) {
+        int found = find(key, bytes, offset, length);
+        int slot = found == KeyedRows.ABSENT ? vacancies.nextFree(length) : KeyedRows.ABSENT;
+        if (slot == KeyedRows.ABSENT) {
+            return found;
+        }
+        vacancies.set(slot, /* isVacant= */ false);
+        replaceKey(slot, key, bytes, offset, length);
+        firstWithKeys = Math.max(firstWithKeys, vacancies.floor() + 1);
+        return slot;
+    }
+
+    @Override
+    public int[] reuseOrInsertKeysOf(Rows source) {
+        if (!vacancies.mayHaveAny()) {
+            return insertKeysOf(source);
+        }
+        return ((KeyIndex) index).slotsOf(source, (key, bytes, offset, length) -> {
+            int slot = reuse(key, bytes, offset, length);
+            return slot == KeyedRows.ABSENT ? insert(key, bytes, offset, length) : slot;
+        });
     }
 
     @Override
@@ -149,9 +205,36 @@ final class VersionedTable extends TableKeys implements Table, Part {
         return this;
     }
 
+    @Override
+    IntPredicate vacant() {
+        return vacancies.now();
+    }
+
+    Vacancies vacancies() {
+        return vacancies;
+    }
+
+    /** Returns the window of the pass that began last, or {@link CarriedState#NO_WINDOW} if none has since a load. */
+    long latestWindow() {
+        return lastBegun.window() == Long.MAX_VALUE ? CarriedState.NO_WINDOW : lastBegun.window();
+    }
+
+    /** Returns for each row the bits of a field that have been set ever since a version. Rows that it lacked are left out. */
+    long[] bitsSetSince(Version version, int field) {
+        long[] bits = new long[sizeAt(version)];
+        Arrays.setAll(bits, slot -> rows.get(slot, field));
+        for (long entry = undoSizeAt(version); entry < undoLog.size(); entry++) {
+            int slot = undoLog.slotOf(entry);
+            if (slot < bits.length) {
+                bits[slot] &= undoLog.valueOf(entry, field);
+            }
+        }
+        return bits;
+    }
+
     /** Returns what the pass that began last has changed so far, if anything. */
     Optional<WindowChanges.TableChanges> changes() {
-        if (rows.size() == carriedSize && undoLog.size() == carriedUndoSize) {
+        if (rows.size() == carriedSize && undoLog.size() == carriedUndoSize && reused.isEmpty()) {
             return Optional.empty();
         }
         Rows added = rows.copy(carriedSize, rows.size());
@@ -164,12 +247,27 @@ final class VersionedTable extends TableKeys implements Table, Part {
             rows.prefetch(slots, from, to, scratch);
             addValues(slots, from, to, updated);
         }
-        return Optional.of(new WindowChanges.TableChanges(name, added, updated));
+        if (reused.isEmpty()) {
+            return Optional.of(new WindowChanges.TableChanges(name, added, updated));
+        }
+        Rows keys = new Rows(reused.width(), reused.size());
+        keys.addRange(reused, 0, reused.size());
+        return Optional.of(new WindowChanges.TableChanges(name, added, updated, keys, firstWithKeys));
     }
 
     /** Leaves the new rows out of the index. */
     void apply(WindowChanges.TableChanges changes) {
         rows.addAll(changes.added());
+        Rows keys = changes.reused();
+        for (int row = 0; keys != null && row < keys.size(); row++) {
+            replaceKey(
+                    (int) keys.get(row, 1),
+                    keys.get(row, 0),
+                    keys.bytes(),
+                    keys.bytesOffset(row),
+                    keys.bytesLength(row));
+        }
+        firstWithKeys = Math.max(firstWithKeys, changes.firstWindow());
         Rows updated = changes.updated();
         int[] slots = new int[updated.size()];
         Arrays.setAll(slots, row -> (int) updated.get(row, 0));
@@ -186,7 +284,9 @@ final class VersionedTable extends TableKeys implements Table, Part {
     public void rollBackTo(Version version) {
         undoLog.rollBackTo(undoSizeAt(version));
         index.truncate(sizeAt(version));
-        forgetDroppedText();
+        forgetTextFrom(rows.size());
+        forgetReused();
+        vacancies.forgetFree();
         changedRows.clear();
         rowMarks.dropAfter(version);
         undoMarks.dropAfter(version);
@@ -195,6 +295,7 @@ final class VersionedTable extends TableKeys implements Table, Part {
 
     @Override
     public void forgetBefore(Version version) {
+        vacancies.forgetBefore(version.window());
         undoLog.dropBefore(undoSizeAt(version));
         rowMarks.dropThrough(version);
         undoMarks.dropThrough(version);
@@ -249,7 +350,13 @@ final class VersionedTable extends TableKeys implements Table, Part {
         Extent extent = extentOf(window);
         int size = extent.size();
         OldValues values = new OldValues(undoLog, rows, extent.undoSize(), onLongRead);
+        IntPredicate vacant = vacancies.asOf(window, onLongRead);
         return new TableKeys(rows, index) {
+            @Override
+            IntPredicate vacant() {
+                return vacant;
+            }
+
             @Override
             public int size() {
                 return size;
@@ -332,6 +439,20 @@ final class VersionedTable extends TableKeys implements Table, Part {
             }
         }
         return copy;
+    }
+
+    private void replaceKey(int slot, long key, byte[] bytes, int offset, int length) {
+        reused.add(key, slot);
+        reused.appendBytes(bytes, offset, length);
+        vacancies.noteTaken(slot);
+        ((KeyIndex) index).replaceKey(slot, key, bytes, offset, length);
+        forgetTextFrom(slot);
+    }
+
+    private void forgetReused() {
+        if (!reused.isEmpty()) {
+            reused = new Rows(reused.width());
+        }
     }
 
     private void logOldValues(int slot) {

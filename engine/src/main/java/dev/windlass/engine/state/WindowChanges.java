@@ -21,9 +21,23 @@ public record WindowChanges(
      *
      * @param added the new rows, in slot order
      * @param updated the new values of older rows, with the slot in place of the key
+     * @param reused the keys that have taken vacant slots, each with that slot
+     * @param firstWindow earlier windows may have had other keys in the slots of {@code added} or {@code reused}
      */
     public record TableChanges(
-            String name, @Packed Rows added, @Packed Rows updated) {}
+            String name,
+            @Packed Rows added,
+            @Packed Rows updated,
+            @Packed @Nullable Rows reused,
+            long firstWindow) {
+        public TableChanges(String name, Rows added, Rows updated) {
+            this(name, added, updated, null, 0);
+        }
+
+        private long bytes() {
+            return added.encodedBytes() + updated.encodedBytes() + (reused == null ? 0 : reused.encodedBytes());
+        }
+    }
 
     /**
      * One archive's new rows: those of {@code added}, and then those of the blocks.
@@ -74,9 +88,7 @@ public record WindowChanges(
 
     /** Returns about how much memory they take. */
     public long bytes() {
-        return tables.stream()
-                        .mapToLong(table -> table.added.encodedBytes() + table.updated.encodedBytes())
-                        .sum()
+        return tables.stream().mapToLong(TableChanges::bytes).sum()
                 + archives.stream()
                         .mapToLong(archive -> archive.added.encodedBytes() + archive.blocks.length)
                         .sum()

@@ -86,7 +86,7 @@ class ForecastTest {
     @Test
     void inputNeedsMoreDiskOnceAJobKeepsSets() {
         List<Footprint> withSets = IntStream.range(0, PARTITIONS)
-                .mapToObj(partition -> new Footprint(partition, 0, 0, 0, 0, 1))
+                .mapToObj(partition -> new Footprint(partition, 0, 0, 0, 0, 1, 0))
                 .toList();
         IntFunction<Usage> usage = node -> usage(node, 1_000, 0, 0);
 

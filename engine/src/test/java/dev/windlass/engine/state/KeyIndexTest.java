@@ -25,7 +25,8 @@ class KeyIndexTest {
         index.truncate(0);
 
         assertThat(index.insertKeysOf(new Rows(1))).isEmpty();
-        assertThat(index.find(7, TableKeys.NO_BYTES, 0, 0, 0)).isEqualTo(KeyedRows.ABSENT);
+        assertThat(index.find(7, TableKeys.NO_BYTES, 0, 0, 0, RowIndex.NONE_VACANT))
+                .isEqualTo(KeyedRows.ABSENT);
         assertThat(pool.usedBytes()).isZero();
     }
 
@@ -74,7 +75,8 @@ class KeyIndexTest {
         assertThat(IntStream.range(0, keys.size()).filter(row -> {
                     int offset = keys.bytesOffset(row);
                     int length = keys.bytesLength(row);
-                    return index.find(keys.get(row, 0), keys.bytes(), offset, length, model.size())
+                    return index.find(
+                                    keys.get(row, 0), keys.bytes(), offset, length, model.size(), RowIndex.NONE_VACANT)
                             != model.find(keys.get(row, 0), keys.bytes(), offset, length);
                 }))
                 .isEmpty();

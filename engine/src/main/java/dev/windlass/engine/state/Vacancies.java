@@ -1,0 +1,160 @@
+package dev.windlass.engine.state;
+
+import dev.windlass.api.KeyedRows;
+import dev.windlass.api.TableView;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which slots of a table have {@linkplain dev.windlass.api.Table#remove lost their keys}. A slot goes round three states:
+ *
+ * <ol>
+ *   <li><em>In use.</em>
+ *   <li><em>Vacant</em>, from the pass that removes its key. The key stays in the row and in the index, for earlier windows.
+ *   <li><em>Free</em>, once it is vacant in every version that this copy keeps. Only then may its key be overwritten, so no roll-back and no
+ *       reader ever needs an old key.
+ * </ol>
+ *
+ * <p>The vacant slots are bits in a table of their own, 64 to a row, and so are logged, rolled back, backed up and read as of a window like any
+ * other values. The free ones follow from that table's old values, and are not stored.
+ */
+final class Vacancies {
+    private static final int BITS = 1;
+
+    /** Looking for free slots reads all old values of the bits, so it waits until this share of the kept windows has expired. */
+    private static final int LOOKS_PER_KEEP = 16;
+
+    /** An entry of the index, at the least. */
+    private static final int INDEX_BYTES = 5;
+
+    private final PagedRows rows;
+
+    /** Null for a table that allows no removal. */
+    private final @Nullable VersionedTable bits;
+
+    private final IntPredicate has = this::has;
+    private final BitSet free = new BitSet();
+    private final Map<Integer, OfLength> freeByLength = new HashMap<>();
+    private long floor = CarriedState.NO_WINDOW;
+    private long lookedAtFloor = CarriedState.NO_WINDOW;
+
+    /** How many slots are free for keys of one length, and where the search for the next goes on. */
+    private static final class OfLength {
+        int count;
+        int next;
+    }
+
+    Vacancies(PagedRows rows, @Nullable VersionedTable bits) {
+        this.rows = rows;
+        this.bits = bits;
+    }
+
+    boolean areAllowed() {
+        return bits != null;
+    }
+
+    /** Tells whether the table has ever lost a key. */
+    boolean mayHaveAny() {
+        return bits != null && bits.size() > 0;
+    }
+
+    boolean has(int slot) {
+        return bits != null && isSet(bits, slot);
+    }
+
+    IntPredicate now() {
+        return mayHaveAny() ? has : RowIndex.NONE_VACANT;
+    }
+
+    /** It is valid as long as a view of that window. */
+    IntPredicate asOf(long window, Runnable onLongRead) {
+        if (bits == null || bits.size() == 0) {
+            return RowIndex.NONE_VACANT;
+        }
+        TableView then = bits.asOf(window, onLongRead);
+        return slot -> isSet(then, slot);
+    }
+
+    void set(int slot, boolean isVacant) {
+        if (bits == null) {
+            throw new IllegalStateException("A table must be declared withRemoval() to lose keys");
+        }
+        if (slot < 0 || slot >= rows.size() || has(slot) == isVacant) {
+            throw new IllegalArgumentException("Slot " + slot + (isVacant ? " has no key" : " is not vacant"));
+        }
+        int row = slot / Long.SIZE;
+        while (bits.size() <= row) {
+            bits.insert(bits.size());
+        }
+        bits.set(row, BITS, bits.get(row, BITS) ^ 1L << slot);
+    }
+
+    /** Returns the earliest window whose end state is kept. */
+    long floor() {
+        return floor;
+    }
+
+    void forgetBefore(long window) {
+        floor = window;
+    }
+
+    /** Comes after a roll-back. */
+    void forgetFree() {
+        free.clear();
+        freeByLength.clear();
+        lookedAtFloor = CarriedState.NO_WINDOW;
+    }
+
+    /** Returns a slot that is free for a key of so many bytes, or {@link KeyedRows#ABSENT}. They come in order, so neighbours are written together. */
+    int nextFree(int length) {
+        lookForFree();
+        OfLength fitting = freeByLength.get(length);
+        if (fitting == null) {
+            return KeyedRows.ABSENT;
+        }
+        int slot = free.nextSetBit(fitting.next);
+        while (slot < 0 || rows.textLength(slot) != length) {
+            slot = free.nextSetBit(slot + 1);
+        }
+        fitting.next = slot;
+        return slot;
+    }
+
+    /** Comes when a slot gets another key, in a pass here or elsewhere. */
+    void noteTaken(int slot) {
+        if (free.get(slot)) {
+            free.clear(slot);
+            freeByLength.computeIfPresent(rows.textLength(slot), (_, same) -> --same.count == 0 ? null : same);
+        }
+    }
+
+    /** Returns the memory that new keys can take without a further page. */
+    long freeBytes() {
+        lookForFree();
+        return freeByLength.entrySet().stream()
+                .mapToLong(same -> same.getValue().count * (rows.bytesOfRow(same.getKey()) + INDEX_BYTES))
+                .sum();
+    }
+
+    private void lookForFree() {
+        if (bits == null || bits.size() == 0 || floor == lookedAtFloor) {
+            return;
+        }
+        if (lookedAtFloor == CarriedState.NO_WINDOW
+                || floor - lookedAtFloor >= (bits.latestWindow() - floor) / LOOKS_PER_KEEP) {
+            lookedAtFloor = floor;
+            BitSet found = BitSet.valueOf(bits.bitsSetSince(Version.endOf(floor), BITS));
+            found.andNot(free);
+            free.or(found);
+            found.stream()
+                    .forEach(slot -> freeByLength.computeIfAbsent(rows.textLength(slot), _ -> new OfLength()).count++);
+        }
+    }
+
+    private static boolean isSet(TableView bits, int slot) {
+        return slot / Long.SIZE < bits.size() && (bits.get(slot / Long.SIZE, BITS) & 1L << slot) != 0;
+    }
+}
