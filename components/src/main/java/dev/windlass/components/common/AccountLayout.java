@@ -10,7 +10,7 @@ import java.util.function.IntPredicate;
 /** How a job's accounts lead to their components: each points towards a root, which knows the size and the label. */
 public interface AccountLayout {
     /** Holds the text of labels, which do not fit in a field. A label's field holds its slot here. */
-    TableSpec LABEL_TEXTS = new TableSpec("label-texts", 1);
+    TableSpec LABEL_TEXTS = new TableSpec("label-texts", 1).withRemoval();
 
     /** Returns the table that has a row for each account, keyed by its id. */
     TableSpec table();

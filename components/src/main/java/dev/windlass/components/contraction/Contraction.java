@@ -26,6 +26,7 @@ import dev.windlass.components.contraction.store.LinkStore;
 import dev.windlass.components.contraction.store.MainParts;
 import dev.windlass.components.contraction.store.MergeLog;
 import dev.windlass.components.contraction.store.OldHooks;
+import dev.windlass.components.contraction.store.Returns;
 import dev.windlass.components.contraction.store.SizeIndex;
 import dev.windlass.components.contraction.tags.TagPass;
 import dev.windlass.components.contraction.tags.TagPrefixes;
@@ -119,6 +120,7 @@ public final class Contraction implements Job {
             flow.declare(Rejoining.LINKS, Finish.WAKE);
             Retractions.declareIn(flow);
             ExpiryRoom.declareIn(flow);
+            Returns.declareIn(flow);
             LinkPages.declareQueries(flow);
             GraphExport.declareIn(flow);
             NeighbourQuery.declareIn(flow);

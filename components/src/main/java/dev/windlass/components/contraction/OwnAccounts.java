@@ -31,7 +31,12 @@ final class OwnAccounts {
 
     /** Returns the slot of the id that is each row's key. An id that is new gets one. */
     int[] slotsOf(Rows ids) {
-        return accounts.insertKeysOf(ids);
+        return accounts.reuseOrInsertKeysOf(ids);
+    }
+
+    /** Like {@link #find}, but an id without a slot takes a free one if it can. Its account is then gone until a window brings it. */
+    int findOrReuse(Rows ids, int row) {
+        return accounts.reuse(ids.get(row, 0), ids.bytes(), ids.bytesOffset(row), ids.bytesLength(row));
     }
 
     /** Returns the slot of the id that is a row's key, or {@link KeyedRows#ABSENT}. */

@@ -12,13 +12,16 @@ import dev.windlass.api.Superstep;
 import dev.windlass.components.contraction.heights.HeightKeeper;
 import dev.windlass.components.contraction.removal.Cut;
 import dev.windlass.components.contraction.removal.Marking;
+import dev.windlass.components.contraction.removal.RetractedIds;
 import dev.windlass.components.contraction.removal.Retractions;
 import dev.windlass.components.contraction.split.Arrears;
+import dev.windlass.components.contraction.split.Effort;
 import dev.windlass.components.contraction.split.Move;
 import dev.windlass.components.contraction.split.Preparation;
 import dev.windlass.components.contraction.split.Rebuild;
 import dev.windlass.components.contraction.split.Removed;
 import dev.windlass.components.contraction.split.Repair;
+import dev.windlass.components.contraction.split.Sweep;
 import dev.windlass.components.contraction.stages.Background;
 import dev.windlass.components.contraction.stages.Stages;
 import dev.windlass.components.contraction.stages.Variables;
@@ -91,6 +94,7 @@ final class RetractingPass implements Loop {
     }
 
     private final LoopContext context;
+    private final Effort effort;
     private final Variables<Flag> flags;
     private final Removed removed;
     private final Marking marking;
@@ -108,6 +112,7 @@ final class RetractingPass implements Loop {
             Strategy strategy,
             BiFunction<LoopContext, @Nullable Rows, ContractionLoop> contraction) {
         this.context = context;
+        effort = strategy.effort();
         flags = new Variables<>(context, "retracting-flags");
         removed = new Removed(context);
         marking = new Marking(context, removed);
@@ -146,6 +151,8 @@ final class RetractingPass implements Loop {
             Register.SUSPENDED_REPAIR.set(step, 0);
             Register.REPAIR_WAITS.set(step, 0);
         }
+        RetractedIds.keepUp(step, context, removed);
+        Sweep.advance(step, context.window(), effort);
         if (flags.is(Flag.MARKS)) {
             marking.entry(step);
         }
@@ -233,6 +240,7 @@ final class RetractingPass implements Loop {
                 && window > Register.REPAIR_WINDOW.get(finish) + WINDOWS_OF_YOUNG_REPAIR;
         finish.publish(Finish.WORK_AT_STAKE, isAtStake ? 1 : 0);
         Rebuild.publish(finish, window);
+        Sweep.publish(finish, window, effort);
         if (Move.isUnderWay(finish)) {
             finish.passBeforeInput(window);
         } else if (Preparation.phase(finish) == Preparation.Phase.READY

@@ -253,6 +253,9 @@ final class WaitingLinks {
                     send(questions, row, slot);
                     continue;
                 }
+                if (slot == KeyedRows.ABSENT && newcomers.find(questions, row) == KeyedRows.ABSENT) {
+                    slot = accounts.findOrReuse(questions, row);
+                }
                 boolean hasSlot = slot != KeyedRows.ABSENT;
                 int node = newcomers.expect(accounts.table(), questions, row, hasSlot, window);
                 long end = Handle.ofRoot(accounts.address(node), Forest.ALONE);

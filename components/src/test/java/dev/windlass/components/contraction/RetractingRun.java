@@ -122,6 +122,17 @@ final class RetractingRun implements AutoCloseable {
                 () -> link -> link.src().equals(account) || link.dst().equals(account));
     }
 
+    void retractAccounts(List<AccountId> accounts) {
+        RetractionRows rows = new RetractionRows();
+        accounts.forEach(rows::addAccount);
+        Set<AccountId> named = Set.copyOf(accounts);
+        send(
+                rows,
+                rows.summary(null, ""),
+                named,
+                () -> link -> named.contains(link.src()) || named.contains(link.dst()));
+    }
+
     void retractPair(AccountId one, AccountId other, @Nullable String kind) {
         RetractionRows rows = new RetractionRows();
         rows.addPair(one, other, kind);

@@ -509,7 +509,7 @@ class BackupTest {
         return made.getFirst();
     }
 
-    private static Map<Long, byte[]> pagesOf(Scenario s, long window, int partition) {
+    static Map<Long, byte[]> pagesOf(Scenario s, long window, int partition) {
         Map<Long, byte[]> pages = new TreeMap<>();
         for (long next = Page.FIRST; next != Page.END; ) {
             long position = next;
@@ -551,7 +551,7 @@ class BackupTest {
         return call(s, node -> node.backups().wanted(ID, partition));
     }
 
-    private static List<String> results(Scenario s, long window) {
+    static List<String> results(Scenario s, long window) {
         return call(s, node -> s.workload.read(node.open(window)));
     }
 
@@ -583,7 +583,7 @@ class BackupTest {
         done.join();
     }
 
-    private static void loseAllCopies(Scenario s) {
+    static void loseAllCopies(Scenario s) {
         s.cluster.nodes().forEach(node -> s.cluster.site().disk(node).harm(SimDisk.Harm.MISSING, 1, s.world.random()));
         restartAll(s);
     }
@@ -617,7 +617,7 @@ class BackupTest {
         });
     }
 
-    private static Rows publish(Scenario s, long window) {
+    static Rows publish(Scenario s, long window) {
         Rows records = records(s, window);
         submit(s, "window-" + window, records);
         s.world.sleep(200);
@@ -655,7 +655,7 @@ class BackupTest {
         }
     }
 
-    private static void close(Scenario s, long window) {
+    static void close(Scenario s, long window) {
         call(s, node -> {
             node.advanceWatermark((window + 1) * s.windowMillis);
             return true;

@@ -7,10 +7,12 @@ import dev.windlass.api.PublishedWindow;
 import dev.windlass.api.Query;
 import dev.windlass.api.Routing;
 import dev.windlass.api.Rows;
+import dev.windlass.components.contraction.removal.RetractedIds;
 import dev.windlass.components.contraction.split.Removed;
 import dev.windlass.components.link.AccountId;
 import dev.windlass.components.read.ComponentsReader;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -145,11 +147,14 @@ public final class RetractionPreview {
 
     private static Rows onceRetracted(Rows request, PartitionView state) {
         Rows answer = new Rows(1);
-        for (int row = 0; row < request.size(); row++) {
-            if (Removed.isRetracted(state, Keys.addressIndex(request.get(row, 0)))) {
-                answer.add(request.get(row, 0));
-            }
-        }
+        int[] slots = IntStream.range(0, request.size())
+                .map(row -> Keys.addressIndex(request.get(row, 0)))
+                .toArray();
+        IntStream.concat(
+                        Arrays.stream(slots).filter(slot -> Removed.isRetracted(state, slot)),
+                        RetractedIds.among(state, slots))
+                .distinct()
+                .forEach(slot -> answer.add(Keys.address(state.partition(), slot)));
         return answer;
     }
 

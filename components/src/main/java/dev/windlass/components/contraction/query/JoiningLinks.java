@@ -15,6 +15,7 @@ import dev.windlass.components.contraction.removal.FiledHooks.Joint;
 import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.Joins;
 import dev.windlass.components.contraction.store.Nodes;
+import dev.windlass.components.contraction.store.Returns;
 import dev.windlass.components.link.AccountId;
 import dev.windlass.components.link.AccountIds;
 import dev.windlass.components.link.Link;
@@ -172,11 +173,14 @@ final class JoiningLinks {
 
     private static Rows members(Rows request, PartitionView state) {
         TableView accounts = state.table(Forest.ACCOUNTS);
+        int[] slots = IntStream.range(0, request.size())
+                .map(row -> accounts.find(
+                        request.get(row, 0), request.bytes(), request.bytesOffset(row), request.bytesLength(row)))
+                .toArray();
+        long[] arrivals = Returns.arrivalsOf(state, slots);
         Rows answer = new Rows(3, request.size());
         for (int row = 0; row < request.size(); row++) {
-            int slot = accounts.find(
-                    request.get(row, 0), request.bytes(), request.bytesOffset(row), request.bytesLength(row));
-            answer.add(Keys.address(state.partition(), slot), Forest.arrivalOf(state, slot), request.get(row, 1));
+            answer.add(Keys.address(state.partition(), slots[row]), arrivals[row], request.get(row, 1));
         }
         return answer;
     }

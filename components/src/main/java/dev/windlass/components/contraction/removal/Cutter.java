@@ -34,6 +34,7 @@ final class Cutter {
     final long until;
 
     final int partition;
+    final long window;
     private final Sets links;
     private final RemovalListener listener;
     private final CutLinks cutLinks;
@@ -45,6 +46,7 @@ final class Cutter {
     Cutter(Superstep step, LoopContext context, Lane lane, long firstFence, RemovalListener listener) {
         this.step = step;
         partition = context.partition();
+        window = context.window();
         this.lane = lane;
         this.firstFence = firstFence;
         until = Progress.TAKEN_UP.get(step, lane.number);

@@ -76,7 +76,7 @@ public final class Marking implements Loop {
         if (context.partition() == LoopContext.ORDERED_PARTITION) {
             Progress.LACKS_DISK.set(step, 0, entriesFor(step) == 0 ? 1 : 0);
         }
-        Names.reportUnseen(step, context.partition(), listener);
+        RetractedIds.reportArrived(step, context, listener);
         advance(step, Lane.QUICK, BUSY);
         advance(step, Lane.SLOW, BUSY);
     }

@@ -6,22 +6,14 @@ import dev.windlass.api.Dataflow;
 import dev.windlass.api.KeyedRows;
 import dev.windlass.api.Keys;
 import dev.windlass.api.Outbox;
-import dev.windlass.api.RowView;
 import dev.windlass.api.Rows;
-import dev.windlass.api.Superstep;
-import dev.windlass.api.TableSpec;
 import dev.windlass.api.TableView;
 import dev.windlass.components.contraction.store.Forest;
-import dev.windlass.components.link.AccountIds;
 import dev.windlass.components.link.LinkRows;
 import dev.windlass.components.link.RowType;
-import java.util.stream.IntStream;
 
 /** Looks up the accounts and pairs that a lane's retractions name, and turns them into {@link Listings}. It is valid for one superstep. */
 record Names(Cutter cutter, Listings listings) {
-    /** The ids that had no account when they were retracted. */
-    static final TableSpec UNSEEN = new TableSpec("retracted-unseen-v1", 1).startingEmpty();
-
     private static final int AT_ONCE = 4_096;
     private static final int UNTIL = LinkRows.WIDTH;
 
@@ -38,26 +30,6 @@ record Names(Cutter cutter, Listings listings) {
     /** The same for the owner of the {@code dst}, with the address of the {@code src} in place of its key and the {@code until} last. */
     private static Channel pairsOf(Lane lane) {
         return Channel.byKey(lane.nameOf("retracted-pairs"), UNTIL + 1);
-    }
-
-    /** Reports those of {@link #UNSEEN} that have become accounts since the last call. It goes through whichever are fewer. */
-    static void reportUnseen(Superstep step, int partition, RemovalListener listener) {
-        TableView unseen = step.table(UNSEEN);
-        TableView accounts = step.table(Forest.ACCOUNTS);
-        int known = (int) Progress.UNSEEN_CHECKED.get(step, 0);
-        IntStream slots = unseen.size() < accounts.size() - known
-                ? IntStream.range(0, unseen.size())
-                        .map(row -> findIn(accounts, unseen, row))
-                        .filter(slot -> slot >= known)
-                : IntStream.range(known, accounts.size())
-                        .filter(slot -> findIn(unseen, accounts, slot) != KeyedRows.ABSENT);
-        slots.forEach(slot -> listener.retractedUnseen(step, Keys.address(partition, slot)));
-        Progress.UNSEEN_CHECKED.set(step, 0, accounts.size());
-    }
-
-    private static int findIn(TableView table, TableView ids, int row) {
-        byte[] text = ids.copyBytes(row);
-        return table.find(ids.get(row, 0), text, 0, text.length);
     }
 
     void receive() {
@@ -84,9 +56,8 @@ record Names(Cutter cutter, Listings listings) {
             int slot = RetractionRows.find(accounts, names, row, RetractionRows.SRC);
             if (slot == KeyedRows.ABSENT) {
                 if (RowType.of(names, row) == RowType.RETRACTED_ACCOUNT) {
-                    RowView id = AccountIds.of(RetractionRows.account(names, row, RetractionRows.SRC))
-                            .rows();
-                    cutter.step.table(UNSEEN).insert(id.get(0, 0), id.bytes(), 0, id.bytesLength(0));
+                    RetractedIds.add(
+                            cutter.step, cutter.window, RetractionRows.account(names, row, RetractionRows.SRC));
                 }
                 continue;
             }

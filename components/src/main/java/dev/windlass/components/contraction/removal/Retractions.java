@@ -19,12 +19,12 @@ public final class Retractions {
                 Progress.TABLE,
                 Cursor.TABLE,
                 Expired.TABLE,
-                Names.UNSEEN,
                 Finish.WAKE,
                 RetractionCover.DECLARATION,
                 Marking.QUICK_STATE,
                 Marking.SLOW_STATE,
                 Marking.LACKING_DISK);
+        RetractedIds.declareIn(flow);
         RetractionIntake.declareIn(flow);
         RetractionLog.declareIn(flow);
         RetractionReader.declareIn(flow);

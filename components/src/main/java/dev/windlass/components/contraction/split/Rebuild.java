@@ -286,7 +286,9 @@ public final class Rebuild {
         fill(building.table(MainParts.TAKEOVERS), from, to, MainParts.TAKEN_OVER, Forest.NONE);
         fill(building.table(MainParts.TAKEOVERS), from, to, MainParts.OWN_FORMER_RING, Forest.NONE);
         Register.BUILD_CURSOR.set(building, to);
-        note(building, to > from, to < end);
+        // No sweep can run from here to the switch, so rebuilds that follow each other would starve it.
+        boolean sweeps = Sweep.hasWork(building, context.window(), effort);
+        note(building, to > from || sweeps, to < end || sweeps);
     }
 
     /**

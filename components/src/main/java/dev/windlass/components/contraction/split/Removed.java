@@ -150,6 +150,24 @@ public final class Removed implements RemovalListener {
                         .filter(slot -> isRetracted(accounts, slot, cut) && !expired.has(slot, cut)));
     }
 
+    /** Tells whether a retraction of an account, or an expiry that may forget it, has yet to take effect. */
+    static boolean isUndecided(LoopPhase phase, int slot) {
+        TableView accounts = phase.table(ACCOUNTS);
+        Cut all = new Cut(Long.MAX_VALUE, Long.MAX_VALUE);
+        return new Expired(phase).has(slot, all)
+                || (isRetracted(accounts, slot, all) && !isRetracted(accounts, slot, Retractions.applied(phase)));
+    }
+
+    /** Comes when a slot loses its id. Tells whether that had been retracted. */
+    static boolean unflag(LoopPhase phase, int slot) {
+        Table accounts = phase.table(ACCOUNTS);
+        boolean wasRetracted = isRetracted(accounts, slot, Retractions.applied(phase));
+        if (wasRetracted) {
+            accounts.setPair(accounts.find(slot), fieldOf(Lane.QUICK), 0, 0);
+        }
+        return wasRetracted;
+    }
+
     /** Forgets the notes that no forest needs any more, unless slices count the rows of their lane. */
     static void forgetUsed(LoopPhase phase) {
         for (Lane lane : Lane.values()) {

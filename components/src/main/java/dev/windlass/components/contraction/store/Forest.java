@@ -28,7 +28,8 @@ import java.util.function.IntPredicate;
  */
 public final class Forest {
     /** The name carries the version of all that this job stores: a cluster refuses state under other names. */
-    public static final TableSpec ACCOUNTS = new TableSpec("forest-v1", 3).packedBy(ForestPacking::new);
+    public static final TableSpec ACCOUNTS =
+            new TableSpec("forest-v1", 3).packedBy(ForestPacking::new).withRemoval();
 
     /** For each pass that brought this partition new accounts: the window, and the first new slot. */
     public static final ArchiveSpec ARRIVALS = new ArchiveSpec("arrivals", 2);
@@ -106,7 +107,7 @@ public final class Forest {
         return kind(state) != ATTACHED;
     }
 
-    /** Returns the window in which the account of a slot was new. */
+    /** Returns the window in which a slot was added. {@link Returns} knows whether it has had an account come since. */
     public static long arrivalOf(PartitionView state, int slot) {
         ArchiveView arrivals = state.archive(ARRIVALS);
         return arrivals.get(RowSearch.firstMatch(0, arrivals.size(), row -> arrivals.get(row, 1) > slot) - 1, 0);

@@ -86,6 +86,7 @@ public final class ForestPhase extends ForwardingPhase {
     public void beginToClear() {
         Generation.ARCHIVES.forEach(spec -> archive(spec).clear());
         Stream.of(generation.extra, generation.listed, generation.gone).forEach(register -> register.set(this, 0));
+        LabelUses.clear(this);
         Register.SHRINKS.add(this, 1);
     }
 

@@ -118,6 +118,9 @@ public final class ForestWriter {
         if (hasNewLabel) {
             value = grown.label.isText() ? grown.label.insertInto(labelTexts) : grown.label.key();
             kind = grown.label.isText() ? Forest.TEXT_LABEL : Forest.INTEGER_LABEL;
+            if (kind == Forest.TEXT_LABEL && forest != null) {
+                LabelUses.note(forest, (int) value);
+            }
         }
         accounts.setPair(root.slot, Forest.VALUE, value, Forest.state(kind, grown.size - 1, newestGroup));
         mainParts.note(root, grown.main, formerRings);
@@ -155,7 +158,11 @@ public final class ForestWriter {
             listIfAlone(firstNewSlot, accounts.size());
         }
         if (forest != null) {
-            listIfAlone(firstNewNode, forest.noteListed());
+            int endNode = forest.noteListed();
+            listIfAlone(firstNewNode, endNode);
+            if (!era.isAnew()) {
+                Returns.add(forest, firstNewNode, endNode);
+            }
         }
     }
 

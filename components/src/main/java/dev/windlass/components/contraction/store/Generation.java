@@ -17,8 +17,8 @@ import java.util.stream.Stream;
  * and a {@link ForestPhase} or a {@link ForestView} shows it either one's parts under those names.
  */
 public enum Generation {
-    FIRST(Register.EXTRA_0, Register.LISTED_0, Register.GONE_0),
-    SECOND(Register.EXTRA_1, Register.LISTED_1, Register.GONE_1);
+    FIRST(Register.EXTRA_0, Register.LISTED_0, Register.GONE_0, Register.NOTES_LABELS_0),
+    SECOND(Register.EXTRA_1, Register.LISTED_1, Register.GONE_1, Register.NOTES_LABELS_1);
 
     /** What each has of its own. The second's accounts are keyed by their slots in the first's, which has the ids. */
     public static final List<TableSpec> TABLES = Stream.concat(
@@ -56,17 +56,19 @@ public enum Generation {
     final Register extra;
     final Register listed;
     final Register gone;
+    final Register notesLabels;
 
-    Generation(Register extra, Register listed, Register gone) {
+    Generation(Register extra, Register listed, Register gone, Register notesLabels) {
         this.extra = extra;
         this.listed = listed;
         this.gone = gone;
+        this.notesLabels = notesLabels;
     }
 
     /** Declares what a forest without retractions does not use. */
     public static void declareIn(Dataflow flow) {
         flow.declare(Register.TABLE, Nodes.EXTRA, Pieces.PIECES, Pieces.HEIRS, Bypasses.ARCHIVE);
-        flow.declare(SizeList.GAPS, Pieces.EARLY_PIECES, Pieces.EARLY_HEIRS);
+        flow.declare(SizeList.GAPS, Pieces.EARLY_PIECES, Pieces.EARLY_HEIRS, LabelUses.TABLE);
         HeightParts.TABLES.forEach(flow::declare);
         HeightParts.ARCHIVES.forEach(flow::declare);
         TABLES.forEach(spec -> flow.declare(SECOND.own(spec)));

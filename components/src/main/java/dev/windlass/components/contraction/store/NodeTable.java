@@ -4,6 +4,7 @@ import dev.windlass.api.KeyedRows;
 import dev.windlass.api.LoopPhase;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Table;
+import org.jspecify.annotations.Nullable;
 
 /** {@link Nodes} for writing. It is valid for one call of a loop. */
 public final class NodeTable extends Nodes implements Table {
@@ -14,6 +15,7 @@ public final class NodeTable extends Nodes implements Table {
     private final Table registers;
     private final Generation generation;
     private final long moment;
+    private @Nullable Nodes before;
 
     NodeTable(LoopPhase stored, Generation generation, long moment) {
         super(stored::table, generation);
@@ -33,6 +35,7 @@ public final class NodeTable extends Nodes implements Table {
         if (!isForwarding(state)) {
             state = forwardingTo(
                     needed ? addExtra(values.get(slot, Forest.VALUE), state, slot, Forest.NONE, moment) : NO_ROW);
+            Register.UNSWEPT.set(registers, Register.UNSWEPT.get(registers) + (needed ? 0 : 1));
         }
         values.setPair(slot, Forest.VALUE, ~lastOf(slot), state);
         generation.gone.set(registers, generation.gone.get(registers) + 1);
@@ -45,6 +48,9 @@ public final class NodeTable extends Nodes implements Table {
     public int enter(int slot) {
         int node = of(this, slot);
         if (node == KeyedRows.ABSENT) {
+            if (isVacant(slot)) {
+                throw new IllegalStateException("The vacant slot " + slot + " has been given a node");
+            }
             long born =
                     Era.isOfOwnLinks(moment) && wasInWindowBefore(slot) ? Era.ofRepair(Era.windowOf(moment)) : moment;
             node = FIRST_EXTRA + addExtra(0, Forest.ALONE, slot, lastOf(slot), born);
@@ -72,7 +78,29 @@ public final class NodeTable extends Nodes implements Table {
     /** A link names each of these accounts, so any that was gone is back. */
     @Override
     public int[] insertKeysOf(Rows rows) {
-        int[] slots = ids.insertKeysOf(rows);
+        return enterAll(ids.insertKeysOf(rows));
+    }
+
+    @Override
+    public int[] reuseOrInsertKeysOf(Rows rows) {
+        return enterAll(ids.reuseOrInsertKeysOf(rows));
+    }
+
+    /** An id that takes a slot is gone until it {@linkplain #enter enters}. */
+    @Override
+    public int reuse(long key, byte[] bytes, int offset, int length) {
+        return ids.reuse(key, bytes, offset, length);
+    }
+
+    @Override
+    public void remove(int slot) {
+        if (!hasLeftNoTrace(slot)) {
+            throw new IllegalStateException("The forest still needs the id in slot " + slot);
+        }
+        ids.remove(slot);
+    }
+
+    private int[] enterAll(int[] slots) {
         addRowsUpTo(ids.size());
         if (generation != Generation.FIRST) {
             values.prefetch(slots, 0, slots.length);
@@ -158,9 +186,11 @@ public final class NodeTable extends Nodes implements Table {
         return slots;
     }
 
-    /** The other forest was the live one then, if a rebuild has ended in this window. */
-    private boolean wasInWindowBefore(int slot) {
-        Nodes before = new Nodes(stored::tableBefore, Generation.live(stored.tableBefore(Register.TABLE)));
+    /** Tells whether the previous window had an account in a slot. The other forest was the live one then, if a rebuild has ended in this window. */
+    public boolean wasInWindowBefore(int slot) {
+        if (before == null) {
+            before = new Nodes(stored::tableBefore, Generation.live(stored.tableBefore(Register.TABLE)));
+        }
         return of(before, slot) != KeyedRows.ABSENT;
     }
 

@@ -12,6 +12,9 @@ import java.util.function.Function;
  *
  * <p>The slot's row then becomes a <em>forwarding</em>, and the first node's values move to an extra row too. So an account that never
  * moved costs no further read. A forwarding's value is the account's node, or the complement of its last one if it is gone.
+ *
+ * <p>The slot of an account that {@linkplain #hasLeftNoTrace has left no trace} is made vacant, and later given to another id. To the forest
+ * that is the same account coming back.
  */
 public class Nodes implements TableView {
     static final int ACCOUNT = 3;
@@ -88,6 +91,13 @@ public class Nodes implements TableView {
         return node;
     }
 
+    /** Tells whether an account is gone, and has had no node that any ring still has. No parent, hook or list of members then leads to its slot. */
+    public boolean hasLeftNoTrace(int slot) {
+        return slot < values.size()
+                && values.get(slot, Forest.STATE) == DEAD
+                && values.get(slot, Forest.VALUE) == ~slot;
+    }
+
     /** Returns how many extra rows are in use. */
     public int extraRows() {
         return (int) generation.extra.get(registers);
@@ -134,6 +144,11 @@ public class Nodes implements TableView {
     @Override
     public int find(long key, byte[] bytes, int offset, int length) {
         return ids.find(key, bytes, offset, length);
+    }
+
+    @Override
+    public boolean isVacant(int slot) {
+        return ids.isVacant(slot);
     }
 
     @Override

@@ -124,7 +124,18 @@ public enum Register {
 
     /** For each lane, which of its two archives takes this partition's new notes of removed links. */
     YOUNGER_NOTES_QUICK,
-    YOUNGER_NOTES_SLOW;
+    YOUNGER_NOTES_SLOW,
+
+    /** How many of this partition's accounts have left a first node that nothing leads to, since its last sweep began. */
+    UNSWEPT,
+    /** One more than the slot at which its sweep goes on, or 0 if there is none, and one more than the window in which the last ended. */
+    SWEEP_CURSOR,
+    SWEPT_WINDOW,
+    /** The last fence at which it has removed any of its {@link Returns}. */
+    RETURNS_DROPPED_AT,
+    /** For each generation, 1 if all the texts of its labels are among the {@link LabelUses}. */
+    NOTES_LABELS_0,
+    NOTES_LABELS_1;
 
     /** A register's number, which is also its slot, and its value. */
     static final TableSpec TABLE = new TableSpec("forest-registers", 2).startingEmpty();

@@ -1,5 +1,6 @@
 package dev.windlass.components.contraction.store;
 
+import dev.windlass.api.KeyedRows;
 import dev.windlass.api.RowView;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Table;
@@ -62,6 +63,7 @@ final class SmallestLabel {
 
     /** Returns the label's slot in a table of texts. */
     int insertInto(Table texts) {
-        return texts.insert(key, text, 0, length);
+        int slot = texts.reuse(key, text, 0, length);
+        return slot == KeyedRows.ABSENT ? texts.insert(key, text, 0, length) : slot;
     }
 }

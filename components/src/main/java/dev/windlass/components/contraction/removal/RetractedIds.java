@@ -1,0 +1,126 @@
+package dev.windlass.components.contraction.removal;
+
+import dev.windlass.api.Archive;
+import dev.windlass.api.Dataflow;
+import dev.windlass.api.KeyedRows;
+import dev.windlass.api.Keys;
+import dev.windlass.api.LoopContext;
+import dev.windlass.api.LoopPhase;
+import dev.windlass.api.PartitionView;
+import dev.windlass.api.Rows;
+import dev.windlass.api.SetsSpec;
+import dev.windlass.api.SetsView;
+import dev.windlass.api.Superstep;
+import dev.windlass.api.TableSpec;
+import dev.windlass.api.TableView;
+import dev.windlass.components.contraction.store.Forest;
+import dev.windlass.components.contraction.store.Returns;
+import dev.windlass.components.link.AccountId;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * The ids that have been retracted and had no slot then, or have lost it since. Such an id exists only while it has a link, so each account that
+ * arrives is looked up here before any of its links can be removed. They are on disk, since they are never forgotten.
+ */
+public final class RetractedIds {
+    /** An id's key, with a second hash of a text as the value. Two texts are taken for one only if they agree in all 128 bits. */
+    private static final SetsSpec IDS = new SetsSpec("retracted-ids-v1");
+
+    /** Releases up to 0.6.0 kept the ids here. */
+    private static final TableSpec EARLIER = new TableSpec("retracted-unseen-v1", 1).startingEmpty();
+
+    /** Each may cost a block of the disk. */
+    private static final int AT_ONCE = 8_192;
+
+    private RetractedIds() {}
+
+    static void declareIn(Dataflow flow) {
+        flow.declare(IDS, EARLIER);
+    }
+
+    public static void add(LoopPhase phase, long window, AccountId id) {
+        phase.sets(IDS).add(id.key(), secondHashOf(id), window);
+    }
+
+    /** Returns those of some slots whose ids are here. */
+    public static IntStream among(PartitionView state, int[] slots) {
+        return among(state.table(Forest.ACCOUNTS), state.sets(IDS), state.table(EARLIER), slots);
+    }
+
+    /** Like {@link #reportArrived}, once many accounts have arrived. So no later pass has to look up too many. */
+    public static void keepUp(Superstep step, LoopContext context, RemovalListener listener) {
+        long unchecked = step.table(Forest.ACCOUNTS).size()
+                - Progress.UNSEEN_CHECKED.get(step, 0)
+                + step.archive(Returns.UNCHECKED).size();
+        if (unchecked >= AT_ONCE) {
+            reportArrived(step, context, listener);
+        }
+    }
+
+    /** Reports those that have become accounts since the last call. */
+    static void reportArrived(Superstep step, LoopContext context, RemovalListener listener) {
+        TableView accounts = step.table(Forest.ACCOUNTS);
+        Archive returns = step.archive(Returns.UNCHECKED);
+        if (!step.sets(IDS).isEmpty() || step.table(EARLIER).size() > 0) {
+            for (int from = (int) Progress.UNSEEN_CHECKED.get(step, 0); from < accounts.size(); from += AT_ONCE) {
+                report(step, context, IntStream.range(from, Math.min(accounts.size(), from + AT_ONCE)), listener);
+            }
+            for (int from = 0; from < returns.size(); from += AT_ONCE) {
+                Rows slots = returns.read(from, Math.min(returns.size(), from + AT_ONCE));
+                report(step, context, IntStream.range(0, slots.size()).map(row -> (int) slots.get(row, 0)), listener);
+            }
+        }
+        Progress.UNSEEN_CHECKED.set(step, 0, accounts.size());
+        if (returns.size() > 0) {
+            returns.clear();
+        }
+    }
+
+    private static void report(Superstep step, LoopContext context, IntStream slots, RemovalListener listener) {
+        TableView accounts = step.table(Forest.ACCOUNTS);
+        among(
+                        accounts,
+                        step.sets(IDS),
+                        step.table(EARLIER),
+                        slots.filter(slot -> !accounts.isVacant(slot)).toArray())
+                .forEach(slot -> listener.retractedUnseen(step, Keys.address(context.partition(), slot)));
+    }
+
+    private static IntStream among(TableView accounts, SetsView ids, TableView earlier, int[] slots) {
+        Map<Long, Set<Long>> secondHashes = new HashMap<>();
+        if (!ids.isEmpty() && slots.length > 0) {
+            Rows ranges = new Rows(SetsView.LIMIT + 1, slots.length);
+            Arrays.stream(slots)
+                    .mapToLong(slot -> accounts.get(slot, 0))
+                    .sorted()
+                    .distinct()
+                    .forEach(key -> ranges.add(key, Long.MIN_VALUE, Long.MAX_VALUE, Integer.MAX_VALUE));
+            Rows entries = ids.readEach(ranges);
+            for (int row = 0; row < entries.size(); row++) {
+                secondHashes
+                        .computeIfAbsent(entries.get(row, SetsView.KEY), _ -> new HashSet<>())
+                        .add(entries.get(row, SetsView.VALUE));
+            }
+        }
+        return Arrays.stream(slots).filter(slot -> {
+            Set<Long> ofKey = secondHashes.get(accounts.get(slot, 0));
+            return (ofKey != null && ofKey.contains(secondHashOf(AccountId.read(accounts, slot, 0))))
+                    || (earlier.size() > 0
+                            && earlier.find(
+                                            accounts.get(slot, 0),
+                                            accounts.copyBytes(slot),
+                                            0,
+                                            accounts.bytesLength(slot))
+                                    != KeyedRows.ABSENT);
+        });
+    }
+
+    private static long secondHashOf(AccountId id) {
+        return id.isInteger() ? 0 : RetractedNames.ofAccount(id.toString());
+    }
+}

@@ -1,0 +1,58 @@
+package dev.windlass.components.contraction.store;
+
+import dev.windlass.api.Table;
+import dev.windlass.api.TableSpec;
+import dev.windlass.components.common.AccountLayout;
+
+/**
+ * Which of a partition's {@link AccountLayout#LABEL_TEXTS} each {@link Generation} has had as a label since it was cleared. Former rings name
+ * those too, so a text is needed until its forest is replaced. A forest that has never been cleared notes none, and may need any.
+ */
+public final class LabelUses {
+    /** A text's slot divided by 64, which is also the row's slot, and a bit for each text in either generation. */
+    static final TableSpec TABLE = new TableSpec("label-uses", 3).startingEmpty();
+
+    private LabelUses() {}
+
+    /** Removes the texts in a range of slots that the live forest does not need. The other one must be empty. */
+    public static void removeUnused(ForestPhase live, int from, int to) {
+        if (live.generation().notesLabels.get(live) == 0) {
+            return;
+        }
+        Table texts = live.table(AccountLayout.LABEL_TEXTS);
+        Table uses = live.table(TABLE);
+        for (int slot = from; slot < Math.min(to, texts.size()); slot++) {
+            long bits = slot / Long.SIZE < uses.size() ? uses.get(slot / Long.SIZE, fieldOf(live)) : 0;
+            if ((bits & 1L << slot) == 0 && !texts.isVacant(slot)) {
+                texts.remove(slot);
+            }
+        }
+    }
+
+    static void note(ForestPhase forest, int slot) {
+        if (forest.generation().notesLabels.get(forest) != 0) {
+            Table uses = forest.table(TABLE);
+            while (uses.size() <= slot / Long.SIZE) {
+                uses.insert(uses.size());
+            }
+            long bits = uses.get(slot / Long.SIZE, fieldOf(forest));
+            if ((bits & 1L << slot) == 0) {
+                uses.set(slot / Long.SIZE, fieldOf(forest), bits | 1L << slot);
+            }
+        }
+    }
+
+    static void clear(ForestPhase forest) {
+        Table uses = forest.table(TABLE);
+        for (int row = 0; row < uses.size(); row++) {
+            if (uses.get(row, fieldOf(forest)) != 0) {
+                uses.set(row, fieldOf(forest), 0);
+            }
+        }
+        forest.generation().notesLabels.set(forest, 1);
+    }
+
+    private static int fieldOf(ForestPhase forest) {
+        return forest.generation() == Generation.FIRST ? 1 : 2;
+    }
+}

@@ -1,0 +1,103 @@
+package dev.windlass.components.contraction.store;
+
+import dev.windlass.api.ArchiveSpec;
+import dev.windlass.api.Dataflow;
+import dev.windlass.api.KeyedRows;
+import dev.windlass.api.LoopPhase;
+import dev.windlass.api.PartitionView;
+import dev.windlass.api.Rows;
+import dev.windlass.api.Sets;
+import dev.windlass.api.SetsSpec;
+import dev.windlass.api.SetsView;
+import java.util.Arrays;
+
+/**
+ * The windows in which slots whose account was gone have got one again, be it the same or another. All other accounts arrive in the order of
+ * their slots.
+ */
+public final class Returns {
+    /** The slot of each return that has not been compared with the retracted ids. */
+    public static final ArchiveSpec UNCHECKED = new ArchiveSpec("unchecked-returns", 1);
+
+    /** A slot's set has the complement of each such window, so that the latest comes first. */
+    private static final SetsSpec WINDOWS = new SetsSpec("returns-v1");
+
+    private static final int LANE = 0;
+
+    /** An account may have come back more often between two sweeps. Those entries then stay until the next. */
+    private static final int MOST_DROPPED = 8;
+
+    private Returns() {}
+
+    public static void declareIn(Dataflow flow) {
+        flow.declare(UNCHECKED, WINDOWS);
+    }
+
+    /** Returns the window in which the account of each slot was new, after it was last unseen. */
+    public static long[] arrivalsOf(PartitionView state, int[] slots) {
+        Rows entries = read(
+                state.sets(WINDOWS), Arrays.stream(slots).sorted().distinct().toArray(), 1);
+        KeyedRows latest = new KeyedRows(2);
+        for (int row = 0; row < entries.size(); row++) {
+            if (entries.get(row, SetsView.FIRST_TIME) != SetsView.REMOVED) {
+                latest.set(latest.insert(entries.get(row, SetsView.KEY)), 1, ~entries.get(row, SetsView.VALUE));
+            }
+        }
+        return Arrays.stream(slots)
+                .mapToLong(slot -> latest.find(slot) == KeyedRows.ABSENT
+                        ? Forest.arrivalOf(state, slot)
+                        : latest.get(latest.find(slot), 1))
+                .toArray();
+    }
+
+    /** Forgets the returns of slots that are now vacant, so that the disk does not grow with each account that they have had. */
+    public static void drop(LoopPhase phase, long window, int[] sortedSlots) {
+        Sets windows = phase.sets(WINDOWS);
+        // No fence can be set twice. Any later time will do, since no entry is ever added again.
+        long until = Math.max(window, Register.RETURNS_DROPPED_AT.get(phase)) + 1;
+        Rows entries = read(windows, sortedSlots, MOST_DROPPED);
+        for (int row = 0; row < entries.size(); row++) {
+            if (entries.get(row, SetsView.FIRST_TIME) != SetsView.REMOVED) {
+                windows.fence(LANE, until);
+                windows.remove(
+                        LANE,
+                        until,
+                        entries.get(row, SetsView.KEY),
+                        entries.get(row, SetsView.VALUE),
+                        entries.bytes(),
+                        0,
+                        0);
+            }
+        }
+        if (windows.firstFence(LANE).isPresent()) {
+            windows.lift(LANE);
+            windows.enact(LANE, until);
+            Register.RETURNS_DROPPED_AT.set(phase, until);
+        }
+    }
+
+    /** Notes the accounts that a window's links have brought to a range of extra nodes. */
+    static void add(ForestPhase live, int firstNode, int endNode) {
+        NodeTable nodes = ForestPhase.nodes(live);
+        long window = live.era().window();
+        Rows slots = new Rows(UNCHECKED.width());
+        for (int node = firstNode; node < endNode; node++) {
+            if (Nodes.born(nodes, node) == live.era().moment() && !Nodes.isEmpty(nodes, node)) {
+                slots.add(Nodes.slotOf(nodes, node));
+                live.sets(WINDOWS).add(Nodes.slotOf(nodes, node), ~window, window);
+            }
+        }
+        if (!slots.isEmpty()) {
+            live.archive(UNCHECKED).append(slots);
+        }
+    }
+
+    private static Rows read(SetsView windows, int[] sortedSlots, int limit) {
+        if (windows.isEmpty() || sortedSlots.length == 0) {
+            return new Rows(SetsView.WIDTH);
+        }
+        Rows ranges = new Rows(SetsView.LIMIT + 1, sortedSlots.length);
+        Arrays.stream(sortedSlots).forEach(slot -> ranges.add(slot, Long.MIN_VALUE, -1, limit));
+        return windows.readEach(ranges);
+    }
+}
