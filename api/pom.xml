@@ -42,7 +42,7 @@
                       <packages>dev.windlass.api.keyed</packages>
                     </group>
                     <group>
-                      <title>Jobs, streams and loops on rows</title>
+                      <title>Streams and loops on rows</title>
                       <packages>dev.windlass.api</packages>
                     </group>
                   </groups>

@@ -55,7 +55,7 @@ I listed which class uses which, put them in layers by job, and printed every us
 | `Closer` looks at each `Feed`, and a feed asks `Closer` about time. | `Closer` sees only the five methods of `OwnPartition`. |
 | The parser reads headers that `DeadLetters` writes. | `LetterHeaders`, at the bottom. |
 
-The source now has ten packages and the commands eleven, the largest with 14 classes. **The price is about 500 more `public` declarations,** since Java has nothing between a package and everybody. A program on the compiler's own tree
+Each now has eleven packages, the largest with 14 classes. **The price is about 500 more `public` declarations,** since Java has nothing between a package and everybody. A program on the compiler's own tree
 made public only what another package uses. `ArchitectureTest` keeps the layers free of cycles.
 
 Earlier entries of this journal use the old names:
