@@ -46,7 +46,8 @@ import org.jspecify.annotations.Nullable;
  * For a removal that had to be {@linkplain Preparation prepared} the engine keeps them waiting, until its {@link Move} has ended.
  *
  * <p>Windows come first. Once they are <em>late</em>, no pass holds or begins such work for a while. So a cluster catches up after a failure or a burst
- * before it removes anything, and one that stays late serves all removals of that while with one hold.
+ * before it removes anything, and one that stays late serves all removals of that while with one hold. The supersteps of a preparation are
+ * long, so it pauses as soon as a pass has no time left to spare. Only in a cluster that stays late does it share the supersteps of the links.
  */
 final class RetractingPass implements Loop {
     /** Has the bits below from any partition. */
@@ -58,6 +59,7 @@ final class RetractingPass implements Loop {
     private static final long LARGE_ARREARS = 8;
     private static final long REPAIR_LACKS_ROOM = 16;
     private static final long REBUILD_IN_THE_WAY = 32;
+    private static final long NO_TIME_TO_PREPARE = 64;
 
     /** With so many supersteps to spare a whole repair will probably fit, so the pass holds for it, and it shows a window sooner. */
     private static final int SUPERSTEPS_PER_REPAIR = 48;
@@ -87,6 +89,8 @@ final class RetractingPass implements Loop {
         LETS_REPAIR_WAIT,
         /** Windows are late, so it neither holds nor begins a repair or a round. */
         PUTS_WORK_OFF,
+        /** A preparation gets only the time that this pass has to spare. */
+        RATIONS_PREPARATION,
         /** It has no time to spare, and its window has done its share. */
         IS_BUSY,
         HAS_BEGUN_LINKS,
@@ -161,9 +165,13 @@ final class RetractingPass implements Loop {
             step.contribute(ALARMS, LARGE_ARREARS);
         }
         flags.set(
+                Flag.RATIONS_PREPARATION,
+                (step.headroom().spareSupersteps() > 0 || flags.is(Flag.PUTS_WORK_OFF))
+                        && Repair.superstepsOwed(step) == 0);
+        flags.set(
                 Flag.LETS_REPAIR_WAIT,
                 RepairPlan.isAllowed(step)
-                        && (flags.is(Flag.IS_BUSY) || Register.REPAIR_WAITS.get(step) != 0)
+                        && (flags.is(Flag.IS_BUSY) || Register.REPAIR_WAITS.get(step) != 0 || lacksTimeToPrepare(step))
                         && !flags.is(Flag.HOLDS));
         if (RepairPlan.isAllowed(step) && !flags.is(Flag.LETS_REPAIR_WAIT)) {
             resume(step, repair, Register.SUSPENDED_REPAIR, LOST_REPAIR);
@@ -286,6 +294,21 @@ final class RetractingPass implements Loop {
                         < Math.min(Repair.superstepsOwed(step), step.headroom().supersteps());
     }
 
+    /** After the entry, the partitions' clocks may disagree about that. */
+    private boolean lacksTimeToPrepare(Superstep step) {
+        return flags.is(Flag.RATIONS_PREPARATION)
+                && Preparation.isUnderWay(step)
+                && step.headroom().spareSupersteps() == 0;
+    }
+
+    /** It is the same in all partitions. Only a stage that may be suspended can pause. */
+    private boolean pausesRepair(Superstep step) {
+        Repair.Stage stage = repairStages.current();
+        return isRaised(step, NO_TIME_TO_PREPARE)
+                && !flags.is(Flag.HOLDS)
+                && (stage == null || stage.compareTo(Repair.Stage.CHECK) <= 0);
+    }
+
     /** Tells whether windows are late, and have been so for less than a pause since the last hold. */
     private boolean noteLateness(Superstep step) {
         Headroom room = step.headroom();
@@ -362,7 +385,7 @@ final class RetractingPass implements Loop {
     }
 
     private HeightKeeper.Allowance liveFlood(Superstep step) {
-        return RepairPlan.isAllowed(step)
+        return RepairPlan.isAllowed(step) && !pausesRepair(step)
                 ? flood(step, repairPlan.repair(), repairStages.current())
                 : HeightKeeper.Allowance.NONE;
     }
@@ -428,14 +451,20 @@ final class RetractingPass implements Loop {
             return;
         }
         boolean mayBegin = Preparation.isUnderWay(step) || !flags.is(Flag.PUTS_WORK_OFF);
-        if (repair.isUnderWay() || (mayBegin && RepairPlan.isDue(step))) {
+        boolean pauses = pausesRepair(step);
+        if (pauses) {
+            repair.pause(step);
+        } else if (repair.isUnderWay() || (mayBegin && RepairPlan.isDue(step))) {
             repair.advance(step, repairStages);
+        }
+        if (lacksTimeToPrepare(step)) {
+            step.contribute(ALARMS, NO_TIME_TO_PREPARE);
         }
         switch (repairStages.current()) {
             case null -> {
                 repair.end();
                 release(step, /* inVain= */ false);
-                if (Preparation.isUnderWay(step) && RepairPlan.isDue(step) && Background.hasTime(step)) {
+                if (!pauses && Preparation.isUnderWay(step) && RepairPlan.isDue(step) && Background.hasTime(step)) {
                     step.voteToContinue();
                 }
             }
@@ -447,7 +476,7 @@ final class RetractingPass implements Loop {
                 if (repairPlan.repair().lacksRoom()) {
                     step.contribute(ALARMS, OUT_OF_TIME | REPAIR_LACKS_ROOM);
                 }
-                if (hasTimeForRepair(step) && !isRaised(step, REPAIR_LACKS_ROOM)) {
+                if (!pauses && hasTimeForRepair(step) && !isRaised(step, REPAIR_LACKS_ROOM)) {
                     step.voteToContinue();
                 }
                 if (isRaised(step, OUT_OF_TIME)) {

@@ -9,6 +9,7 @@ import dev.windlass.api.KeyedRows;
 import dev.windlass.api.Keys;
 import dev.windlass.api.Loop;
 import dev.windlass.api.LoopContext;
+import dev.windlass.api.LoopPhase;
 import dev.windlass.api.Outbox;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
@@ -140,6 +141,18 @@ public final class Background {
         listNames();
     }
 
+    /** Comes in place of {@link #advance}, in all partitions or none. It keeps the loop's messages for its next superstep. */
+    public void pause(LoopPhase phase) {
+        if (!isUnderWay() || clock.is(Clock.IS_SUSPENDED)) {
+            return;
+        }
+        clock.set(Clock.IS_SUSPENDED, true);
+        track.channels.forEach((channel, twin) -> phase.inbox(twin)
+                .forEach(batch -> kept(channel, channel.width()).addRange(batch, 0, batch.size())));
+        track.aggregates.forEach((aggregate, twin) -> kept(aggregate, 1).add(phase.aggregated(twin)));
+        listNames();
+    }
+
     /** Ends the loop without a finish, and frees its state. */
     public void end() {
         if (!isUnderWay()) {
@@ -162,12 +175,7 @@ public final class Background {
         if (!isUnderWay()) {
             return 0;
         }
-        if (!clock.is(Clock.IS_SUSPENDED)) {
-            clock.set(Clock.IS_SUSPENDED, true);
-            track.channels.forEach((channel, twin) -> finish.inbox(twin)
-                    .forEach(batch -> kept(channel, channel.width()).addRange(batch, 0, batch.size())));
-            track.aggregates.forEach((aggregate, twin) -> kept(aggregate, 1).add(finish.aggregated(twin)));
-        }
+        pause(finish);
         long ticket = pass.window() * LoopContext.MAX_PASSES + pass.pass() + 1;
         shelf.put(
                 track,
