@@ -109,7 +109,7 @@ class HeightRepairTest {
 
     @Test
     void aHubWithAMajorShareOfAllLinksGoesToARebuildUnsearched() {
-        Effort effort = new Effort(16, 20_000, 1 << 17, 8_192, 1_000_000);
+        Effort effort = new Effort(16, 20_000, 1 << 17).preparing(8_192, 1_000_000);
         Giant giant = new Giant(Giant.Kind.HUB, 200_000, BATCH, 1);
         try (RemovalCosts costs = new RemovalCosts(effort, RemovalCosts.Graph.of(giant), OPTIONS.withPartitions(1))) {
             assertThat(costs.removeKeystone().log())

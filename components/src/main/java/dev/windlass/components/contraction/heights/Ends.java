@@ -33,6 +33,8 @@ final class Ends {
         SEARCHING,
         /** Its search has stopped, until others or a flood have done their work. */
         PARKED,
+        /** The {@link Region} works for it, and unsettles it at its own end. */
+        IN_REGION,
         LEAVING;
 
         static final List<State> ALL = List.of(values());
@@ -51,6 +53,9 @@ final class Ends {
 
     /** While it is parked: the {@linkplain Coverage#nextGoal goal} of the flood that it waits for, or 0 if it waits for other searches. */
     private static final int FLOOD_GOAL = 6;
+
+    /** 1 once it has been part of a {@link Region}. */
+    private static final int WAS_IN_REGION = 7;
 
     /** A link in doubt may have another kind or later sightings left. One to a leaving account is lost for certain. */
     private static final long IN_DOUBT = 1;
@@ -84,7 +89,7 @@ final class Ends {
         partition = context.partition();
         partitions = context.partitions();
         this.rings = rings;
-        ends = context.keyedRows("ends", FLOOD_GOAL + 1);
+        ends = context.keyedRows("ends", WAS_IN_REGION + 1);
         losses = context.keyedRows("lost-links", 2);
         unsettled = context.rows("unsettled-ends", 1);
     }
@@ -197,11 +202,16 @@ final class Ends {
     }
 
     Coverage coverageOf(Heights heights, int end) {
+        return coverageOf(heights, end, Math.max(1, mostUnsettled));
+    }
+
+    /** Returns it as if each partition had so many ends to settle. */
+    Coverage coverageOf(Heights heights, int end, long endsOfEach) {
         int ring = ringOf(end);
         return new Coverage(
                 rings.sizeOf(ring),
                 heights.accountsIn(rings.treesOf(ring).current()) * partitions,
-                Math.max(1, mostUnsettled) * partitions);
+                endsOfEach * partitions);
     }
 
     void unsettle(int end) {
@@ -252,6 +262,15 @@ final class Ends {
             ends.set(end, STATE, State.ALL.indexOf(state));
             ends.set(end, TIMES_PARKED, timesParked(end) + (state == State.PARKED ? 1L : 0));
         }
+    }
+
+    void enterRegion(int end) {
+        setState(end, State.IN_REGION);
+        ends.set(end, WAS_IN_REGION, 1);
+    }
+
+    boolean wasInRegion(int end) {
+        return ends.get(end, WAS_IN_REGION) != 0;
     }
 
     void setFloodGoal(int end, long goal) {

@@ -273,6 +273,12 @@ public final class HeightKeeper {
                 : Math.max(0, missingBytes(step, heights) - step.headroom().memoryBytes());
     }
 
+    /** Returns how many further accounts of this partition have the memory for a height. */
+    long roomForHeights(Superstep step) {
+        Heights heights = new Heights(step, context.partition());
+        return missingBytes(step, heights) == 0 ? Integer.MAX_VALUE : sparseRoom(step, heights);
+    }
+
     /** Tells whether it has heard from the other partitions in this pass. */
     boolean knowsOthers() {
         return knowsOthers;

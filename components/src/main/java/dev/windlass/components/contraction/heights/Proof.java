@@ -45,6 +45,8 @@ public final class Proof {
     private static final long IS_HELD_BACK = 4;
     private static final long AWAITS_MEMORY = 8;
     private static final long WANTS_FLOOD = 16;
+    private static final long HAS_REGION = 32;
+    private static final long REGION_IS_BUSY = 64;
 
     /** All that it sends and contributes. */
     public static final List<Declaration> DECLARATIONS = List.of(
@@ -57,6 +59,8 @@ public final class Proof {
             Probes.PROBES,
             Probes.LEADS,
             Probes.REPORTS,
+            Region.LINKS,
+            Region.WAYS,
             Leavers.ORDERS,
             Leavers.SHARES,
             Leavers.NEIGHBOURS);
@@ -75,7 +79,11 @@ public final class Proof {
     /** By then an end has searched as far as it will, and a flood that cannot grow is of no further help. */
     private static final int TRIES_WITHOUT_MEMORY = 8;
 
+    /** With so many unsettled ends in a partition, those of a slice that have no height explore a {@link Region} together. */
+    private static final int LEAST_ENDS_FOR_REGION = 8;
+
     private enum Term {
+        IS_CHECKING,
         QUIET_SUPERSTEPS,
         IS_WAITING,
         AWAITS_MEMORY
@@ -88,6 +96,7 @@ public final class Proof {
     private final Ends ends;
     private final Searches searches;
     private final Probes probes;
+    private final Region region;
     private final Leavers leavers;
     private final Variables<Term> terms;
 
@@ -114,6 +123,7 @@ public final class Proof {
         ends = new Ends(context, rings, scope.isOfStaged);
         searches = new Searches(context, reach, keeper, rings, ends, scope.isOfStaged);
         probes = new Probes(partition, ends);
+        region = new Region(context, reach, keeper, ends);
         leavers = new Leavers(context, ends, scope.isOfStaged ? Long.MAX_VALUE : scope.joinedBefore, links);
         terms = new Variables<>(context, "proof-terms");
     }
@@ -133,6 +143,7 @@ public final class Proof {
     /** The entry of the second stage. Roots and links may have changed since the first, so it looks at all of them again. */
     public void beginChecking(Superstep step, long mostLinks) {
         ends.open(step);
+        terms.set(Term.IS_CHECKING, true);
         rings.refresh(step);
         IntStream.range(0, ends.size()).forEach(ends::unsettle);
         leavers.forgetLinks();
@@ -252,7 +263,7 @@ public final class Proof {
 
     /** Counts the rows that it keeps in the heap, other than links and what its running searches have seen. */
     public long rows() {
-        return (long) ends.size() + ends.losses() + rings.size();
+        return (long) ends.size() + ends.losses() + rings.size() + region.rows();
     }
 
     private void receive(Superstep step, boolean mayRenew) {
@@ -290,16 +301,22 @@ public final class Proof {
                                         step.aggregated(Ends.UNSETTLED), LEAST_PAUSE_FOR_FLOOD, MOST_PAUSE_FOR_FLOOD)
                                 : PAUSE);
         Heights heights = new Heights(step, partition);
+        region.beginSuperstep();
+        if ((stateOfAll & (HAS_REGION | REGION_IS_BUSY)) == HAS_REGION) {
+            region.goOnFromQuiet(step, heights, slot -> leavers.add(step, slot, /* withWholeRing= */ false));
+        }
         long[] state = {0};
         ends.settle(end -> {
             long needs = judge(step, heights, end, retries);
             state[0] |= needs;
             return needs == 0;
         });
-        probes.answer(step, searches.advance(step, heights), scope.searched, scope.joinedBefore);
+        probes.answer(step, searches.advance(step, heights, isWaiting()), scope.searched, scope.joinedBefore);
+        region.advance(step, heights, scope.searched, scope.joinedBefore);
+        state[0] |= (region.exists() ? HAS_REGION : 0) | (region.isBusy() ? HAS_REGION | REGION_IS_BUSY : 0);
         state[0] |= searches.isBusy() || rings.isWaiting() ? IS_SEARCHING : 0;
-        state[0] |= searches.isHeldBack() ? IS_HELD_BACK : 0;
-        state[0] |= searches.wantsFlood() ? WANTS_FLOOD : 0;
+        state[0] |= searches.isHeldBack() || region.isHeldBack() ? IS_HELD_BACK : 0;
+        state[0] |= searches.wantsFlood() || region.wantsFlood(heights) ? WANTS_FLOOD : 0;
         step.contribute(STATE, state[0]);
         step.contribute(Ends.UNSETTLED, ends.unsettled());
         if (state[0] != 0 || hasParked || isWaiting()) {
@@ -307,14 +324,26 @@ public final class Proof {
         }
     }
 
+    /** Such an end waits to hear of its ring's trees, and does not search by a guess. */
+    private boolean prefersRegion(Heights heights, int end) {
+        return scope.isOfStaged
+                && !terms.is(Term.IS_CHECKING)
+                && ends.unsettled() >= LEAST_ENDS_FOR_REGION
+                && heights.heightIn(ends.treesOf(heights, end), ends.slotOf(end)) == Trees.UNRANKED;
+    }
+
     /** Starts a search if an end needs one. Returns what the end adds to the {@link #STATE}, which is nothing once it is settled. */
     private long judge(Superstep step, Heights heights, int end, boolean retries) {
         Ends.State state = ends.stateOf(end);
-        if (state == Ends.State.SEARCHING) {
-            return IS_SEARCHING;
+        if (state == Ends.State.SEARCHING || state == Ends.State.IN_REGION) {
+            return state == Ends.State.SEARCHING ? IS_SEARCHING : 0;
         }
         if (state == Ends.State.LEAVING || ends.isFirm(heights, ends.treesOf(heights, end), ends.slotOf(end))) {
             return rings.isFresh(ends.ringOf(end)) ? 0 : IS_SEARCHING;
+        }
+        if (prefersRegion(heights, end)
+                && (!rings.isKnown(ends.ringOf(end)) || region.add(step, heights, end, ends.treesOf(heights, end)))) {
+            return IS_SEARCHING;
         }
         if (state == Ends.State.PARKED && keeper.lacksMemory() && ends.timesParked(end) >= TRIES_WITHOUT_MEMORY) {
             return HAS_PARKED | WANTS_FLOOD | AWAITS_MEMORY;

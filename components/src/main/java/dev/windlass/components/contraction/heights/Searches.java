@@ -53,6 +53,11 @@ final class Searches {
     /** They get as many as with so many to spare, however late it is. */
     private static final int LEAST_SPARE = 4;
 
+    /** A slice gets so many more for each running search, up to the next bound. */
+    private static final int PROBES_PER_SEARCH_OF_SLICE = 8;
+
+    private static final int SLICE_PROBES_PER_THREAD = 16_384;
+
     /** So many probes of each wave also run down, for up to so many links. */
     private static final int DESCENTS = 8;
 
@@ -133,7 +138,7 @@ final class Searches {
     }
 
     /** Takes what the probes have found, and returns the new probes for this partition itself. */
-    Rows advance(Superstep step, Heights heights) {
+    Rows advance(Superstep step, Heights heights, boolean awaitsFlood) {
         Rows own = new Rows(Probes.PROBES.width());
         for (int search = 0; search < searches.size(); search++) {
             if (isRunning(search)) {
@@ -151,7 +156,7 @@ final class Searches {
             }
         });
         thinOut();
-        probeAll(step, heights, own);
+        probeAll(step, heights, awaitsFlood ? 0 : furtherProbes(step), own);
         if (!isBusy() && !searches.isEmpty()) {
             endCohort();
         }
@@ -347,13 +352,21 @@ final class Searches {
     }
 
     /**
-     * Shares the probes out that the pass has time for. The oldest search is never held back. A slice of a large removal gets one more for each
-     * of its searches. Those are thousands, and with few probes at a time each would unpack a block of the store by itself.
+     * Returns how many more probes a slice of a large removal may have under way. Its searches are thousands, and with few probes at a time each
+     * would unpack a block of the store by itself. It begins slowly, since the first searches may show that the others should wait for a tree.
      */
-    private void probeAll(Superstep step, Heights heights, Rows own) {
+    private long furtherProbes(Superstep step) {
+        int most = Pace.ofSlice(step.headroom(), SLICE_PROBES_PER_THREAD);
+        long bySearches = PROBES_PER_SEARCH_OF_SLICE * counts.get(Count.RUNNING);
+        long byAge = (long) PROBES_PER_SPARE_SUPERSTEP << Math.min(Short.SIZE, step.number() / 2);
+        return isOfSlice ? Math.min(most, Math.min(bySearches, byAge)) : 0;
+    }
+
+    /** Shares the probes out that the pass has time for, and some further ones. The oldest search is never held back. */
+    private void probeAll(Superstep step, Heights heights, long further, Rows own) {
         long allowed =
                 (long) PROBES_PER_SPARE_SUPERSTEP * Math.max(step.headroom().spareSupersteps(), LEAST_SPARE)
-                        + (isOfSlice ? counts.get(Count.RUNNING) : 0)
+                        + further
                         - IntStream.range(0, searches.size())
                                 .filter(this::isRunning)
                                 .mapToLong(search -> searches.get(search, UNANSWERED))

@@ -12,17 +12,20 @@ import dev.windlass.components.contraction.store.HeapCosts;
  * windows and small heaps get less than the most.
  *
  * @param smallRing a ring below this size is joined anew as a whole
+ * @param mostForSearching what one thread takes in a slice that searches, if that is more than {@code mostForSlice}. Such a slice spreads its
+ *     work over many supersteps, and ends with some that have little to do.
  * @param mostAtOnce how many accounts may leave in a repair of the live forest that was not prepared, while a short window waits
  * @param mostMoved how many accounts one thread may take in a {@link Move} while a short window waits. For more, a rebuild is used if it has the room.
  */
-public record Effort(int smallRing, int mostForRepair, int mostForSlice, int mostAtOnce, int mostMoved) {
+public record Effort(
+        int smallRing, int mostForRepair, int mostForSlice, int mostForSearching, int mostAtOnce, int mostMoved) {
     /** Reading the links of so many accounts takes under a second, even from the disk. */
     private static final int READ_AT_ONCE = 8_192;
 
     /** Moving so many takes one thread 2 s or more. */
     private static final int MOVED_AT_ONCE = 150_000;
 
-    public static final Effort DEFAULT = new Effort(16, 1 << 20, 1 << 17, READ_AT_ONCE, MOVED_AT_ONCE);
+    public static final Effort DEFAULT = new Effort(16, 1 << 20, 1 << 17, 1 << 19, READ_AT_ONCE, MOVED_AT_ONCE);
 
     /** What a root's children tell of its rank is right for this size, so no ring shrinks below it. */
     public static final int LEAST_SMALL_RING = 8;
@@ -68,11 +71,11 @@ public record Effort(int smallRing, int mostForRepair, int mostForSlice, int mos
 
     /** With this, a removal that is too large for one repair goes to a rebuild wherever that has the room. */
     public Effort(int smallRing, int mostForRepair, int mostForSlice) {
-        this(smallRing, mostForRepair, mostForSlice, READ_AT_ONCE, 0);
+        this(smallRing, mostForRepair, mostForSlice, mostForSlice, READ_AT_ONCE, 0);
     }
 
     public Effort preparing(int above, int upTo) {
-        return new Effort(smallRing, mostForRepair, mostForSlice, above, upTo);
+        return new Effort(smallRing, mostForRepair, mostForSlice, mostForSearching, above, upTo);
     }
 
     /** Returns how many entries a flood of heights may read in one superstep. */
@@ -91,6 +94,11 @@ public record Effort(int smallRing, int mostForRepair, int mostForSlice, int mos
     /** The repairs of a {@link Preparation} are bounded by the heap alone. */
     int forPreparation(Superstep step) {
         return within(mostForRepair, Long.MAX_VALUE, step);
+    }
+
+    /** Returns what bounds a slice that searches, in place of {@link #mostForSlice}. */
+    long forSearching(Superstep step) {
+        return Math.max(mostForSlice, mostForSearching / step.headroom().partitionsPerThread());
     }
 
     long leavingAtOnce(LoopContext context) {

@@ -193,6 +193,7 @@ public final class Repair {
         /** For the average partition. */
         ENTRIES_ALLOWED,
         ENTRIES_FOR_BUSIEST,
+        MOST_FOR_SLICE,
         ENTRIES_SPENT,
         WORK,
         IS_GIVEN_UP,
@@ -282,6 +283,7 @@ public final class Repair {
                         LEAST_SUPERSTEPS,
                         MAX_SUPERSTEPS));
         terms.set(Term.ENTRIES_FOR_BUSIEST, Effort.forBusiest(step, terms.get(Term.ENTRIES_ALLOWED)));
+        terms.set(Term.MOST_FOR_SLICE, task == Task.SEARCHING ? effort.forSearching(step) : effort.mostForSlice());
         log.begin(step);
         if (losses().get(step) >= MOST_LOSSES && (!isLive || Rebuild.wouldFit(step))) {
             giveUp(Obstacle.TOO_MANY_FAILURES);
@@ -419,7 +421,7 @@ public final class Repair {
 
     /** Returns how many entries a slice should take in the busiest partition. */
     long entriesOfSlice() {
-        return Math.ceilDiv(Math.min(entriesAllowed(), effort.mostForSlice()), SHARE_OF_SLICE);
+        return Math.ceilDiv(Math.min(entriesAllowed(), terms.get(Term.MOST_FOR_SLICE)), SHARE_OF_SLICE);
     }
 
     private long startOfWindow() {

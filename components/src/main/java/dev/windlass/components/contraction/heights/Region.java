@@ -1,0 +1,379 @@
+package dev.windlass.components.contraction.heights;
+
+import dev.windlass.api.Channel;
+import dev.windlass.api.KeyedRows;
+import dev.windlass.api.Keys;
+import dev.windlass.api.LoopContext;
+import dev.windlass.api.Outbox;
+import dev.windlass.api.Rows;
+import dev.windlass.api.Superstep;
+import dev.windlass.components.contraction.removal.Cut;
+import dev.windlass.components.contraction.stages.Variables;
+import dev.windlass.components.contraction.store.Binding;
+import java.util.function.IntConsumer;
+
+/**
+ * One partition's share of the accounts that many ends without a height explore together. Their own {@link Searches} would each read the same
+ * accounts again, and would need much of a {@link Flood} to find a tree. Here each account is read once, and its links stay in the heap.
+ *
+ * <pre>
+ * GROWING   Accounts are read in the order of their distance from the ends. Where one meets the ring's tree, heights spread back over the
+ *           links in the heap, and an account that has one is not read any more. So the tree grows by all that has been explored.
+ * CLOSING   Nothing is left that may be read. Each account with unread links tells all that are connected to it that they are in doubt.
+ * </pre>
+ *
+ * <p>Then the accounts that have neither a height nor a doubt are cut off, and leave. The ends that are in doubt get searches of their own.
+ * As with those, no result depends on what is taken for cut off, and only the links of the stored heights have to be right.
+ */
+final class Region {
+    /** An account, a neighbour in the region, the first sighting of their link, and the account's {@link #DEPTH} and {@link #WEAKEST_TREE}. */
+    static final Channel LINKS = Channel.byAddress("region-links", 5);
+
+    /** An account, a neighbour, the first sighting of their link, and that neighbour's tree and level. With {@link Tree#NONE} it is in doubt. */
+    static final Channel WAYS = Channel.byAddress("region-ways", 5);
+
+    // The fields of an account, after its slot.
+    /** The number of links from the nearest end. */
+    private static final int DEPTH = 1;
+
+    /** The weaker of the trees that count in that end's ring. */
+    private static final int WEAKEST_TREE = 2;
+
+    /** The superstep from which it may be read. */
+    private static final int DUE = 3;
+
+    /** The address of the neighbour that has brought it in, or {@link #OWN_END}. */
+    private static final int FROM = 4;
+
+    private static final int HAS_ALL_LINKS = 5;
+
+    /** One more than its newest row of the {@link #links}. */
+    private static final int LAST_LINK = 6;
+
+    /** The tree that it has been offered, or {@link #IN_DOUBT}, or 0. */
+    private static final int TREE = 7;
+
+    private static final int LEVEL = 8;
+
+    private static final long OWN_END = -1;
+    private static final long IN_DOUBT = -1;
+
+    /** In place of the first sighting of a link that both owners have admitted. */
+    private static final long ADMITTED = -1;
+
+    // The fields of a link.
+    private static final int NEIGHBOUR = 0;
+    private static final int TIME = 1;
+    private static final int EARLIER_LINK = 2;
+
+    /** A search of its own follows a chain that is longer, and the further pages of an account that has more links. */
+    private static final int MOST_DEPTH = 12;
+
+    private static final int MOST_LINKS = 32;
+
+    /** A new account waits up to so many supersteps. Heights take one for each link, and so overtake the growth that they make needless. */
+    private static final int MOST_DELAY = 3;
+
+    /** One thread reads up to so many accounts in a superstep, which takes some tens of milliseconds. */
+    private static final int READS_PER_THREAD = 6_144;
+
+    /** So many links take the heap of one account. */
+    private static final int LINKS_PER_ROW = 3;
+
+    private enum Count {
+        /** The accounts that have had their turn to be read. */
+        PASSED,
+        IS_CLOSING,
+        /** The current tree of the largest ring that an own end is in, and that end. */
+        STRONGEST_TREE,
+        END_OF_STRONGEST
+    }
+
+    private final int partition;
+    private final Reach reach;
+    private final HeightKeeper keeper;
+    private final Ends ends;
+
+    /** By slot, in the order in which they are read. */
+    private final KeyedRows accounts;
+
+    private final Rows links;
+    private final Variables<Count> counts;
+
+    // These are of the running superstep.
+    private boolean hasSent;
+    private boolean isHeldBack;
+
+    Region(LoopContext context, Reach reach, HeightKeeper keeper, Ends ends) {
+        partition = context.partition();
+        this.reach = reach;
+        this.keeper = keeper;
+        this.ends = ends;
+        accounts = context.keyedRows("region", LEVEL + 1);
+        links = context.rows("region-links", EARLIER_LINK + 1);
+        counts = new Variables<>(context, "region-counts");
+    }
+
+    /** Takes an end on if it can, and tells whether it has. {@code trees} are those of its ring. */
+    boolean add(Superstep step, Heights heights, int end, Trees trees) {
+        long weakest = trees.previous() == Tree.NONE ? trees.current() : trees.previous();
+        int slot = ends.slotOf(end);
+        if (counts.is(Count.IS_CLOSING)
+                || ends.wasInRegion(end)
+                || trees.current() == Tree.NONE
+                || heights.treeOf(slot) >= weakest) {
+            return false;
+        }
+        int account = accounts.find(slot);
+        if (account == KeyedRows.ABSENT) {
+            account = insert(slot, 0, weakest, step.number());
+        }
+        accounts.set(account, FROM, OWN_END);
+        ends.enterRegion(end);
+        if (trees.current() > counts.get(Count.STRONGEST_TREE)) {
+            counts.set(Count.STRONGEST_TREE, trees.current());
+            counts.set(Count.END_OF_STRONGEST, end);
+        }
+        return true;
+    }
+
+    /** Comes first in each superstep after one in which some partition had a region and none was {@linkplain #isBusy busy}. */
+    void goOnFromQuiet(Superstep step, Heights heights, IntConsumer leave) {
+        if (counts.is(Count.IS_CLOSING)) {
+            close(leave);
+            return;
+        }
+        counts.set(Count.IS_CLOSING, true);
+        for (int account = 0; account < accounts.size(); account++) {
+            if (isUndecided(account) && !spreadOwnHeight(step, heights, account) && !is(account, HAS_ALL_LINKS)) {
+                spread(step, account, Tree.NONE, 0);
+            }
+        }
+    }
+
+    /** Only the links that a cut leaves and that are from before {@code joinedBefore} are followed. */
+    void advance(Superstep step, Heights heights, Cut cut, long joinedBefore) {
+        Binding binding = Binding.of(step);
+        for (Rows ways : step.inbox(WAYS)) {
+            for (int row = 0; row < ways.size(); row++) {
+                takeWay(step, binding, ways, row);
+            }
+        }
+        for (Rows arrived : step.inbox(LINKS)) {
+            for (int row = 0; row < arrived.size(); row++) {
+                takeLink(step, heights, binding, arrived, row);
+            }
+        }
+        if (passed() < accounts.size()) {
+            read(step, heights, binding, new Pages(step, partition, cut), joinedBefore);
+        }
+    }
+
+    /** Comes before all else in a superstep. */
+    void beginSuperstep() {
+        hasSent = false;
+        isHeldBack = false;
+    }
+
+    boolean exists() {
+        return accounts.size() > 0;
+    }
+
+    boolean isBusy() {
+        return hasSent || passed() < accounts.size();
+    }
+
+    /** Tells whether this superstep has read fewer accounts than were due. */
+    boolean isHeldBack() {
+        return isHeldBack;
+    }
+
+    /** The ends' surroundings grow together, so the flood only has to get as far as a few ends would need it. */
+    boolean wantsFlood(Heights heights) {
+        long tree = counts.get(Count.STRONGEST_TREE);
+        return tree != Tree.NONE
+                && !counts.is(Count.IS_CLOSING)
+                && keeper.isFlooding(tree)
+                && !ends.coverageOf(heights, (int) counts.get(Count.END_OF_STRONGEST), 1)
+                        .isEnough();
+    }
+
+    /** Counts its rows in the heap. */
+    long rows() {
+        return accounts.size() + (long) links.size() / LINKS_PER_ROW;
+    }
+
+    private void takeWay(Superstep step, Binding binding, Rows ways, int row) {
+        int slot = Keys.addressIndex(ways.get(row, 0));
+        int account = accounts.find(slot);
+        if (account == KeyedRows.ABSENT
+                || accounts.get(account, TREE) > 0
+                || !binding.admits(slot, ways.get(row, 2))
+                || ends.isLeaving(slot)) {
+            return;
+        }
+        long tree = ways.get(row, 3);
+        long level = ways.get(row, 4) + Heights.GAP;
+        if (tree != Tree.NONE && level < Heights.LEVELS) {
+            keeper.offer(ways.get(row, 0), tree, level, ways.get(row, 1));
+            int end = ends.find(slot);
+            if (end != KeyedRows.ABSENT) {
+                ends.confirm(end, ways.get(row, 1));
+            }
+            spread(step, account, tree, level);
+        } else if (isUndecided(account)) {
+            spread(step, account, Tree.NONE, 0);
+        }
+    }
+
+    private void takeLink(Superstep step, Heights heights, Binding binding, Rows arrived, int row) {
+        long address = arrived.get(row, 0);
+        long from = arrived.get(row, 1);
+        int slot = Keys.addressIndex(address);
+        if (!binding.admits(slot, arrived.get(row, 2)) || ends.isLeaving(slot)) {
+            return;
+        }
+        int account = accounts.find(slot);
+        long weakest = arrived.get(row, 4);
+        if (account != KeyedRows.ABSENT && !isUndecided(account)) {
+            send(
+                    step,
+                    from,
+                    address,
+                    ADMITTED,
+                    Math.max(Tree.NONE, accounts.get(account, TREE)),
+                    accounts.get(account, LEVEL));
+        } else if (account == KeyedRows.ABSENT && heights.treeOf(slot) >= weakest) {
+            send(step, from, address, ADMITTED, heights.treeOf(slot), heights.levelOf(slot));
+        } else {
+            if (account == KeyedRows.ABSENT) {
+                long depth = arrived.get(row, 3);
+                account = insert(slot, depth, weakest, step.number() + Math.min(depth - 1, MOST_DELAY));
+                accounts.set(account, FROM, from);
+            }
+            addLink(account, from, ADMITTED);
+        }
+    }
+
+    private void read(Superstep step, Heights heights, Binding binding, Pages pages, long joinedBefore) {
+        int allowed = Pace.ofSlice(step.headroom(), READS_PER_THREAD);
+        long room = Math.min(reach.mostHeld() - rows(), keeper.roomForHeights(step) - accounts.size());
+        int next = passed();
+        for (; next < accounts.size() && (room <= 0 || accounts.get(next, DUE) <= step.number()); next++) {
+            if (allowed == 0) {
+                isHeldBack = true;
+                break;
+            }
+            if (room > 0
+                    && isUndecided(next)
+                    && accounts.get(next, DEPTH) <= MOST_DEPTH
+                    && !ends.isLeaving(slotOf(next))
+                    && !spreadOwnHeight(step, heights, next)) {
+                pages.request(addressOf(next), Pages.FIRST, MOST_LINKS, next);
+                allowed--;
+                room -= LINKS_PER_ROW;
+            }
+        }
+        counts.set(Count.PASSED, next);
+        Outbox neighbours = step.outbox(LINKS);
+        pages.read((account, page) ->
+                follow(neighbours, account, page, Math.min(joinedBefore, binding.fullSince(slotOf(account)))));
+    }
+
+    private void follow(Outbox neighbours, int account, Pages.Page page, long before) {
+        long address = addressOf(account);
+        boolean hasAllLinks = page.next == Pages.END;
+        for (int entry = page.from; entry < page.to; entry++) {
+            long neighbour = page.neighbourOf(entry);
+            hasAllLinks &= !page.isMark(entry);
+            if (page.mayBind(entry, before) && neighbour != address && neighbour != accounts.get(account, FROM)) {
+                addLink(account, neighbour, page.timeOf(entry));
+                neighbours.send(
+                        neighbour,
+                        address,
+                        page.timeOf(entry),
+                        accounts.get(account, DEPTH) + 1,
+                        accounts.get(account, WEAKEST_TREE));
+                hasSent = true;
+            }
+        }
+        accounts.set(account, HAS_ALL_LINKS, hasAllLinks ? 1 : 0);
+    }
+
+    /** Tells whether a flood or a search has given an account a height since it came in. */
+    private boolean spreadOwnHeight(Superstep step, Heights heights, int account) {
+        int slot = slotOf(account);
+        boolean hasHeight = heights.treeOf(slot) >= accounts.get(account, WEAKEST_TREE) && !ends.isLeaving(slot);
+        if (hasHeight) {
+            spread(step, account, heights.treeOf(slot), heights.levelOf(slot));
+        }
+        return hasHeight;
+    }
+
+    private void spread(Superstep step, int account, long tree, long level) {
+        accounts.set(account, TREE, tree == Tree.NONE ? IN_DOUBT : tree);
+        accounts.set(account, LEVEL, level);
+        // Its own offer has to arrive before the region ends.
+        hasSent = true;
+        for (int link = (int) accounts.get(account, LAST_LINK) - 1;
+                link >= 0;
+                link = (int) links.get(link, EARLIER_LINK) - 1) {
+            send(step, links.get(link, NEIGHBOUR), addressOf(account), links.get(link, TIME), tree, level);
+        }
+    }
+
+    private void send(Superstep step, long to, long from, long time, long tree, long level) {
+        step.outbox(WAYS).send(to, from, time, tree, level);
+        hasSent = true;
+    }
+
+    private void close(IntConsumer leave) {
+        for (int account = 0; account < accounts.size(); account++) {
+            if (isUndecided(account)) {
+                leave.accept(slotOf(account));
+            } else if (accounts.get(account, FROM) == OWN_END) {
+                int end = ends.find(slotOf(account));
+                ends.setState(end, Ends.State.IDLE);
+                ends.unsettle(end);
+            }
+        }
+        accounts.clear();
+        links.clear();
+        counts.set(Count.PASSED, 0);
+        counts.set(Count.IS_CLOSING, false);
+        counts.set(Count.STRONGEST_TREE, Tree.NONE);
+    }
+
+    private int insert(int slot, long depth, long weakestTree, long due) {
+        int account = accounts.insert(slot);
+        accounts.set(account, DEPTH, depth);
+        accounts.set(account, WEAKEST_TREE, weakestTree);
+        accounts.set(account, DUE, due);
+        return account;
+    }
+
+    private void addLink(int account, long neighbour, long time) {
+        accounts.set(account, LAST_LINK, links.add(neighbour, time, accounts.get(account, LAST_LINK)) + 1L);
+    }
+
+    /** Tells whether it has heard of neither a height nor a doubt. */
+    private boolean isUndecided(int account) {
+        return !is(account, TREE);
+    }
+
+    private boolean is(int account, int field) {
+        return accounts.get(account, field) != 0;
+    }
+
+    private int passed() {
+        return (int) counts.get(Count.PASSED);
+    }
+
+    private int slotOf(int account) {
+        return (int) accounts.get(account, 0);
+    }
+
+    private long addressOf(int account) {
+        return Keys.address(partition, slotOf(account));
+    }
+}
