@@ -1,6 +1,5 @@
 package dev.windlass.simulation.workload;
 
-import dev.windlass.api.CoveringInput;
 import dev.windlass.api.Declaration;
 import dev.windlass.api.JobPlan;
 import dev.windlass.api.Keys;
@@ -10,6 +9,7 @@ import dev.windlass.api.Query;
 import dev.windlass.api.Routing;
 import dev.windlass.api.Rows;
 import dev.windlass.api.TableView;
+import dev.windlass.api.unstable.CoveringInput;
 import dev.windlass.components.contraction.removal.RetractionRows;
 import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.link.AccountId;
