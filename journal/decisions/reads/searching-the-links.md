@@ -14,7 +14,7 @@ And a path through the links that joined had a median of 16 links between two ac
 | Who drives the search? | Partitions pass it on, as lookups do; or the calling node does. | The caller. Only one place can know what has been reached, and so apply the limit the same way each time. |
 | Queries of many windows | One read for each window, as `lookup-each` had; or rows that name their window. | Rows. Training data has nearly a window for each query, which would be 50,000 rounds for a full call. `PartitionView.asOf` lets a handler read any earlier window. The benchmark's queries over some 200 windows run as fast as those in one. |
 | Which accounts stay past the limit? | The first to arrive; the least ids; the least addresses. | Addresses. Arrival depends on company and on how answers are cut. Ids would have to be fetched for up to a million candidates. |
-| What counts towards the million links? | Entries read; or `min(degree, max_degree + 1)` for each visit. | The second. Entries include tombstones and copies, which differ between an owner and its standby, so the same query could stop at different distances. The price: links of other kinds are passed over without a bound, which took 2.4 s for a hub of 1.5 million. |
+| What counts towards the million links? | Entries read; or `min(degree, max_degree + 1)` for each visit. | The second. Entries include tombstones and copies, which differ between an owner and its standby, so the same query could stop at different distances. Links of other kinds were at first passed over without a bound, which took 2.4 s for a hub of 1.5 million. They [now count too](#links-of-other-kinds). |
 | Memory of 10,000 searches | Stall the youngest; or drop them and start them again. | Drop them. Stalled searches keep their memory, and leave the oldest to run alone. A wave that had to drop some is followed by one as wide as what survived. |
 
 A partition stops after an allowance of work, and is asked again for the rest. An account with marks is charged its whole `max_degree`, because its further links must fit in the caller before any new visit begins.
@@ -24,6 +24,22 @@ With `Follow.BINDING` the same search is the fall-back for paths after a retract
 
 **The preview** grows a group from each end of a matching link. Every piece holds an end, so the last open group of a ring is the rest of that ring, and needs no search while the ring keeps its label. That lists a giant which loses a small piece: 100 random links of a giant of half a million took 0.6 s, and the answer was complete.
 Its first version, and its oracle, forgot that an account which was retracted once goes with its last link. Comparing previews with real retractions on a cluster showed that.
+
+## Links of other kinds
+
+A search for cards reads a merchant's links and follows none, so the count above never stopped it. Counting them is easy. Stopping at the same place every time is not, and the same query must give the same accounts.
+A partition's answer ends wherever its allowance does, which depends on spare memory and on company. And an account may turn out to be busy after few or many links were passed, depending on which partition answers first.
+
+| Option | Verdict, on paper |
+|---|---|
+| Count as the answers come | The count of a busy account is a matter of chance. |
+| Count only complete visits that are not busy | The same every time, but one hub is still read to its end. |
+| A fixed share of the million for each partition | A merchant's links can all lie with its owner, so a search would stop long before a million. |
+| Put the kind first in the store's order | It would skip them for free, but changes a stored format and the order that removals rely on. |
+| **Stages** | Each partition pauses after passing 256 links of an account, then 1,024, up to 16,384. When all have paused or ended, the account is either busy or not, whatever the timing was. Only then is the stage's sum counted. |
+
+The price is a further round for an account with over 256 such links in one partition. The limit is still two million entries, since a link may be read at both ends. So the hub of 1.5 million is still read whole, and what is new is that a larger one is not.
+The last stage of a busy account is not counted. Links that do not bind are passed over without a bound by previews and by paths after a retraction, which must give an answer.
 
 ## Speed
 

@@ -34,6 +34,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -159,6 +160,70 @@ class NearTest {
                         Follow.BINDING,
                         run.truth(window));
             }
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aSearchSaysWhichOfItsLinksDoNotBind(int seed) {
+        Random random = new Random(seed);
+        var rules = new BindingOracle(List.of("", "card"), Map.of("*", 3, "id:", 8), RetractingRun.WINDOW_MILLIS);
+        try (RetractingRun run = new RetractingRun(new Contraction(), rules, Harness.REPEATABLE.withPartitions(4))) {
+            fill(run, random);
+            Follow all = new Follow(List.of(), 1_000);
+            Set<Boolean> verdicts = new HashSet<>();
+            for (int trial = 0; trial < 30; trial++) {
+                int window = random.nextInt(WINDOWS);
+                Graph binding = Graph.of(run.truth(window).links(), all);
+                AccountId start = anyAccount(random);
+                for (var each : NearSearch.list(open(run, window, random), start, new Bounds(all, 3, 200))
+                        .accounts()) {
+                    assertThat(each.viaBinds()).isEqualTo(each.via() == null || binding.has(each.via()));
+                    verdicts.add(each.viaBinds());
+                }
+                var path =
+                        ShortestPath.between(open(run, window, random), start, anyAccount(random), all, Reach.DEFAULT);
+                assertThat(path.unbound())
+                        .isEqualTo(Objects.requireNonNull(path.links()).stream()
+                                .filter(link -> !binding.has(link))
+                                .collect(Collectors.toSet()));
+            }
+            assertThat(verdicts).hasSize(2);
+        }
+    }
+
+    /** Hub 0 has a few cards among its links, and hub 1 many. Both lie between 2 and 3. */
+    @Test
+    void linksOfOtherKindsCountTheSameHoweverTheAnswersAreCut() {
+        Random random = new Random(1);
+        try (RetractingRun run = new RetractingRun(new Contraction(), Harness.REPEATABLE.withPartitions(3))) {
+            for (int window = 0; window < 2; window++) {
+                long time = window * RetractingRun.WINDOW_MILLIS;
+                for (int other = 10 + 3_000 * window; other < 3_010 + 3_000 * window; other++) {
+                    run.link(List.of(
+                            new Link(account(0), account(other), time, other % 1_000 == 0 ? "card" : "shop"),
+                            new Link(account(1), account(other), time, other % 300 == 0 ? "card" : "shop")));
+                }
+                for (int hub = 0; hub < 2; hub++) {
+                    run.link(List.of(new Link(account(hub), account(2 + window), time, "card")));
+                }
+                run.close(1);
+            }
+            Follow cards = new Follow(List.of("card"), 10);
+            Bounds bounds = new Bounds(cards, 3, 100);
+            Set<Boolean> gaveUp = new HashSet<>();
+            for (int most = 0; most < 20_000; most += 700) {
+                Reach reach = new Reach(100_000, most, 1_000);
+                var path = ShortestPath.between(run.runner.open(1), account(2), account(3), cards, reach);
+                assertThat(ShortestPath.between(open(run, 1, random), account(2), account(3), cards, reach))
+                        .isEqualTo(path);
+                assertThat(path.connected()).isNotEqualTo(false);
+                gaveUp.add(path.connected() == null);
+                assertExact(
+                        NearSearch.list(open(run, 1, random), account(2), bounds), account(2), bounds, run.truth(1));
+            }
+            assertThat(gaveUp).hasSize(2);
+            assertShortest(open(run, 1, random), account(2), account(3), cards, run.truth(1));
         }
     }
 
@@ -315,7 +380,8 @@ class NearTest {
             assertThat(path(window, 0, 5_000, follow, small).links()).hasSize(3);
             assertThat(path(window, 5_000, 0, follow, small).links()).hasSize(3);
             assertThat(path(window, 0, 3, follow, small).connected()).isFalse();
-            assertThat(path(window, 0, 1, follow, small)).isEqualTo(new ShortestPath.Path(null, null, List.of()));
+            assertThat(path(window, 0, 1, follow, small))
+                    .isEqualTo(new ShortestPath.Path(null, null, List.of(), Set.of()));
             assertThat(path(window, 0, 1, follow, Reach.DEFAULT).links()).hasSize(4);
             assertThat(path(window, 0, 1, follow, new Reach(100_000, 1_000_000, 3))
                             .connected())
@@ -337,13 +403,23 @@ class NearTest {
                 }
             }
             links.add(new Link(AccountId.of(1), AccountId.of(-1), 0, ""));
+            IntStream.range(0, clique)
+                    .forEach(one -> links.add(new Link(AccountId.of(-2), AccountId.of(one), 0, "card")));
             harness.run(links);
 
             Surroundings near = NearSearch.list(
-                    harness.open(0), AccountId.of(0), new Bounds(new Follow(List.of(), clique - 1), 3, 10_000));
+                    harness.open(0), AccountId.of(0), new Bounds(new Follow(List.of(""), clique - 1), 3, 10_000));
 
             assertThat(near.complete()).isFalse();
             assertThat(near.accounts()).hasSize(clique).noneMatch(Surroundings.Account::busy);
+
+            Surroundings byCards = NearSearch.list(
+                    harness.open(0), AccountId.of(-2), new Bounds(new Follow(List.of("card"), clique), 3, 10_000));
+
+            assertThat(byCards.complete())
+                    .as("links that are passed over count too")
+                    .isFalse();
+            assertThat(byCards.accounts()).hasSize(1 + clique).noneMatch(Surroundings.Account::busy);
         }
     }
 

@@ -51,9 +51,23 @@ record Searches(Backend backend, Components components) {
     record Path(
             long window,
             @Nullable Boolean connected,
-            @Nullable List<Link> links,
+            @Nullable List<MarkedLink> links,
             boolean earliest,
             @JsonInclude(JsonInclude.Include.NON_EMPTY) List<AccountId> unseen) {}
+
+    /** {@code binds} is false or left out, as among an account's own links. */
+    record MarkedLink(
+            AccountId src,
+            AccountId dst,
+            long time,
+            String kind,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Boolean binds) {
+        static MarkedLink of(Link link, boolean binds) {
+            return new MarkedLink(link.src(), link.dst(), link.time(), link.kind(), binds ? null : false);
+        }
+    }
 
     private record Found(long window, Surroundings near) {}
 
@@ -74,7 +88,12 @@ record Searches(Backend backend, Components components) {
                 backend.engine().open(window),
                 opened -> ShortestPath.between(opened, from, to, follow, ShortestPath.Reach.DEFAULT));
         call.room().take(path.links() == null ? 0 : (long) path.links().size() * BYTES_PER_LINK);
-        reply.json(new Path(window, path.connected(), path.links(), /* earliest= */ false, path.unseen()));
+        List<MarkedLink> links = path.links() == null
+                ? null
+                : path.links().stream()
+                        .map(link -> MarkedLink.of(link, !path.unbound().contains(link)))
+                        .toList();
+        reply.json(new Path(window, path.connected(), links, /* earliest= */ false, path.unseen()));
     }
 
     private void byPath(Call call, Reply reply) {
@@ -212,8 +231,11 @@ record Searches(Backend backend, Components components) {
                     .writeStringProperty("src", via.src().toString())
                     .writeStringProperty("dst", via.dst().toString())
                     .writeStringProperty("kind", via.kind())
-                    .writeNumberProperty("time", via.time())
-                    .writeEndObject();
+                    .writeNumberProperty("time", via.time());
+            if (!account.viaBinds()) {
+                json.writeBooleanProperty("binds", false);
+            }
+            json.writeEndObject();
         }
         json.writeEndObject();
     }

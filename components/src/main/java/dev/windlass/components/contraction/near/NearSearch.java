@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 
 /**
@@ -91,7 +92,7 @@ public final class NearSearch {
                         .mapToLong(ended -> ended.resultBytes())
                         .sum());
                 for (Outward ended : search.wave) {
-                    results[byWindow[done++]] = ended.result(search.reads.tagNumbers());
+                    results[byWindow[done++]] = ended.result(search.reads);
                 }
                 width = search.wave.size() * (search.mostWaveBytes < search.maxWaveBytes / 2 ? 2L : 1L);
             }
@@ -137,7 +138,12 @@ public final class NearSearch {
 
         void run() {
             plan();
-            reads.read(visits, this::isWanted, this::deliver);
+            reads.reportPassedLinksTo((visit, links) ->
+                    tellWaiters(visit, (search, account) -> search.notePassed(account, visit, links)));
+            reads.read(
+                    visits,
+                    this::isWanted,
+                    visit -> tellWaiters(visit, (search, account) -> search.take(account, visit)));
             boolean needsLastVisit = listsAccounts || !reads.tagNumbers().isEmpty();
             for (int search = 0; search < wave.size(); search++) {
                 change(wave.get(search), each -> each.endStep(needsLastVisit));
@@ -194,11 +200,11 @@ public final class NearSearch {
             return false;
         }
 
-        private void deliver(Visit visit) {
+        private void tellWaiters(Visit visit, ObjIntConsumer<Outward> news) {
             for (int waiter = lastWaiter(visit); waiter != NOBODY; waiter = (int) waiters.get(waiter, NEXT_WAITER)) {
                 if (isWaiting(waiter)) {
                     int account = (int) waiters.get(waiter, ACCOUNT);
-                    change(wave.get((int) waiters.get(waiter, SEARCH)), search -> search.take(account, visit));
+                    change(wave.get((int) waiters.get(waiter, SEARCH)), search -> news.accept(search, account));
                 }
             }
         }

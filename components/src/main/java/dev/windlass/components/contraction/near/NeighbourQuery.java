@@ -54,7 +54,10 @@ public final class NeighbourQuery {
     /** For {@link #FURTHER}, the last value that is wanted. */
     static final int LAST_VALUE = 8;
 
-    static final int REQUEST_WIDTH = 9;
+    /** After passing over so many links of kinds that the rule does not follow, the answer ends with {@link #PAUSED}. */
+    static final int MAY_PASS = 9;
+
+    static final int REQUEST_WIDTH = 10;
 
     // The further fields of a rule.
 
@@ -96,14 +99,20 @@ public final class NeighbourQuery {
     /** The cluster lacks old links. */
     static final int LACKS_LINKS = 6;
 
-    /** Ends the answer to a question: this partition has no more. */
-    static final int END = 7;
+    /** Like a {@link #LINK}, whose kind may not bind. It takes that one's place only if kinds are wanted. */
+    static final int LINK_OF_LOOSE_KIND = 7;
+
+    /** Ends the answer to a question: this partition has no more. The second field says how many links it has passed over. */
+    static final int END = 8;
 
     /** Ends it too: the account has more neighbours than are wanted. */
-    static final int BUSY = 8;
+    static final int BUSY = 9;
 
-    /** Ends it too, with the value and the bytes from which to go on. */
-    static final int CUT = 9;
+    /** Ends it too, for lack of allowance. It has the value from which to go on, the links passed over, and the bytes from which to go on. */
+    static final int CUT = 10;
+
+    /** Like {@link #CUT}, once it has passed over as many as it {@linkplain #MAY_PASS may}. */
+    static final int PAUSED = 11;
 
     private NeighbourQuery() {}
 

@@ -10,19 +10,23 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.windlass.api.Keys;
 import dev.windlass.api.PublishedWindow;
 import dev.windlass.api.Rows;
+import dev.windlass.components.contraction.store.Binding;
 import dev.windlass.components.contraction.store.LinkStore;
 import dev.windlass.components.link.AccountId;
 import dev.windlass.components.link.AccountIds;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -30,6 +34,9 @@ import java.util.stream.IntStream;
  * Completes {@link Visit}s in rounds, each of which puts one {@link NeighbourQuery} to the partitions. Most take one round. A hub's links
  * are spread over the partitions that its owner has marked, which the next round asks. No new visit begins until those have ended, so that
  * the links under way fit in memory.
+ *
+ * <p>Links of other kinds are passed over in <em>stages</em>. Each partition pauses after so many, and once all have paused or ended, the search is
+ * told the sum and may give up. How far a partition gets in one round is a matter of chance, but a stage's end is not, so neither is giving up.
  */
 final class NeighbourReads {
     /** What an entry takes as an answer's row, in a frame, and as a neighbour. */
@@ -40,6 +47,12 @@ final class NeighbourReads {
     /** A question, with its row in the request, in its partition's share, and in a frame. */
     private static final int BYTES_PER_QUESTION = 64 + 3 * NeighbourQuery.REQUEST_WIDTH * Long.BYTES;
 
+    /** A visit's first stage lets each partition pass over so many links. Later ones grow up to the most. */
+    static final int FIRST_PASSES = 256;
+
+    private static final int MOST_PASSES = 16_384;
+    private static final int PASSES_GROWTH = 4;
+
     private static final int BYTES_PER_KIND = 250;
     private static final byte[] NO_BYTES = {};
 
@@ -49,6 +62,12 @@ final class NeighbourReads {
     private final int wants;
     private final SortedMap<String, Integer> tagNumbers = new TreeMap<>();
     private final Map<String, String> knownKinds = new HashMap<>();
+    private final Set<String> looseKinds = new HashSet<>();
+
+    /** The questions that wait for their visit's next stage. */
+    private final Map<Visit, List<Question>> paused = new HashMap<>();
+
+    private ObjLongConsumer<Visit> onPassed = (_, _) -> {};
 
     /** Takes each link as it arrives. */
     private BiConsumer<Visit, Visit.Neighbour> onLink = this::keep;
@@ -60,11 +79,13 @@ final class NeighbourReads {
         boolean isFirst;
         long fromValue = Long.MIN_VALUE;
         byte[] fromBytes = NO_BYTES;
+        long mayPass;
         boolean isAnswered;
 
         Question(Visit visit, int partition) {
             this.visit = visit;
             this.partition = partition;
+            this.mayPass = visit.mayPass;
         }
     }
 
@@ -79,6 +100,17 @@ final class NeighbourReads {
     /** Returns the cluster's tags and their bits, which are known once a visit by id has asked for tags. */
     SortedMap<String, Integer> tagNumbers() {
         return tagNumbers;
+    }
+
+    /** Tells whether a link that was read with its kind binds, given the {@link Visit#fullSince} of its ends. */
+    boolean binds(Step link, long oneFullSince, long otherFullSince) {
+        return !looseKinds.contains(link.kind())
+                && Binding.admitsBy(Math.min(oneFullSince, otherFullSince), link.time());
+    }
+
+    /** From now on, reports how many links of other kinds each stage has passed over, unless that stage shows its account to be busy. */
+    void reportPassedLinksTo(ObjLongConsumer<Visit> listener) {
+        onPassed = listener;
     }
 
     void read(List<Visit> visits) {
@@ -112,6 +144,7 @@ final class NeighbourReads {
                 round(List.copyOf(further), further, onComplete);
             }
         }
+        paused.clear();
         heap.add((long) -Visit.HEAP_BYTES * visits.size());
     }
 
@@ -159,18 +192,18 @@ final class NeighbourReads {
                 Question question = asked.get((int) answer.get(row, NUMBER));
                 Visit visit = question.visit;
                 // Another partition may have shown it to be busy, and it has then been handed over.
-                if (!visit.isBusy && take(answer, row, visit, question.partition, further)) {
+                if (!visit.isBusy && take(answer, row, question, further)) {
                     question.isAnswered = true;
                     if (--visit.openQuestions == 0 || visit.isBusy) {
                         unfinished.remove(visit);
-                        settle(visit, onComplete);
+                        settle(visit, further, onComplete);
                     } else {
                         unfinished.add(visit);
                     }
                 }
             }
         }
-        unfinished.forEach(visit -> settle(visit, onComplete));
+        unfinished.forEach(visit -> settle(visit, further, onComplete));
         heap.add(-requestBytes);
     }
 
@@ -214,6 +247,7 @@ final class NeighbourReads {
                 visit.window,
                 visit.address,
                 visit.maxDegree);
+        request.set(row, NeighbourQuery.MAY_PASS, question.mayPass);
         if (!question.isFirst) {
             request.set(row, TYPE, NeighbourQuery.FURTHER);
             request.set(row, NeighbourQuery.FROM_VALUE, question.fromValue);
@@ -233,7 +267,8 @@ final class NeighbourReads {
     }
 
     /** Tells whether the row ends the answer to its question. */
-    private boolean take(Rows answer, int row, Visit visit, int partition, List<Question> further) {
+    private boolean take(Rows answer, int row, Question question, List<Question> further) {
+        Visit visit = question.visit;
         long first = answer.get(row, FIRST);
         int type = (int) answer.get(row, TYPE);
         switch (type) {
@@ -243,20 +278,32 @@ final class NeighbourReads {
             }
             case NeighbourQuery.ID -> visit.id = AccountId.read(answer, row, FIRST);
             case NeighbourQuery.FULL_SINCE -> visit.fullSince = first;
-            case NeighbourQuery.LINK ->
-                onLink.accept(visit, new Visit.Neighbour(first, answer.get(row, SECOND), kindIn(answer, row)));
+            case NeighbourQuery.LINK, NeighbourQuery.LINK_OF_LOOSE_KIND -> {
+                String kind = kindIn(answer, row);
+                if (type == NeighbourQuery.LINK_OF_LOOSE_KIND) {
+                    looseKinds.add(kind);
+                }
+                onLink.accept(visit, new Visit.Neighbour(first, answer.get(row, SECOND), kind));
+            }
             case NeighbourQuery.MARK -> newQuestion(visit, (int) first, further);
             case NeighbourQuery.TAG_NAME -> tagNumbers.put(new String(answer.copyBytes(row), US_ASCII), (int) first);
             case NeighbourQuery.LACKS_LINKS -> throw new MissingLinksException();
-            case NeighbourQuery.END -> {}
+            case NeighbourQuery.END -> visit.passed += answer.get(row, SECOND);
             case NeighbourQuery.BUSY -> {
                 forgetNeighbours(visit);
                 visit.isBusy = true;
             }
-            case NeighbourQuery.CUT -> {
-                Question rest = newQuestion(visit, partition, further);
+            case NeighbourQuery.CUT, NeighbourQuery.PAUSED -> {
+                Question rest = new Question(visit, question.partition);
                 rest.fromValue = first;
                 rest.fromBytes = answer.copyBytes(row);
+                rest.mayPass = question.mayPass - answer.get(row, SECOND);
+                visit.passed += answer.get(row, SECOND);
+                if (type == NeighbourQuery.CUT) {
+                    ask(rest, further);
+                } else {
+                    paused.computeIfAbsent(visit, _ -> new ArrayList<>()).add(rest);
+                }
             }
             default -> throw new IllegalStateException("An answer has a row of type " + type);
         }
@@ -264,19 +311,35 @@ final class NeighbourReads {
     }
 
     private static Question newQuestion(Visit visit, int partition, List<Question> open) {
-        visit.openQuestions++;
-        open.add(new Question(visit, partition));
-        return open.getLast();
+        return ask(new Question(visit, partition), open);
+    }
+
+    private static Question ask(Question question, List<Question> open) {
+        question.visit.openQuestions++;
+        open.add(question);
+        return question;
     }
 
     /** Hands a visit over if it is complete, which it also is once its parts together show it to be busy. */
-    private void settle(Visit visit, Consumer<Visit> onComplete) {
+    private void settle(Visit visit, List<Question> further, Consumer<Visit> onComplete) {
         int before = visit.neighbours.size();
         visit.dropRepeats();
         heap.add((long) Visit.BYTES_PER_LINK * (visit.neighbours.size() - before));
+        if (visit.openQuestions == 0 && !visit.isBusy && visit.passed > 0) {
+            endStage(visit, further);
+        }
         if (visit.openQuestions == 0 || visit.isBusy) {
             onComplete.accept(visit);
             forgetNeighbours(visit);
+        }
+    }
+
+    private void endStage(Visit visit, List<Question> further) {
+        onPassed.accept(visit, visit.passed);
+        visit.passed = 0;
+        visit.mayPass = Math.min(MOST_PASSES, PASSES_GROWTH * visit.mayPass);
+        for (Question question : Objects.requireNonNullElse(paused.remove(visit), List.<Question>of())) {
+            ask(question, further).mayPass = visit.mayPass;
         }
     }
 

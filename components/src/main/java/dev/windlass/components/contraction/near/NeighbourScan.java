@@ -93,8 +93,8 @@ final class NeighbourScan {
             wants = request.get(row, NeighbourQuery.WANTS);
         }
 
-        boolean wants(int bit) {
-            return (wants & bit) != 0;
+        boolean wants(int anyOfBits) {
+            return (wants & anyOfBits) != 0;
         }
 
         boolean followsKindOf(Rows entries, int row) {
@@ -119,6 +119,7 @@ final class NeighbourScan {
         final long type;
         final long window;
         final long maxDegree;
+        final long mayPass;
         long account;
         long key;
         long bindsBefore = Binding.NEVER;
@@ -130,6 +131,7 @@ final class NeighbourScan {
         int limit = FIRST_LIMIT;
 
         int neighbours;
+        long passed;
         long countedValue = Long.MIN_VALUE;
         boolean hasMarks;
         boolean isBegun;
@@ -141,6 +143,7 @@ final class NeighbourScan {
             window = request.get(row, NeighbourQuery.WINDOW);
             account = request.get(row, NeighbourQuery.ACCOUNT);
             maxDegree = request.get(row, NeighbourQuery.MAX_DEGREE);
+            mayPass = request.get(row, NeighbourQuery.MAY_PASS);
             if (type == NeighbourQuery.FURTHER) {
                 fromValue = request.get(row, NeighbourQuery.FROM_VALUE);
                 fromBytes = request.copyBytes(row);
@@ -155,6 +158,17 @@ final class NeighbourScan {
 
         boolean reachesInto(Question next) {
             return key == next.key && lastValue >= next.fromValue;
+        }
+
+        void goOnAfter(Rows entries, int entry) {
+            SetsView.Position after = SetsView.Position.after(entries, entry);
+            fromValue = after.value();
+            fromBytes = after.bytes();
+        }
+
+        void sayWhereToGoOn(int why) {
+            say(why, fromValue, passed);
+            answer.appendBytes(fromBytes, 0, fromBytes.length);
         }
 
         void say(int what, long first, long second) {
@@ -184,8 +198,7 @@ final class NeighbourScan {
             }
             for (Question question : open) {
                 if (question.isBegun) {
-                    question.say(NeighbourQuery.CUT, question.fromValue, 0);
-                    answer.appendBytes(question.fromBytes, 0, question.fromBytes.length);
+                    question.sayWhereToGoOn(NeighbourQuery.CUT);
                 }
             }
         }
@@ -255,19 +268,19 @@ final class NeighbourScan {
                 begin(question);
                 if (!take(question, entries, start, end)) {
                     question.say(NeighbourQuery.BUSY, 0, 0);
+                } else if (question.passed == question.mayPass) {
+                    question.sayWhereToGoOn(NeighbourQuery.PAUSED);
                 } else if (end - start < question.limit) {
-                    question.say(NeighbourQuery.END, 0, 0);
+                    question.say(NeighbourQuery.END, 0, question.passed);
                 } else {
-                    SetsView.Position after = SetsView.Position.after(entries, end - 1);
-                    question.fromValue = after.value();
-                    question.fromBytes = after.bytes();
+                    question.goOnAfter(entries, end - 1);
                     question.limit *= LIMIT_GROWTH;
                     open.add(question);
                 }
             }
         }
 
-        /** Adds the links and marks among some entries to the answer, unless they show that the account is busy. */
+        /** Adds the links and marks among some entries to the answer, unless they show that the account is busy. It stops at a pause. */
         private boolean take(Question question, Rows entries, int start, int end) {
             int answered = answer.size();
             boolean hadMarks = question.hasMarks;
@@ -279,17 +292,19 @@ final class NeighbourScan {
                 if (LinkStore.isMark(value)) {
                     question.hasMarks = true;
                     question.say(NeighbourQuery.MARK, LinkStore.partitionIn(value), 0);
-                } else if (isFollowed(question, entries, row)) {
+                } else if (!question.rule.followsKindOf(entries, row)) {
+                    if (++question.passed == question.mayPass) {
+                        question.goOnAfter(entries, row);
+                        break;
+                    }
+                } else if (!question.rule.wants(NeighbourQuery.ONLY_BINDING) || isAdmitted(question, entries, row)) {
                     boolean isNew = value != question.countedValue && LinkStore.neighbourIn(value) != question.account;
                     if (isNew && ++question.neighbours > question.maxDegree) {
                         answer.truncate(answered);
                         return false;
                     }
                     question.countedValue = value;
-                    question.say(NeighbourQuery.LINK, LinkStore.neighbourIn(value), entries.get(row, FIRST_TIME));
-                    if (question.rule.wants(NeighbourQuery.IDS_AND_KINDS)) {
-                        answer.appendBytesOf(entries, row);
-                    }
+                    sayLink(question, entries, row);
                 }
             }
             if (question.hasMarks && !hadMarks && question.maxDegree != Visit.EVERY_LINK) {
@@ -299,11 +314,22 @@ final class NeighbourScan {
             return true;
         }
 
-        private boolean isFollowed(Question question, Rows entries, int row) {
-            return question.rule.followsKindOf(entries, row)
-                    && (!question.rule.wants(NeighbourQuery.ONLY_BINDING)
-                            || (binding().mayBind(entries, row)
-                                    && Binding.admitsBy(question.bindsBefore, entries.get(row, FIRST_TIME))));
+        private void sayLink(Question question, Rows entries, int row) {
+            boolean wantsKind = question.rule.wants(NeighbourQuery.IDS_AND_KINDS);
+            question.say(
+                    wantsKind && !binding().mayBind(entries, row)
+                            ? NeighbourQuery.LINK_OF_LOOSE_KIND
+                            : NeighbourQuery.LINK,
+                    LinkStore.neighbourIn(entries.get(row, VALUE)),
+                    entries.get(row, FIRST_TIME));
+            if (wantsKind) {
+                answer.appendBytesOf(entries, row);
+            }
+        }
+
+        private boolean isAdmitted(Question question, Rows entries, int row) {
+            return binding().mayBind(entries, row)
+                    && Binding.admitsBy(question.bindsBefore, entries.get(row, FIRST_TIME));
         }
 
         /** Says what only the owner knows of an account. */
@@ -327,7 +353,8 @@ final class NeighbourScan {
                 question.say(NeighbourQuery.ID, accounts.get(slot, 0), 0);
                 answer.appendBytesOf(accounts, slot);
             }
-            if (question.rule.wants(NeighbourQuery.ONLY_BINDING) && binding().isFull(slot)) {
+            if (question.rule.wants(NeighbourQuery.ONLY_BINDING | NeighbourQuery.IDS_AND_KINDS)
+                    && binding().isFull(slot)) {
                 question.bindsBefore = binding().fullSince(slot);
                 question.say(NeighbourQuery.FULL_SINCE, question.bindsBefore, 0);
             }

@@ -11,7 +11,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +36,7 @@ final class Outward {
     // What the visits have told of each account.
     private long[] tags = new long[1];
     private @Nullable AccountId[] ids = new AccountId[1];
+    private long[] fullSince = new long[1];
     private final BitSet busy = new BitSet(0);
 
     private long linksRead;
@@ -83,28 +83,39 @@ final class Outward {
     long heapBytes() {
         return EMPTY_BYTES
                 + (reached == null ? 0 : reached.heapBytes())
-                + (long) tags.length * (Long.BYTES + (listsAccounts ? BYTES_PER_ID : 0));
+                + (long) tags.length * (Long.BYTES + (listsAccounts ? BYTES_PER_ID + Long.BYTES : 0));
     }
 
     void take(int account, Visit visit) {
         if (visit.address == Visit.UNSEEN) {
             return;
         }
+        describe(account, visit);
+        if (goesOn()) {
+            busy.set(account, visit.isBusy);
+            linksRead += visit.linksRead();
+            reached().offerAll(account, visit.neighbours);
+            // One more than there is room for shows that the search is not complete.
+            if (reached().candidates() > 2 * (room() + 1)) {
+                reached().keepLeastCandidates(room() + 1);
+            }
+        }
+    }
+
+    /** Counts links of other kinds of a visit that may never be complete. Even then, a start must be known to exist. */
+    void notePassed(int account, Visit visit, long links) {
+        describe(account, visit);
+        linksRead += goesOn() ? links : 0;
+    }
+
+    private void describe(int account, Visit visit) {
         if (reached == null) {
             reached = new Reached(visit.address);
         }
         tags[account] = visit.tags;
         if (listsAccounts) {
             ids[account] = visit.id;
-        }
-        if (goesOn()) {
-            busy.set(account, visit.isBusy);
-            linksRead += visit.linksRead();
-            reached.offerAll(account, visit.neighbours);
-            // One more than there is room for shows that the search is not complete.
-            if (reached.candidates() > 2 * (room() + 1)) {
-                reached.keepLeastCandidates(room() + 1);
-            }
+            fullSince[account] = visit.fullSince;
         }
     }
 
@@ -124,6 +135,7 @@ final class Outward {
             reached.advance(room());
             tags = Arrays.copyOf(tags, reached.size());
             ids = listsAccounts ? Arrays.copyOf(ids, reached.size()) : ids;
+            fullSince = listsAccounts ? Arrays.copyOf(fullSince, reached.size()) : fullSince;
         }
         hasEnded = reached.frontier() == reached.size() || !(goesOn() || needsLastVisit);
     }
@@ -146,7 +158,7 @@ final class Outward {
                         : 0);
     }
 
-    Surroundings result(SortedMap<String, Integer> tagNumbers) {
+    Surroundings result(NeighbourReads reads) {
         if (reached == null) {
             return Surroundings.UNSEEN;
         }
@@ -157,12 +169,12 @@ final class Outward {
             used |= tags[account];
         }
         Map<String, int[]> counts = used == 0 ? Map.of() : new LinkedHashMap<>();
-        for (Map.Entry<String, Integer> tag : tagNumbers.entrySet()) {
+        for (Map.Entry<String, Integer> tag : reads.tagNumbers().entrySet()) {
             if (TagBook.has(used, tag.getValue())) {
                 counts.put(tag.getKey(), countByDistance(tag.getValue(), hops));
             }
         }
-        return new Surroundings(reached.size(), isComplete, counts, listsAccounts ? list(hops, tagNumbers) : List.of());
+        return new Surroundings(reached.size(), isComplete, counts, listsAccounts ? list(hops, reads) : List.of());
     }
 
     private int[] countByDistance(int tag, int[] hops) {
@@ -173,18 +185,23 @@ final class Outward {
         return counts;
     }
 
-    private List<Surroundings.Account> list(int[] hops, SortedMap<String, Integer> tagNumbers) {
+    private List<Surroundings.Account> list(int[] hops, NeighbourReads reads) {
         List<Surroundings.Account> accounts = new ArrayList<>(hops.length);
         for (int account = 0; account < hops.length; account++) {
             long own = tags[account];
             List<String> names = own == 0
                     ? List.of()
-                    : tagNumbers.entrySet().stream()
+                    : reads.tagNumbers().entrySet().stream()
                             .filter(tag -> TagBook.has(own, tag.getValue()))
                             .map(Map.Entry::getKey)
                             .toList();
             accounts.add(new Surroundings.Account(
-                    id(account), hops[account], busy.get(account), names, account == 0 ? null : via(account)));
+                    id(account),
+                    hops[account],
+                    busy.get(account),
+                    names,
+                    account == 0 ? null : via(account),
+                    account == 0 || binds(account, reads)));
         }
         accounts.sort(Comparator.comparingInt(Surroundings.Account::hops).thenComparing(Surroundings.Account::id));
         return accounts;
@@ -193,6 +210,10 @@ final class Outward {
     private Link via(int account) {
         Step step = reached().stepTo(account);
         return new Link(id(reached().parent(account)), id(account), step.time(), step.kind());
+    }
+
+    private boolean binds(int account, NeighbourReads reads) {
+        return reads.binds(reached().stepTo(account), fullSince[reached().parent(account)], fullSince[account]);
     }
 
     private AccountId id(int account) {

@@ -7,9 +7,11 @@ import dev.windlass.components.link.AccountId;
 import dev.windlass.components.link.Link;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -46,9 +48,9 @@ public final class ShortestPath {
         private static final Result APART = new Result(false, List.of());
     }
 
-    /** Like a {@link Result}, with ids, and with the ends that do not exist in the window. */
+    /** Like a {@link Result}, with ids, with the ends that do not exist in the window, and with those of its links that do not bind. */
     public record Path(
-            @Nullable Boolean connected, @Nullable List<Link> links, List<AccountId> unseen) {}
+            @Nullable Boolean connected, @Nullable List<Link> links, List<AccountId> unseen, Set<Link> unbound) {}
 
     private static final class Side {
         final Reached reached;
@@ -84,6 +86,7 @@ public final class ShortestPath {
         this.follow = follow;
         this.reach = reach;
         this.reads = new NeighbourReads(window, heap, follow, NeighbourQuery.IDS_AND_KINDS);
+        reads.reportPassedLinksTo((_, links) -> linksRead += links);
     }
 
     public static Result between(PublishedWindow window, long from, long to, Follow follow) {
@@ -114,21 +117,27 @@ public final class ShortestPath {
                     .map(ShortestPath::idOf)
                     .distinct()
                     .toList();
-            return new Path(false, List.of(), unseen);
+            return new Path(false, List.of(), unseen, Set.of());
         }
         Result found = search(start.address, end.address);
-        return new Path(found.connected, found.steps == null ? null : spellOut(from, found.steps), List.of());
+        return found.steps == null
+                ? new Path(null, null, List.of(), Set.of())
+                : spellOut(Objects.requireNonNull(found.connected), start, found.steps);
     }
 
-    private List<Link> spellOut(AccountId from, List<Step> steps) {
-        List<Visit> visits = visit(steps.stream().mapToLong(Step::to).toArray(), Visit.NO_LINKS);
-        return IntStream.range(0, steps.size())
-                .mapToObj(i -> new Link(
-                        i == 0 ? from : idOf(visits.get(i - 1)),
-                        idOf(visits.get(i)),
-                        steps.get(i).time(),
-                        steps.get(i).kind()))
-                .toList();
+    private Path spellOut(boolean connected, Visit start, List<Step> steps) {
+        List<Link> links = new ArrayList<>();
+        Set<Link> unbound = new HashSet<>();
+        Visit from = start;
+        for (Visit to : visit(steps.stream().mapToLong(Step::to).toArray(), Visit.NO_LINKS)) {
+            Step step = steps.get(to.number);
+            links.add(new Link(idOf(from), idOf(to), step.time(), step.kind()));
+            if (!reads.binds(step, from.fullSince, to.fullSince)) {
+                unbound.add(links.getLast());
+            }
+            from = to;
+        }
+        return new Path(connected, links, List.of(), unbound);
     }
 
     private Result search(long from, long to) {
@@ -149,7 +158,7 @@ public final class ShortestPath {
                 second.stepsTo(meeting.getAsLong()).reversed().forEach(step -> steps.add(step.reversed()));
                 return new Result(true, steps);
             }
-            if (side.cost() == 0) {
+            if (side.cost() == 0 && linksRead <= reach.links) {
                 return Result.APART;
             }
         }
@@ -231,7 +240,7 @@ public final class ShortestPath {
         for (int from = 0; from < shared.length; from += MEETINGS_AT_ONCE) {
             long[] tried = Arrays.copyOfRange(shared, from, Math.min(shared.length, from + MEETINGS_AT_ONCE));
             for (Visit visit : visit(tried, follow.maxDegree())) {
-                if (!visit.isBusy) {
+                if (!visit.isBusy && linksRead <= reach.links) {
                     return OptionalLong.of(visit.address);
                 }
             }
@@ -239,11 +248,12 @@ public final class ShortestPath {
         return OptionalLong.empty();
     }
 
+    /** Visits that read links may be left unfinished once the search has read too many. */
     private List<Visit> visit(long[] addresses, int maxDegree) {
         List<Visit> visits = IntStream.range(0, addresses.length)
                 .mapToObj(i -> Visit.of(i, window.window(), addresses[i], maxDegree))
                 .toList();
-        reads.read(visits);
+        reads.read(visits, _ -> maxDegree == Visit.NO_LINKS || linksRead <= reach.links, _ -> {});
         return visits;
     }
 

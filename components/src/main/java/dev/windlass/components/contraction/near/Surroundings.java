@@ -23,5 +23,6 @@ public record Surroundings(int reached, boolean complete, Map<String, int[]> tag
             int hops,
             boolean busy,
             List<String> tags,
-            @Nullable Link via) {}
+            @Nullable Link via,
+            boolean viaBinds) {}
 }

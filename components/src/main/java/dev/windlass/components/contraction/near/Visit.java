@@ -20,7 +20,7 @@ final class Visit {
     static final long ANY_NEIGHBOUR = -1;
 
     /** The visit, its questions, and what a search keeps beside it. */
-    static final int HEAP_BYTES = 250;
+    static final int HEAP_BYTES = 270;
 
     static final int BYTES_PER_LINK = 40;
 
@@ -58,6 +58,11 @@ final class Visit {
 
     /** How many questions about it have yet to be answered. */
     int openQuestions;
+
+    /** How many links of other kinds each partition may pass over in the present stage, and how many all have. */
+    int mayPass = NeighbourReads.FIRST_PASSES;
+
+    long passed;
 
     private Visit(int number, long window, long address, @Nullable AccountId id, int maxDegree) {
         this.number = number;
