@@ -50,7 +50,8 @@ export function reloadIfIn(view) {
   }
 }
 
+/** A parameter whose value is an array is repeated. */
 export function queryOf(params) {
-  const given = Object.entries(params).filter(([, value]) => value !== null && value !== undefined);
+  const given = Object.entries(params).flatMap(([name, values]) => [values ?? []].flat().map((value) => [name, value]));
   return given.length > 0 ? `?${new URLSearchParams(given)}` : '';
 }

@@ -11,7 +11,7 @@ const BYTE_ORDER_MARK = '\uFEFF';
 
 const DOWNLOAD_START_MS = 60_000;
 
-/** A button that saves what `readRows` resolves to: arrays of strings, numbers and dates. A `fileName` that is a function is asked after that. */
+/** A button that saves what `readRows` resolves to: arrays of strings, numbers, booleans and dates. A `fileName` that is a function is asked after that. */
 export function exportButton(fileName, header, readRows) {
   return button('Export CSV', async () => {
     const lines = (await readRows()).map((row) => `${row.map(cell).join(',')}\r\n`);

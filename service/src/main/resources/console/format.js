@@ -10,6 +10,10 @@ export function plural(number, noun) {
   return `${count(number)} ${noun}${number === 1 ? '' : 's'}`;
 }
 
+export function distance(links) {
+  return links === 0 ? 'Itself' : plural(links, 'link');
+}
+
 /** A time that no calendar reaches stays a number. */
 export function time(millis) {
   return new Date(millis).toJSON()?.replace('T', ' ').replace(/(\.000)?Z$/, '') ?? String(millis);

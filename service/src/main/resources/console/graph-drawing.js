@@ -17,15 +17,16 @@ const ZOOM_STEP = 1.6;
 
 /**
  * Draws the tree that `links` form around the account `focus`, and marks a second account if `goal` names one. An
- * account leads to `addressFor(account)`. Links from the time `newFrom` on stand out.
+ * account leads to `addressFor(account)`. Links from the time `newFrom` on stand out, and so do the accounts in `full`.
  */
-export function drawGraph({ links, focus, goal, addressFor, newFrom = Infinity }) {
+export function drawGraph({ links, focus, goal, addressFor, full, newFrom = Infinity }) {
   const { nodes } = new Tree(focus, links);
   const isMarked = (node) => node.account === focus || node.account === goal;
   const shapes = nodes.map((node) => shapeOf(node, isMarked(node), node.link?.time >= newFrom, addressFor));
   const canvas = oneTabStop(svg('svg', { role: 'group', 'aria-label': 'Accounts and their links' },
     shapes.map((shape) => shape.line), shapes.map((shape) => shape.anchor), shapes.map((shape) => shape.nameOnTop)));
   for (const shape of shapes) {
+    shape.anchor.classList.toggle('full', full.has(shape.node.account));
     shape.anchor.addEventListener('pointerenter', () => trace(shape.node, shapes, true));
     shape.anchor.addEventListener('pointerleave', () => trace(shape.node, shapes, false));
   }
@@ -37,6 +38,8 @@ export function drawGraph({ links, focus, goal, addressFor, newFrom = Infinity }
   const kinds = [...new Set(links.map((link) => link.kind))].filter(Boolean).sort().slice(0, MAX_LEGEND_KINDS);
   const legend = html('div', { class: 'legend' }, kinds.map(kindTag),
     links.some((link) => link.time >= newFrom) && html('span', { class: 'kind new' }, 'new in this window'),
+    links.some((link) => link.binds === false) && html('span', { class: 'kind unbound' }, 'does not bind'),
+    full.size > 0 && html('span', { class: 'full' }, 'full id'),
     links.some((link) => link.isUntraced) && html('span', { class: 'kind untraced' }, 'a path that is not drawn'));
   const zoom = html('div', { class: 'joined' },
     button('+', () => camera.zoomBy(ZOOM_STEP)),
@@ -60,12 +63,12 @@ function shapeOf(node, isMarked, isNew, addressFor) {
   return { node, radius, anchor, line, name, nameOnTop, nameWidth: LETTER.width * shortName.length };
 }
 
-function lineOf({ src, dst, kind, time: millis, isUntraced }, isNew) {
+function lineOf({ src, dst, kind, time: millis, binds, isUntraced }, isNew) {
   if (isUntraced) {
     return svg('line', { class: 'untraced' }, svg('title', {}, `A path leads from ${spelled(src)} to ${spelled(dst)}`));
   }
   const title = svg('title', {}, `${spelled(src)} → ${spelled(dst)}\n${kind} ${time(millis)} UTC`);
-  return inColourOf(kind, svg('line', { class: isNew && 'new' }, title));
+  return inColourOf(kind, svg('line', { class: binds === false ? 'unbound' : isNew && 'new' }, title));
 }
 
 function place({ node, anchor, line, nameOnTop }, points) {

@@ -2,7 +2,8 @@
 
 import { html } from './dom.js';
 import { time } from './format.js';
-import { accountLink } from './widgets.js';
+import { markedLink, unboundMark } from './marks.js';
+import { id } from './widgets.js';
 
 /** The kinds that most data has always get the same colours. Others get the next one when the page first meets them. */
 const colours = new Map(Object.entries({
@@ -19,14 +20,27 @@ export function linkRow(link) {
   return [link.src, link.dst, new Date(link.time), link.kind];
 }
 
-/** Returns the columns for the link that `linkOf` finds in a row. */
-export function linkColumns(linkOf) {
+/** Returns the columns for the link that `linkOf` finds in a row. `full` has the ids that are. */
+export function linkColumns(linkOf, full) {
   return [
-    { title: 'From', cell: (row) => accountLink(linkOf(row).src) },
-    { title: 'To', cell: (row) => accountLink(linkOf(row).dst) },
-    { title: 'Kind', cell: (row) => linkOf(row).kind !== '' && kindTag(linkOf(row).kind) },
+    { title: 'From', cell: (row) => markedLink(linkOf(row).src, full) },
+    { title: 'To', cell: (row) => markedLink(linkOf(row).dst, full) },
+    { title: 'Kind', cell: (row) => markedKind(linkOf(row)) },
     { title: 'Time (UTC)', cell: (row) => time(linkOf(row).time) },
   ];
+}
+
+export function markedKind(link) {
+  return [link.kind !== '' && kindTag(link.kind), unboundMark(link)];
+}
+
+export function endsOf(links) {
+  return links.flatMap(({ src, dst }) => [src, dst]);
+}
+
+/** Returns the words after "the link". */
+export function describeLink({ src, dst, kind }) {
+  return [kind === '' ? 'without a kind' : ['of the kind ', id(kind)], ' between ', id(src), ' and ', id(dst)];
 }
 
 /** Says what the times in a path or a history mean, given the reply's `earliest`. */

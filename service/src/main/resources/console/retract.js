@@ -1,18 +1,25 @@
-// Denies an account and takes back its links, once the administrator has seen how many those are.
+// Takes back one link, or all of an account's, once the administrator has seen what that would do.
 
 import { addressOf, go, untilAddressChanges } from './address.js';
 import { Api } from './api.js';
 import { isDenied } from './deny-list.js';
 import { count, plural } from './format.js';
+import { describeLink } from './links.js';
+import { changeList } from './list-change.js';
 import { isUnderWay, placeOrder } from './retract-orders.js';
-import { reasonNaming, retractionsOf } from './retraction-names.js';
-import { accountMeantBy, spelled, visible } from './typed-id.js';
-import { button, toast } from './widgets.js';
-
-const MAX_REASON_BYTES = 2000;
+import { askToRetract } from './retract-question.js';
+import { keyOfLink, reasonNaming, reasonNamingLink, retractionsOf, retractionsOfLink } from './retraction-names.js';
+import { accountMeantBy, spelled } from './typed-id.js';
+import { button, id, toast } from './widgets.js';
 
 export function retractButton(account) {
   return button('Retract and deny', () => retractAndDeny(apiOfAddress(), account));
+}
+
+export function retractLinkButton({ src, dst, kind }) {
+  // Either way round it is one link, which must come to one key.
+  const [first, second] = [src, dst].toSorted();
+  return button('Retract', () => retractLink(apiOfAddress(), { src: first, dst: second, kind }));
 }
 
 export async function retractTyped(typed) {
@@ -40,17 +47,46 @@ async function retractAndDeny(api, account) {
     }
     throw error;
   });
-  const typed = prompt(`Take back the ${plural(links, 'link')} of “${visible(account)}” and any that are not published yet, `
-    + 'and reject every new one? This cannot be undone. Published windows stay as they are.\n\nYour reason, which the cluster keeps:');
-  if (typed === null) {
+  const reason = await askToRetract(api, {
+    title: 'Retract and deny an account',
+    text: [`Take back the ${plural(links, 'link')} of `, id(account), ' and any that are not published yet, and reject every new one?'],
+    action: 'Retract and deny',
+    removal: { accounts: [account] },
+    reasonFor: (typed) => reasonNaming(account, typed),
+  });
+  const address = location.hash;
+  if (reason !== null && await placeOrder({ account, reason, earlier: earlier.length })) {
+    showProgressIfAt(address);
+  }
+}
+
+async function retractLink(api, link) {
+  const earlier = await retractionsOfLink(api, link);
+  if (earlier.some(({ state }) => state === 'pending')) {
+    throw new Error('This link is already being taken back.');
+  }
+  const removal = { links: [link] };
+  const reason = await askToRetract(api, {
+    title: 'Retract one link',
+    text: ['Take back the link ', describeLink(link), '? Their links of other kinds stay. If it is sent again later, it counts again.'],
+    action: 'Retract the link',
+    removal,
+    reasonFor: (typed) => reasonNamingLink(link, typed),
+  });
+  if (reason === null) {
     return;
   }
-  const reason = reasonNaming(account, typed);
-  if (new TextEncoder().encode(reason).length > MAX_REASON_BYTES) {
-    throw new Error(`Nothing was changed. The reason and the id may have ${count(MAX_REASON_BYTES)} bytes together.`);
-  }
   const address = location.hash;
-  if (await placeOrder({ account, reason, earlier: earlier.length }) && location.hash === address) {
+  await changeList('POST', 'v1/retractions', { ...removal, reason }, { 'Idempotency-Key': keyOfLink(link, earlier.length) }).catch((error) => {
+    // The key has a retraction with another reason, so a colleague was first.
+    throw error.status === 422 ? new Error('Somebody else has just retracted this link.') : error;
+  });
+  toast('The link is being taken back.');
+  showProgressIfAt(address);
+}
+
+function showProgressIfAt(address) {
+  if (location.hash === address) {
     go(addressOf('retractions', { window: null }));
   }
 }
@@ -63,7 +99,9 @@ async function countLinks(api, account) {
     const part = await api.get('v1/account-links/count', { account, cursor });
     total += part.links;
     cursor = part.next;
-    toast(`Counted ${count(total)} links.`);
+    if (cursor !== null) {
+      toast(`Counted ${count(total)} links so far.`);
+    }
   } while (cursor !== null);
   return total;
 }

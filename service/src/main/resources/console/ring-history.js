@@ -9,14 +9,14 @@ import { accountLink, card, link, note, table } from './widgets.js';
 
 const EXPORTED_MERGES = 1000;
 
-const layoutFor = (isWhole) => [
+const layoutFor = (isWhole, full) => [
   { title: 'Window', cell: ({ window }) => link(addressWith({ window }), window) },
   { title: 'What joined', cell: (merge) => joined(merge, isWhole) },
-  ...linkColumns((merge) => merge.link),
+  ...linkColumns((merge) => merge.link, full),
 ];
 
 /** A history `isWhole` until the cluster's first retraction. */
-export function historyCard(api, ring, { merges, more, earliest }, isWhole) {
+export function historyCard(api, ring, { merges, more, earliest }, isWhole, full) {
   const header = ['window', 'joined_label', 'joined_size', ...LINK_HEADER];
   let isCut = false;
   // A further row or column would be taken for data, so the file's name says what it lacks.
@@ -37,7 +37,7 @@ export function historyCard(api, ring, { merges, more, earliest }, isWhole) {
       splitNotes(api, ring),
     ],
     !more && merges.every(({ size }) => size !== null) && shortfall(ring, merges),
-    table(layoutFor(isWhole), merges, isWhole ? 'Nothing has joined it.' : 'No merge is listed.'));
+    table(layoutFor(isWhole, full), merges, isWhole ? 'Nothing has joined it.' : 'No merge is listed.'));
 }
 
 /** The account that a ring began with has no row. */

@@ -4,15 +4,17 @@ import { addressOf } from './address.js';
 import { exportButton, MAX_ROWS } from './csv.js';
 import { html } from './dom.js';
 import { count } from './format.js';
-import { accountLink, button, card, link, table, toast } from './widgets.js';
+import { markedLink } from './marks.js';
+import { button, card, link, table, toast } from './widgets.js';
 
 const EXPORT_PAGE = 100_000;
 const BY_ID = new Intl.Collator('en', { numeric: true }).compare;
 
-export function membersCard(ring, firstPage) {
+export async function membersCard(ring, firstPage) {
   const pageSize = firstPage.members.length;
   const why = (member) => member !== ring.account && link(addressOf('path', { from: ring.account, to: member }), 'Why?');
-  const layout = [{ title: 'Account', cell: (member) => accountLink(member) }, { title: 'Path', numeric: true, cell: why }];
+  const layoutFor = (full) =>
+    [{ title: 'Account', cell: (member) => markedLink(member, full) }, { title: 'Path', numeric: true, cell: why }];
   const body = html('div', { class: 'paged' });
   const pages = [firstPage];
 
@@ -22,13 +24,13 @@ export function membersCard(ring, firstPage) {
     // Sorting one page of many would suggest that the ids between its rows are no members.
     const listed = members.length === ring.size ? members.toSorted(BY_ID) : members;
     const before = pages.slice(0, index).reduce((sum, page) => sum + page.members.length, 0);
-    body.replaceChildren(table(layout, listed, 'There are no more.'), html('div', { class: 'pager' },
+    body.replaceChildren(table(layoutFor(await ring.fullAmong(members)), listed, 'There are no more.'), html('div', { class: 'pager' },
       html('span', { class: 'hint' }, `${count(before + 1)}–${count(before + members.length)} of ${count(ring.size)}`),
       index > 0 && button('Previous', () => show(index - 1)),
       next !== null && button('Next', () => show(index + 1))));
   }
 
-  show(0);
+  await show(0);
   const actions = exportButton(`members-window-${ring.window}`, ['account', 'label'], () => allRows(ring));
   return card({ name: 'members', title: 'Members', actions }, body);
 }

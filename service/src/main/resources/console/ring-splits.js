@@ -3,6 +3,7 @@
 import { addressWith } from './address.js';
 import { html } from './dom.js';
 import { count, plural } from './format.js';
+import { describeLink } from './links.js';
 import { accountLink, button, later, link, note } from './widgets.js';
 
 const WINDOWS_AT_A_TIME = 16;
@@ -29,7 +30,7 @@ export function splitNotes(api, ring) {
 
 /** Goes through the windows in which retractions took effect, from the latest retraction back. */
 class SplitSearch {
-  /** Each has a `window`, the ring's size `before` and `after` it, and the accounts that `left`, or null if it was too large to compare. */
+  /** Each has a `window`, the ring's size `before` and `after` it, and the accounts that `left`, or null if it was too large to compare. It may have a `lostLink`. */
   findings = [];
   hasMetExpired = false;
 
@@ -79,7 +80,14 @@ class SplitSearch {
     const isWhole = old.members.length === old.size;
     const [own, ...others] = await this.#api.lookUp([account, ...(isWhole ? old.members : [])], window);
     const left = others.filter(({ label }) => label === null || label !== own.label).map((other) => other.account);
-    return { window, before: old.size, after: own.size, left: isWhole ? left.toSorted() : null };
+    const lostLink = left.length > 0 && own.label !== null ? await this.#linkLostIn(window, new Set(left)) : undefined;
+    return { window, before: old.size, after: own.size, left: isWhole ? left.toSorted() : null, lostLink };
+  }
+
+  /** The cluster lists no retraction's ids. But a path to an account that has left must have lost the link by which it leaves the ring. */
+  async #linkLostIn(window, left) {
+    const { links } = await this.#api.get('v1/path', { from: this.#ring.account, to: [...left][0], window: window - 1 });
+    return links.find(({ src, dst }) => left.has(src) !== left.has(dst));
   }
 
   /** An account that a window lacks has no ring there that could split. */
@@ -101,12 +109,13 @@ function doubtNote(doubtful) {
     + 'to compare account by account. It may have lost accounts there and gained as many.');
 }
 
-function splitNote({ window, before, after, left }) {
+function splitNote({ window, before, after, left, lostLink }) {
   const sizes = [`Its ring had ${plural(before, 'account')} in `, link(addressWith({ window: window - 1 }), `window ${window - 1}`),
     `, and ${count(after)} after the retractions of window ${window}. `];
   if (left === null) {
     return note(sizes);
   }
   const named = left.slice(0, MAX_NAMED_ACCOUNTS).map((account, index) => [index > 0 && ', ', accountLink(account, { window })]);
-  return note(sizes, `${plural(left.length, 'account')} left it: `, named, left.length > MAX_NAMED_ACCOUNTS ? ' and others.' : '.');
+  return note(sizes, `${plural(left.length, 'account')} left it: `, named, left.length > MAX_NAMED_ACCOUNTS ? ' and others.' : '.',
+    lostLink && [' Among the links that it lost is the one ', describeLink(lostLink), '.']);
 }

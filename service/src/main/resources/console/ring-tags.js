@@ -2,13 +2,17 @@
 
 import { addressOf, addressWith } from './address.js';
 import { exportButton, MAX_ROWS } from './csv.js';
-import { count } from './format.js';
-import { accountLink, card, columns, later, link, note, table } from './widgets.js';
+import { count, distance } from './format.js';
+import { markedLink } from './marks.js';
+import { card, columns, later, link, note, table } from './widgets.js';
 
 const SHOWN_MEMBERS = 200;
 
-/** Returns nothing for a ring without tags. `chosen` names the tag whose accounts are listed, by default the rarest. */
-export function tagCards(ring, chosen) {
+/**
+ * Returns nothing for a ring without tags. `chosen` names the tag whose accounts are listed. By default it is that of the nearest other
+ * account in the `near` search, or else the rarest.
+ */
+export function tagCards(ring, chosen, near) {
   const counts = new Map(Object.entries(ring.tags));
   const names = [...counts.keys()].toSorted((one, other) => counts.get(one) - counts.get(other));
   if (names.length === 0) {
@@ -18,23 +22,33 @@ export function tagCards(ring, chosen) {
     { title: 'Tag', cell: (tag) => link(addressWith({ tag }), tag) },
     { title: 'Accounts', numeric: true, cell: (tag) => count(counts.get(tag)) },
   ];
-  const tag = chosen ?? names[0];
-  const members = counts.has(tag)
-    ? taggedCard(ring, tag, counts.get(tag))
-    : card({ name: 'tagged', title: `Members with the tag ${tag}` }, note(`None has it in window ${ring.window}.`));
-  return columns('even', card({ name: 'tags', title: 'Tags' }, table(layout, names)), members);
+  // The card of that search says why it failed.
+  const members = near.reply.then(({ accounts }) => accounts, () => []).then((reached) => {
+    const tag = chosen ?? reached.slice(1).flatMap(({ tags = [] }) => tags).find((each) => counts.has(each)) ?? names[0];
+    return counts.has(tag)
+      ? taggedCard(ring, tag, counts.get(tag), reached)
+      : card({ name: 'tagged', title: `Members with the tag ${tag}` }, note(`None has it in window ${ring.window}.`));
+  });
+  return columns('even', card({ name: 'tags', title: 'Tags in its ring' }, table(layout, names)), later('Finding them…', members));
 }
 
-function taggedCard(ring, tag, total) {
+async function taggedCard(ring, tag, total, reached) {
+  const distances = new Map(reached.map(({ account, hops }) => [account, hops]));
+  const distanceOf = (member) => distances.get(member) ?? Number.MAX_SAFE_INTEGER;
+  const members = (await ring.tagged(tag, SHOWN_MEMBERS)).toSorted((one, other) => distanceOf(one) - distanceOf(other));
+  const full = await ring.fullAmong(members);
   const why = (member) => member !== ring.account && link(addressOf('path', { from: ring.account, to: member }), 'Why?');
-  const layout = [{ title: 'Account', cell: (member) => accountLink(member) }, { title: 'Path', numeric: true, cell: why }];
+  const layout = [
+    { title: 'Account', cell: (member) => markedLink(member, full) },
+    { title: 'Distance', cell: (member) => (distances.has(member) ? distance(distances.get(member)) : 'Not reached') },
+    { title: 'Path', numeric: true, cell: why },
+  ];
   const actions = exportButton(`${tag}-members-window-${ring.window}`, ['account', 'label'], async () => {
     if (total > MAX_ROWS) {
       throw new Error(`A spreadsheet holds only ${count(MAX_ROWS)} rows. The command "windlass members --tag" exports any number.`);
     }
     return (await ring.tagged(tag, total)).map((member) => [member, ring.label]);
   });
-  const hint = total > SHOWN_MEMBERS && `${count(SHOWN_MEMBERS)} of ${count(total)}`;
-  return card({ name: 'tagged', title: `Members with the tag ${tag}`, hint, actions },
-    later('Finding them…', ring.tagged(tag, SHOWN_MEMBERS).then((members) => table(layout, members))));
+  const hint = total > SHOWN_MEMBERS && `Any ${count(SHOWN_MEMBERS)} of ${count(total)}`;
+  return card({ name: 'tagged', title: `Members with the tag ${tag}`, hint, actions }, table(layout, members));
 }

@@ -1,5 +1,7 @@
 // The reads of one account's ring in one window.
 
+import { fullAmong } from './marks.js';
+
 const MAX_PAGE = 100_000;
 
 export class Ring {
@@ -30,6 +32,10 @@ export class Ring {
       cursor = page.next;
     } while (cursor !== null && members.length < limit);
     return members;
+  }
+
+  fullAmong(accounts) {
+    return fullAmong(this.#api, accounts, this.window);
   }
 
   history(limit) {

@@ -1,6 +1,7 @@
 // The cluster's status as the page last read it, and what follows from that.
 
 import { Api, pause, Problem } from './api.js';
+import { showUser } from './token.js';
 
 const POLL_MS = 5000;
 
@@ -22,6 +23,7 @@ export async function readStatus(api) {
   const answer = await api.get('v1/status');
   requireSameCluster(answer.cluster_id);
   [status, readAt, problem] = [answer, Date.now(), null];
+  showUser(status.user);
   notePublished(status.published);
   const isWaiting = status.clock === 'manual' && status.first_open_window > (latestWindow ?? -1) + 1;
   waitingSince = isWaiting ? (waitingSince ?? readAt) : null;

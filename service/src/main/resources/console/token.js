@@ -18,6 +18,16 @@ export function askForToken() {
   dialog.showModal();
 }
 
+/** Takes the `user` of a status, which has no name on a cluster without tokens. */
+export function showUser({ name, is_admin: isAdmin }) {
+  const element = document.querySelector('#user');
+  element.hidden = name === null;
+  const text = `${name} · ${isAdmin ? 'admin' : 'reader'}`;
+  if (element.textContent !== text) {
+    element.textContent = text;
+  }
+}
+
 export function isAskingForToken() {
   return dialog.open;
 }

@@ -7,6 +7,7 @@ import { denies } from './deny-list.js';
 import { html } from './dom.js';
 import { count } from './format.js';
 import { changeList } from './list-change.js';
+import { fullAmong, markedLink } from './marks.js';
 import { retractButton } from './retract.js';
 import { knownStatus } from './status.js';
 import { accountMeantBy, ID_RULE, prefixMeantBy, spelled, visible } from './typed-id.js';
@@ -86,8 +87,8 @@ function busiestCard(api, window, denyList, user) {
   const offer = ({ account }) =>
     (denies(denyList, account) ? badge('bad', 'denied') : user.is_admin && button('Deny', () => deny({ account })));
   const busiest = api.get(`v1/windows/${window}/busiest`, { limit: SHOWN_ACCOUNTS });
-  const busiestTable = ({ accounts, links: total }) => table([
-    { title: 'Account', cell: (row) => accountLink(row.account) },
+  const busiestTable = ({ accounts, links: total }, full) => table([
+    { title: 'Account', cell: (row) => markedLink(row.account, full) },
     { title: 'Links', numeric: true, cell: (row) => count(row.links) },
     { title: 'Share', numeric: true, minor: true, cell: (row) => `${((100 * row.links) / total).toFixed(2)}%` },
     { title: '', numeric: true, cell: offer },
@@ -95,7 +96,8 @@ function busiestCard(api, window, denyList, user) {
   ], accounts, 'This window has no links.');
   const actions = exportButton(`busiest-window-${window}`, ['account', 'links'], async () =>
     (await busiest).accounts.map((row) => [row.account, row.links]));
-  return card({ ...top, actions }, later('Counting the links…', busiest.then(busiestTable)));
+  const listed = busiest.then(async (reply) => busiestTable(reply, await fullAmong(api, reply.accounts.map((row) => row.account), window)));
+  return card({ ...top, actions }, later('Counting the links…', listed));
 }
 
 function denyListCard(accounts, latest, { prefixes }, counts, user) {

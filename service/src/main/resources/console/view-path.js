@@ -1,12 +1,16 @@
-// Why two accounts are linked: the real links that lead from one to the other.
+// Why two accounts are linked: a shortest path between them, or the links by which their rings joined.
 
-import { addressOf, go } from './address.js';
+import { addressOf, addressWith, go } from './address.js';
 import { exportButton } from './csv.js';
 import { count, plural, time } from './format.js';
 import { drawGraph } from './graph-drawing.js';
-import { LINK_HEADER, aboutTimes, linkColumns, linkRow } from './links.js';
+import { LINK_HEADER, aboutTimes, endsOf, linkColumns, linkRow } from './links.js';
+import { fullAmong } from './marks.js';
+import { retractLinkButton } from './retract.js';
+import { describeRule, ruleIn } from './search-rule.js';
+import { knownStatus } from './status.js';
 import { accountInAddress } from './typed-id.js';
-import { accountLink, card, figures, form, heading, id, idInput, message, table } from './widgets.js';
+import { accountLink, card, choice, figures, form, heading, id, idInput, link, message, notice, table } from './widgets.js';
 
 export const title = 'Path';
 export const readsWindow = true;
@@ -15,50 +19,99 @@ const MAX_SHORT_LINKS = 23;
 const MAX_DRAWN_LINKS = 143;
 const MAX_LISTED_LINKS = 1000;
 
-export async function render({ api, params: { from, to }, summary }) {
-  const ask = form('Find the path', (ends) => go(addressOf('path', ends)),
+/** The most that the cluster allows. */
+const DEFAULT_DEGREE = 10_000;
+
+const WAYS = [[null, 'Shortest'], ['joined', 'As they joined']];
+
+export async function render({ api, params, summary }) {
+  const { from, to } = params;
+  const ask = form('Find the path', (ends) => go(addressOf('path', { ...ends, by: params.by })),
     idInput('from', 'From account', from), idInput('to', 'To account', to));
-  return [
-    heading('Why are they linked?', ask),
-    from && to
-      ? await answer(api, { from, to }, summary)
-      : message('Name two accounts', 'You will see the links that lead from one to the other.'),
-  ];
+  const content = from && to
+    ? await answer(api, params, summary)
+    : message('Name two accounts', 'You will see the links that lead from one to the other.');
+  return [heading('Why are they linked?', choice('by', params.by, WAYS), ask), content];
 }
 
-async function answer(api, typed, summary) {
+async function answer(api, params, summary) {
   const { window } = summary;
-  const ends = await Promise.all(['from', 'to'].map((end) => accountInAddress(api, typed, end, summary)));
+  const ends = await Promise.all(['from', 'to'].map((end) => accountInAddress(api, params, end, summary)));
   const [from, to] = ends.map(({ account }) => account);
   if (ends.some(({ label }) => label === null)) {
     return message(`Account not found in window ${window}`, ends.map(whereabouts));
   }
-  const { connected, links, earliest } = await api.get('v1/path', { from, to, window });
-  if (!connected) {
-    return message(`Not linked in window ${window}`, ends.map(whereabouts));
-  }
-  if (links === null) {
-    return message('Linked, by a path of over 10,000 links', ends.map(whereabouts));
-  }
-  if (links.length === 0) {
+  if (from === to) {
     return message('That is one account', whereabouts(ends[0]));
   }
-  const step = { title: 'Step', cell: (_, index) => index + 1 };
-  const hint = aboutTimes(earliest)
-    + (links.length > MAX_LISTED_LINKS ? ` Steps 1 to ${count(MAX_LISTED_LINKS)}; the export has all.` : '');
-  const actions = exportButton(`path-window-${window}`, LINK_HEADER, () => links.map(linkRow));
+  const rule = ruleIn(params, DEFAULT_DEGREE);
+  const shortest = params.by === 'joined' ? {} : await findShortest(api, { from, to, window }, rule);
+  if (shortest.links) {
+    const hint = ['The shortest by ', describeRule(rule), '.'];
+    return [aboutRings(ends, shortest.links), await pathCards(api, window, ends, shortest.links, { title: 'Shortest path', hint })];
+  }
+  const { connected, links, earliest } = await api.get('v1/path', { from, to, window });
+  if (!connected) {
+    const headline = `${shortest.isApart ? 'Not linked' : 'Not in one ring'} in window ${window}`;
+    return message(headline, ends.map(whereabouts), shortest.whyNone);
+  }
+  if (links === null) {
+    return message('Linked, by a path of over 10,000 links', ends.map(whereabouts), shortest.whyNone);
+  }
+  const since = [earliest ? 'First linked (UTC)' : 'Linked at the latest by (UTC)', time(Math.max(...links.map((each) => each.time)))];
+  const hint = `A shorter path may exist. ${aboutTimes(earliest)}`;
+  return [
+    shortest.whyNone && notice(shortest.whyNone, ' These are the links that put the two into one ring.'),
+    await pathCards(api, window, ends, links, { title: 'The links that joined them', hint, since }),
+  ];
+}
+
+/** Resolves to its `links`, or to `whyNone` there are. */
+async function findShortest(api, ends, rule) {
+  try {
+    const { connected, links } = await api.get('v1/path', { ...ends, ...rule, shortest: true });
+    if (connected === null) {
+      return { whyNone: 'The search for a shortest path gave up, because too much is in reach.' };
+    }
+    return connected ? { links } : { isApart: true, whyNone: ['There is no path by ', describeRule(rule), '.'] };
+  } catch (error) {
+    // The cluster may lack the links, or the memory.
+    if (![409, 413, 429].includes(error.status)) {
+      throw error;
+    }
+    return { whyNone: `No shortest path was searched. ${error.message}` };
+  }
+}
+
+function aboutRings(ends, links) {
+  if (ends[0].label !== ends[1].label) {
+    return notice('They are in different rings, because a link on this path does not bind. ', ends.map(whereabouts));
+  }
+  return links.some(({ binds }) => binds === false) && notice('A link on this path does not bind, so it is not why they are in one ring. ',
+    link(addressWith({ by: 'joined' }), 'See the links that joined them'), '.');
+}
+
+async function pathCards(api, window, [from, to], links, { title: name, hint, since }) {
+  const listed = links.slice(0, MAX_LISTED_LINKS);
+  const [full, { user }] = await Promise.all([fullAmong(api, endsOf(listed), window), knownStatus(api)]);
+  const layout = [
+    { title: 'Step', minor: true, cell: (_, index) => index + 1 },
+    ...linkColumns((each) => each, full),
+    ...user.is_admin ? [{ title: '', numeric: true, cell: retractLinkButton }] : [],
+  ];
+  const extent = links.length > listed.length && ` Steps 1 to ${count(listed.length)}; the export has all.`;
+  const actions = exportButton(`path-window-${window}`, [...LINK_HEADER, 'binds'], () =>
+    links.map((each) => [...linkRow(each), each.binds !== false]));
+  const isOneRing = from.label === to.label;
   return [
     figures(
       ['Path', plural(links.length, 'link')],
-      [earliest ? 'First linked (UTC)' : 'Linked at the latest by (UTC)', time(Math.max(...links.map((link) => link.time)))],
-      ['Ring', accountLink(ends[0].label)],
-      ['Accounts in the ring', count(ends[0].size)]),
-    links.length <= MAX_DRAWN_LINKS && card(
-      { name: links.length > MAX_SHORT_LINKS ? 'drawing' : 'short-drawing', title: 'Path',
-        hint: 'A shorter one may exist.' },
-      drawGraph({ links, focus: from, goal: to, addressFor: (account) => addressOf('ring', { account }) })),
-    card({ name: 'steps', title: 'Links, in order', hint, actions },
-      table([step, ...linkColumns((link) => link)], links.slice(0, MAX_LISTED_LINKS))),
+      since,
+      isOneRing && ['Ring', accountLink(from.label)],
+      isOneRing && ['Accounts in the ring', count(from.size)]),
+    links.length <= MAX_DRAWN_LINKS && card({ name: links.length > MAX_SHORT_LINKS ? 'drawing' : 'short-drawing', title: name },
+      drawGraph({ links, full, focus: from.account, goal: to.account, addressFor: (account) => addressOf('ring', { account }) })),
+    card({ name: 'steps', title: 'Links, in order', hint: [hint, extent], actions }, table(layout, listed)),
   ];
 }
 

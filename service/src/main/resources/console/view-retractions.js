@@ -3,6 +3,7 @@
 import { addressOf } from './address.js';
 import { html } from './dom.js';
 import { plural, time } from './format.js';
+import { describeLink } from './links.js';
 import { retractTyped } from './retract.js';
 import { partsOf } from './retraction-names.js';
 import { knownStatus } from './status.js';
@@ -30,7 +31,7 @@ export async function render({ api }) {
     heading(title),
     card({ name: 'retractions', title: 'Links that were taken back', hint },
       user.is_admin
-        ? form('Retract and deny', retract, idInput('account', 'Account'), rule(ID_RULE, ' You will first see how many links it has.'))
+        ? form('Retract and deny', retract, idInput('account', 'Account'), rule(ID_RULE, ' You will first see what would come apart. Retract one link from Ring or Path.'))
         : note('Only a token with the role admin can retract links.'),
       table(LAYOUT, retractions, 'Nothing has been retracted.')),
   ];
@@ -38,7 +39,10 @@ export async function render({ api }) {
 
 function scopeOf(retraction) {
   const { named_accounts: accounts, named_links: pairs, seen, kind, except_kinds: others } = retraction;
-  const { account } = partsOf(retraction);
+  const { account, link: one } = partsOf(retraction);
+  if (one !== null) {
+    return ['The link ', describeLink(one)];
+  }
   if (account !== null) {
     return ['The account ', id(account)];
   }

@@ -76,6 +76,11 @@ export function note(...text) {
   return html('p', { class: 'note' }, text);
 }
 
+/** A remark that a whole view must be read with. */
+export function notice(...text) {
+  return html('p', { class: 'notice' }, text);
+}
+
 /** Stands in for an element that takes a while, so that the rest of a view does not wait for it. */
 export function later(text, promise) {
   const placeholder = html('p', { class: 'note', 'aria-busy': 'true' }, text);

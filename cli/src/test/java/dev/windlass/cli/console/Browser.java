@@ -170,10 +170,17 @@ record Browser(RemoteWebDriver driver, Path downloads, List<String> exceptions) 
         return text;
     }
 
-    /** Waits for a question, and answers it with a text. */
-    void answer(String text) {
-        untilDone("a question", () -> driver.switchTo().alert().sendKeys(text));
-        driver.switchTo().alert().accept();
+    /** Waits until the question before a retraction shows its preview, and returns its text. */
+    String awaitPreview() {
+        await("#question[open] .outlook[aria-busy=false]");
+        return texts("#question").getFirst();
+    }
+
+    /** Agrees to a retraction, and returns the question's text. */
+    String agreeToRetract(String reason) {
+        String question = awaitPreview();
+        press("#question input", reason, Keys.ENTER);
+        return question;
     }
 
     /** Takes some steps in another tab, while this one's page goes on. */

@@ -81,7 +81,7 @@ class ChangingConsoleIT {
         browser.screenshot("own-links");
 
         browser.click(".heading button:nth-of-type(2)");
-        assertThat(browser.confirm()).contains("the 2 links of “junk”");
+        assertThat(browser.agreeToRetract("")).contains("the 2 links of junk", "would come apart into 2 rings");
         browser.await("#retractions tr", "Waiting for its window");
         RunningCluster.await("the retraction", () -> {
             cluster.publish(++latestWindow);

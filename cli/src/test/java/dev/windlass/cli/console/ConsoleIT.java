@@ -85,12 +85,14 @@ class ConsoleIT {
         browser.screenshot("ring");
 
         browser.click(".graph a[href*='to=cust%3A7733'] circle");
-        browser.await("#steps");
+        browser.await("#short-drawing h2", "Shortest path");
+        browser.click(".heading a[href*='by=joined']");
+        browser.await("#short-drawing h2", "The links that joined them");
         assertThat(browser.texts(ACCOUNTS_DRAWN))
                 .containsExactly("cust:4410", "device:9f3a", "cust:6351", "card:0071", "cust:2087", "cust:7733");
         assertThat(browser.export("steps", "path-window-20518.csv"))
                 .hasSize(6)
-                .contains("\"'cust:2087\",\"'card:0071\",2026-03-05T02:14:09.000Z,\"'card\"");
+                .contains("\"'cust:2087\",\"'card:0071\",2026-03-05T02:14:09.000Z,\"'card\",true");
         browser.screenshot("path");
     }
 
@@ -389,6 +391,7 @@ class ConsoleIT {
                             .strip());
             browser.await(FIGURES, "1 of 1");
             assertThat(browser.url()).endsWith("/#cluster");
+            browser.await("#user", "first-admin · admin");
 
             browser.click("#forget-token");
             browser.await(".message", "Sign in to go on");

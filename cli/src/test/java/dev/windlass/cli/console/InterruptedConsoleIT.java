@@ -163,7 +163,7 @@ class InterruptedConsoleIT {
         browser.inNewTab(() -> {
             browser.open(direct + "#ring?account=both");
             browser.click(RETRACT);
-            browser.answer("another reason");
+            browser.agreeToRetract("another reason");
             browser.await("#retractions td", "another reason");
         });
         gateway.release();
@@ -185,7 +185,7 @@ class InterruptedConsoleIT {
         browser.inNewTab(() -> {
             browser.open(direct + "#ring?account=overtaken");
             browser.click(RETRACT);
-            browser.confirm();
+            browser.agreeToRetract("");
             browser.await("#retractions td", "The account overtaken");
         });
         post("/v1/deny-list/remove", "overtaken");
@@ -431,7 +431,7 @@ class InterruptedConsoleIT {
         // The page gives a call up after 30 s, and a slow machine may hold one for longer than that.
         browser.driver().executeScript("AbortSignal.timeout = () => new AbortController().signal");
         browser.click(RETRACT);
-        browser.confirm();
+        browser.agreeToRetract("");
     }
 
     private void assertMade(int count) {

@@ -85,6 +85,7 @@ class RepairedConsoleIT {
         browser.open(home + "#ring?account=e1");
 
         browser.await("#history", "after the retractions of window " + latestWindow + ". 2 accounts left it: e3, e4.");
+        browser.await("#history", "Among the links that it lost is the one without a kind between e2 and e3.");
     }
 
     /** This and the next come first, since many retractions start a rebuild, after which each part of a history is one account. */
@@ -169,7 +170,7 @@ class RepairedConsoleIT {
             browser.enter("#retractions input", "slow");
             gateway.release();
 
-            browser.decline();
+            browser.awaitPreview();
             browser.open("about:blank");
         }
     }

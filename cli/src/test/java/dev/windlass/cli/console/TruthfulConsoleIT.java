@@ -270,6 +270,7 @@ class TruthfulConsoleIT {
                     Files.readString(directory.resolve("data/credentials/read.token"))
                             .strip());
             browser.await("#watchlists tr", "theirsfirst-admin1");
+            browser.await("#user", " · reader");
             browser.screenshot("owners");
             browser.click("watchlists", "theirs");
             browser.await("#watched", "Only first-admin or an administrator");
@@ -277,6 +278,9 @@ class TruthfulConsoleIT {
             browser.click("nav a[href='#hubs']");
             browser.await("#busiest td", "7");
             assertThat(browser.texts("main button")).containsExactly("Export CSV");
+            browser.click("busiest", "7");
+            browser.await("#own-links td", "8");
+            assertThat(browser.texts("main button")).noneMatch(text -> text.contains("Retract"));
 
             // The list changes hands while its page is open.
             browser.click("nav a[href='#watchlists']");
