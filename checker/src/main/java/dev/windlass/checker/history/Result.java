@@ -111,6 +111,21 @@ public sealed interface Result {
             List<Integer> unseen)
             implements Result {}
 
+    /** What the retraction of some accounts and pairs would leave. {@code links} is null if there are too many to count. */
+    record Preview(
+            List<Integer> accounts,
+            List<Pair> pairs,
+            @Nullable Integer links,
+            boolean complete,
+            List<Piece> pieces,
+            long rest)
+            implements Result {}
+
+    /** The links between two accounts, of one kind or else of all. */
+    record Pair(int src, int dst, @Nullable String kind) {}
+
+    record Piece(int label, long size) {}
+
     /** How an account's ring came to be, newest merge first. */
     record RingHistory(
             int account,

@@ -82,7 +82,7 @@ final class Reads {
             case OWN_LINKS -> ownLinks(at);
             case TOP -> top(at);
             case PATH -> path(at);
-            case SEARCH -> search(at, window);
+            case SEARCH -> random.nextInt(5) == 0 ? preview(at) : search(at, window);
             case HISTORY -> ringHistory(at);
             case TAGS -> tagged(at);
             case BUSIEST -> busiest(windowPath);
@@ -364,6 +364,22 @@ final class Reads {
                         IntStream.range(0, asked.length)
                                 .mapToObj(i -> Replies.surroundings(asked[i], results.get(i)))
                                 .toList()));
+    }
+
+    /** Asks what a retraction would do. Two accounts of one ring are often linked. */
+    private Question preview(String at) {
+        List<Integer> accounts =
+                Stream.generate(this::anyAccount).limit(random.nextInt(3)).toList();
+        List<Result.Pair> pairs = Stream.generate(this::anyAccount)
+                .limit(random.nextInt(accounts.isEmpty() ? 1 : 0, 12))
+                .map(src -> new Result.Pair(
+                        src,
+                        src ^ random.nextInt(Traffic.RING),
+                        random.nextInt(3) > 0 ? null : random.nextBoolean() ? "card" : ""))
+                .toList();
+        return json(
+                Request.postJson("/v1/retractions/preview?" + at, PreviewJson.body(accounts, pairs)),
+                json -> PreviewJson.result(accounts, pairs, json));
     }
 
     private Question ringHistory(String at) {

@@ -12,7 +12,9 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,7 @@ final class ContentChecks {
     private final TagChecks tags;
     private final LinkLists allLinks = new LinkLists();
     private final SearchChecks searches;
+    private final PreviewChecks previews;
     private final CitedLinks citedLinks = new CitedLinks();
     private final Bindings bindings;
     private final Retractions retractions;
@@ -51,6 +54,10 @@ final class ContentChecks {
         this.analyst = new AnalystChecks(history.run().traffic(), truth, violations);
         this.tags = new TagChecks(history, truth, violations);
         this.searches = new SearchChecks(allLinks, truth::isSeen, violations);
+        Set<Integer> everRetracted = history.all(Event.Retracted.class).stream()
+                .flatMap(retraction -> retraction.accounts().stream())
+                .collect(Collectors.toSet());
+        this.previews = new PreviewChecks(everRetracted, allLinks, bindings, truth, violations);
     }
 
     static void checkRestored(History history, Ledger ledger, Violations violations) {
@@ -194,6 +201,7 @@ final class ContentChecks {
             case Result.Path path -> checkPath(read, window, path);
             case Result.Near near -> searches.check(read, near, tags.taggedIn(window));
             case Result.ShortestPath path -> searches.check(read, path);
+            case Result.Preview preview -> previews.check(read, preview);
             case Result.RingHistory ring -> {
                 checkLabel(read, ring.account(), ring.label(), ring.size());
                 checkCited(

@@ -8,6 +8,8 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The sightings that are left, as a list for each account. Sighting S has the ends 2 S and 2 S + 1. */
 final class LinkLists {
@@ -24,14 +26,12 @@ final class LinkLists {
     }
 
     void add(int src, int dst, long timeMs, String kind) {
-        if (src != dst) {
-            for (int account : new int[] {src, dst}) {
-                earlierEnds.add(lastEnds.put(account, accounts.size()));
-                accounts.add(account);
-            }
-            timesMs.add(timeMs);
-            kinds.add(kind);
+        for (int account : new int[] {src, dst}) {
+            earlierEnds.add(lastEnds.put(account, accounts.size()));
+            accounts.add(account);
         }
+        timesMs.add(timeMs);
+        kinds.add(kind);
     }
 
     void clear() {
@@ -46,11 +46,18 @@ final class LinkLists {
     IntSet neighbours(int account, List<String> followed, int most) {
         IntSet found = new IntOpenHashSet();
         for (int end = lastEnds.get(account); end != NONE && found.size() <= most; end = earlierEnds.getInt(end)) {
-            if (followed.isEmpty() || followed.contains(kinds.get(end / 2))) {
+            if (accounts.getInt(end ^ 1) != account && (followed.isEmpty() || followed.contains(kinds.get(end / 2)))) {
                 found.add(accounts.getInt(end ^ 1));
             }
         }
         return found;
+    }
+
+    /** Returns an account's sightings, each with that account as its source. */
+    Stream<Result.Hop> of(int account) {
+        return IntStream.iterate(lastEnds.get(account), end -> end != NONE, earlierEnds::getInt)
+                .mapToObj(end -> new Result.Hop(
+                        account, accounts.getInt(end ^ 1), timesMs.getLong(end / 2), kinds.get(end / 2)));
     }
 
     /** Tells whether a sighting is the first of its distinct link. It goes through the list of {@code account}, which is one of its ends. */
