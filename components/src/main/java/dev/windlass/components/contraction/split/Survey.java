@@ -28,6 +28,9 @@ final class Survey {
     /** A repair takes one note for so many accounts that may leave in it. With more, it would probably be given up half way. */
     private static final int LEAVERS_PER_NOTE = 2;
 
+    /** Retractions by name cannot overtake a repair for one by time, so that goes to slices sooner. */
+    private static final int SMALLER_IF_BY_TIME = 2;
+
     private enum Count {
         ENTRIES,
         /** The proof's leavers that are in the repair's list. */
@@ -99,6 +102,7 @@ final class Survey {
     private Rows allNotes(Superstep step) {
         long most = Math.min(
                 repair.entriesLeft() / Effort.ENTRIES_PER_REMOVED_LINK, repair.mostLeaving() / LEAVERS_PER_NOTE);
+        most /= repair.from().slow() == repair.to().slow() ? 1 : SMALLER_IF_BY_TIME;
         Rows notes = Removed.between(step, repair.from(), repair.to(), most);
         if (!Removed.hasAllLinks(step, repair.from(), repair.to())) {
             repair.giveUp(Repair.Obstacle.LINKS_NOT_NOTED);
