@@ -24,9 +24,6 @@ final class Plantings {
     /** How many ends of removed links the current tree has had. */
     private static final int WEAR = 6;
 
-    /** With three links to two accounts, that is when a sixth of the links have gone. */
-    private static final int ACCOUNTS_PER_WORN_END = 2;
-
     private final Table rows;
 
     Plantings(LoopPhase phase) {
@@ -46,12 +43,11 @@ final class Plantings {
         return rows.get(rows.find(root), PREVIOUS_ANCHOR);
     }
 
-    /** Tells whether a ring has outgrown its tree, or has lost so many links that searches get long. */
+    /** Tells whether a ring has outgrown its tree, or has lost so many links that searches get long. That is once the tree has had as many ends as the ring has accounts: with three links to two accounts, when about a third of the links have gone. */
     boolean needsNewTree(int root, long size) {
         long tree = treesOf(root).current();
         return tree != Tree.NONE
-                && (Tree.sizeClassOfRing(size) > Tree.sizeClass(tree)
-                        || rows.get(rows.find(root), WEAR) > size / ACCOUNTS_PER_WORN_END);
+                && (Tree.sizeClassOfRing(size) > Tree.sizeClass(tree) || rows.get(rows.find(root), WEAR) > size);
     }
 
     /** Returns a ring's next tree, which is stronger than its last and than {@code rival}. The caller has to offer it to the anchor. */
