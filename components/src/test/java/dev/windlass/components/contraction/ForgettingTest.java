@@ -3,6 +3,7 @@ package dev.windlass.components.contraction;
 import static dev.windlass.components.contraction.RetractingRun.WINDOW_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.windlass.api.JobPlan;
 import dev.windlass.api.Keys;
 import dev.windlass.components.contraction.split.Effort;
 import dev.windlass.components.link.AccountId;
@@ -63,6 +64,33 @@ class ForgettingTest {
             settle(run);
 
             assertThat(sizes(run, 1, 2, 3, 4, 5, 6)).containsExactly(1, 1, 1, 1, 0, 0);
+        }
+    }
+
+    @Test
+    void aRebuildForgetsItsAccountsASliceAtATime() {
+        int pairs = 3_000;
+        Meter meter = new Meter();
+        meter.start();
+        JobPlan plan = JobPlan.of(new Contraction().with(new Effort(Effort.LEAST_SMALL_RING, 1, 100)), Map.of());
+        try (var run = new RetractingRun(
+                meter.around(plan), LocalRunner.Options.defaults().withPartitions(1))) {
+            LongStream.range(0, pairs).forEach(pair -> run.link(2 * pair, 2 * pair + 1));
+            run.close(1);
+            run.expire(null, WINDOW_MILLIS, /* forgets= */ true);
+            run.close(1);
+            run.close(1);
+            var _ = meter.takeCosts();
+            long mostWrites = 0;
+            while (run.hasPending()) {
+                run.close(1);
+                mostWrites = Math.max(mostWrites, meter.takeCosts().get(Meter.Cost.WRITES));
+            }
+
+            assertThat(meter.takeLog()).anyMatch(line -> line.startsWith("A rebuild begins"));
+            assertThat(Contraction.reader(run.runner.open(run.window() - 1L)).accounts())
+                    .isZero();
+            assertThat(mostWrites).isLessThan(pairs);
         }
     }
 

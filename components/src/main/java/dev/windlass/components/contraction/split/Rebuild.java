@@ -354,7 +354,9 @@ public final class Rebuild {
     public void count(Superstep phase) {
         int joined = (int) slice.get(Slice.JOINED);
         int rings = Math.min(RINGS_PER_ENTRY * (entries() + joined), Effort.fitting(phase));
-        boolean hasUncounted = count(phase, rows(phase) + 2 * joined, rings);
+        int rows = rows(phase) + 2 * joined;
+        dropUnlinked(phase, rows);
+        boolean hasUncounted = count(phase, rows, rings);
         ForestPhase building = ForestPhase.building(phase);
         slice.set(Slice.COMPARED, suspects.takeChanged(building, Math.min(rings + rings / 2, Effort.fitting(phase))));
         note(
@@ -423,10 +425,7 @@ public final class Rebuild {
                 }
                 enter(phase, Phase.JOINING);
             }
-            case JOINING -> {
-                dropRetracted(phase);
-                enter(phase, Phase.COUNTING);
-            }
+            case JOINING -> enter(phase, Phase.COUNTING);
             case COUNTING -> setPhase(phase, Phase.COUNTED);
             case FILING_PIECES -> {
                 Filing.endPieces(phase);
@@ -529,25 +528,31 @@ public final class Rebuild {
         end(phase);
     }
 
-    /** A retracted or expired account that all links have left alone is gone, unless it is linked to itself, or by a link that does not bind. */
-    private void dropRetracted(LoopPhase phase) {
+    /**
+     * Comes before the next rows are counted. A retracted or expired account that all links have left alone is gone, unless it is linked to
+     * itself, or by a link that does not bind. A first expiry may forget most accounts, so this too goes by slices.
+     */
+    private void dropUnlinked(LoopPhase phase, int rows) {
         ForestPhase building = ForestPhase.building(phase);
         NodeTable nodes = ForestPhase.nodes(building);
         NodeTable live = ForestPhase.nodes(live(phase));
         Unlinked unlinked = new Unlinked(phase);
         boolean allBind = !Binding.of(phase).isRestricted();
-        int[] alone = Removed.slotsNeedingLink(phase, cut(phase))
-                .filter(slot -> allBind || unlinked.has(slot))
-                .filter(slot -> Nodes.of(live, slot) != KeyedRows.ABSENT)
+        int first = (int) Register.BUILD_CURSOR.get(phase);
+        int end = first + Math.min(nodes.size() - first, rows);
+        nodes.addRowsUpTo(end);
+        int[] alone = IntStream.range(first, end)
                 .filter(slot -> !Nodes.isEmpty(nodes, slot) && Forest.state(nodes, slot) == Forest.ALONE)
-                .sorted()
+                .filter(allBind ? Removed.needingLink(phase, cut(phase)) : unlinked::has)
+                .filter(slot -> Nodes.of(live, slot) != KeyedRows.ABSENT)
                 .toArray();
         for (int from = 0; from < alone.length; from += RETRACTED_PER_READ) {
-            dropUnlinked(building, Arrays.copyOfRange(alone, from, Math.min(alone.length, from + RETRACTED_PER_READ)));
+            dropUnlessLooped(
+                    building, Arrays.copyOfRange(alone, from, Math.min(alone.length, from + RETRACTED_PER_READ)));
         }
     }
 
-    private void dropUnlinked(ForestPhase building, int[] alone) {
+    private void dropUnlessLooped(ForestPhase building, int[] alone) {
         NodeTable nodes = ForestPhase.nodes(building);
         Rows ranges = new Rows(SetsView.LIMIT + 1);
         for (int slot : alone) {
