@@ -10,7 +10,9 @@ import dev.windlass.engine.memory.Use;
 import dev.windlass.engine.platform.Network;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.NotSslRecordException;
 import java.io.IOException;
@@ -25,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The receiving end of one connection. It copies bytes once, straight into the array that the receiver is given. A
  * large frame is left in the socket until there is memory for it, so that many senders at once cannot fill the heap.
+ *
+ * <p>Only its frames show that a connection is for light ones. It then moves to the thread that has all of those.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Nothing waits for a connection to close.
 final class FrameReader extends ByteToMessageDecoder {
@@ -38,27 +42,32 @@ final class FrameReader extends ByteToMessageDecoder {
 
     private final NodeConfig config;
     private final Network.Receiver receiver;
+    private final EventLoop lightThread;
     private final RareLog log;
     private final MemoryAccount memory;
     private volatile @Nullable Greeting greeting;
     private volatile long readAtNanos = System.nanoTime();
     private volatile boolean isHoldingBack;
+    private volatile boolean bringsLightFrames;
+    private boolean hasMoved;
     private @Nullable Arriving arriving;
     private boolean refused;
     private @Nullable Reservation reservation;
     private @Nullable Future<?> stallCheck;
 
-    FrameReader(NodeConfig config, MemoryAccount memory, Network.Receiver receiver, RareLog log) {
+    FrameReader(
+            NodeConfig config, MemoryAccount memory, Network.Receiver receiver, EventLoop lightThread, RareLog log) {
+        this.lightThread = lightThread;
         this.memory = memory;
         this.config = config;
         this.receiver = receiver;
         this.log = log;
     }
 
-    /** Tells whether the connection is from a node. Any thread may call this. */
-    boolean isFrom(int sender) {
+    /** Tells whether the connection is a node's control lane or bulk lane. Any thread may call this. */
+    boolean isLaneOf(int sender) {
         Greeting known = greeting;
-        return known != null && known.sender() == sender;
+        return known != null && known.sender() == sender && !bringsLightFrames;
     }
 
     /** Returns for how long no byte has come that this node was ready to take. Any thread may call this. */
@@ -102,6 +111,16 @@ final class FrameReader extends ByteToMessageDecoder {
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
         discardSomeReadBytes();
+        // A large frame that is arriving has tasks on this thread.
+        if (bringsLightFrames && !hasMoved && reservation == null) {
+            hasMoved = true;
+            Channel channel = context.channel();
+            channel.deregister().addListener(_ -> {
+                if (channel.isOpen()) {
+                    lightThread.register(channel);
+                }
+            });
+        }
     }
 
     @Override
@@ -143,6 +162,9 @@ final class FrameReader extends ByteToMessageDecoder {
             boolean isLight = arriving.checkWhetherLight();
             byte[] frame = arriving.frame;
             arriving = null;
+            if (isLight && !bringsLightFrames) {
+                bringsLightFrames = true;
+            }
             greeting.requireSameCluster(config);
             if (!isLight || LightFrames.takesAnother(context.executor())) {
                 receiver.receive(greeting.sender(), frame);

@@ -53,12 +53,12 @@ final class Link {
     private boolean wasConnected;
     private int checksLeft;
 
-    Link(NodeConfig config, int peer, Sockets sockets, FrameQueue queue, Runnable onCrash) {
+    Link(NodeConfig config, int peer, Sockets sockets, EventLoop thread, FrameQueue queue, Runnable onCrash) {
         this.onCrash = onCrash;
         this.config = config;
         this.peer = peer;
         this.sockets = sockets;
-        this.thread = sockets.nextThread();
+        this.thread = thread;
         this.queue = queue;
     }
 

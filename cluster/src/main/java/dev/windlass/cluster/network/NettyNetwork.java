@@ -23,9 +23,15 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import org.slf4j.LoggerFactory;
 
-/** A {@link Network} with one TCP connection for each peer and lane, made when it is first needed. */
+/**
+ * A {@link Network} with one TCP connection for each peer and lane, made when it is first needed.
+ *
+ * <p>Light frames have connections of their own. All of those are on one thread, which also runs the tasks. So a lookup's message wakes only that
+ * thread at each end, and never waits there for the loop's frames or for the engine's handlers.
+ */
 public final class NettyNetwork implements Network, AutoCloseable {
     private static final long MAX_CONTROL_QUEUE_BYTES = 16 << 20;
     private static final int HEAP_PER_CONTROL_BYTE = 16;
@@ -36,17 +42,20 @@ public final class NettyNetwork implements Network, AutoCloseable {
     private final Set<FrameReader> readers = ConcurrentHashMap.newKeySet();
     private final NodeConfig config;
     private final MemoryAccount memory;
-    private final EventLoop taskThread = sockets.nextThread();
+    private final EventLoop taskThread = sockets.lightThread();
     private final Links control;
     private final Links bulk;
+    private final Links light;
     private volatile Receiver receiver = (_, _) -> {};
     private volatile IntConsumer crashWatcher = _ -> {};
 
     private NettyNetwork(NodeConfig config, MemoryAccount memory) {
         this.memory = memory;
         this.config = config;
-        this.control = new Links(Math.min(MAX_CONTROL_QUEUE_BYTES, memory.heapBytes() / HEAP_PER_CONTROL_BYTE));
-        this.bulk = new Links(memory.heapBytes() / HEAP_PER_BULK_BYTE);
+        long controlBytes = Math.min(MAX_CONTROL_QUEUE_BYTES, memory.heapBytes() / HEAP_PER_CONTROL_BYTE);
+        this.control = new Links(controlBytes, sockets::nextThread);
+        this.bulk = new Links(memory.heapBytes() / HEAP_PER_BULK_BYTE, sockets::nextThread);
+        this.light = new Links(controlBytes / 2, sockets::lightThread);
     }
 
     public static NettyNetwork start(NodeConfig config, MemoryAccount memory) throws IOException {
@@ -70,7 +79,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
 
     @Override
     public void sendLightly(int node, byte[] frame) {
-        control.to(node).sendLightly(frame);
+        light.to(node).sendLightly(frame);
     }
 
     @Override
@@ -82,7 +91,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
     @Override
     public long quietMillis(int sender) {
         return readers.stream()
-                .filter(reader -> reader.isFrom(sender))
+                .filter(reader -> reader.isLaneOf(sender))
                 .mapToLong(FrameReader::quietMillis)
                 .sorted()
                 .skip(1)
@@ -159,7 +168,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
                     protected void initChannel(Channel channel) {
                         sockets.own(channel);
                         config.tls().ifPresent(tls -> channel.pipeline().addLast(tls.accepting(channel)));
-                        FrameReader reader = new FrameReader(config, memory, current, log);
+                        FrameReader reader = new FrameReader(config, memory, current, taskThread, log);
                         readers.add(reader);
                         var _ = channel.closeFuture().addListener(_ -> readers.remove(reader));
                         channel.pipeline().addLast(reader);
@@ -172,15 +181,18 @@ public final class NettyNetwork implements Network, AutoCloseable {
     private final class Links {
         private final AtomicReferenceArray<Link> byPeer;
         private final FrameQueue.Budget budget;
+        private final Supplier<EventLoop> threads;
 
-        Links(long queueBytes) {
+        Links(long queueBytes, Supplier<EventLoop> threads) {
+            this.threads = threads;
             this.byPeer = new AtomicReferenceArray<>(NodeList.MAX_NODES);
             this.budget = new FrameQueue.Budget(queueBytes, memory);
         }
 
         Link to(int peer) {
             if (byPeer.get(peer) == null) {
-                Link link = new Link(config, peer, sockets, new FrameQueue(budget), () -> crashWatcher.accept(peer));
+                Link link = new Link(
+                        config, peer, sockets, threads.get(), new FrameQueue(budget), () -> crashWatcher.accept(peer));
                 byPeer.compareAndSet(peer, null, link);
             }
             return byPeer.get(peer);

@@ -50,10 +50,10 @@ final class Sockets implements AutoCloseable {
     /** Keeps firewalls from forgetting an idle connection, and ends one whose other side has lost power. */
     private static final int KEEPALIVE_SECONDS = 30;
 
-    private final EventLoopGroup threads = new MultiThreadIoEventLoopGroup(
-            Math.clamp(Runtime.getRuntime().availableProcessors() / CORES_PER_THREAD, 1, MAX_THREADS),
-            new DefaultThreadFactory("network", true),
-            EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    private final EventLoopGroup threads = newThreads(
+            "network", Math.clamp(Runtime.getRuntime().availableProcessors() / CORES_PER_THREAD, 1, MAX_THREADS));
+
+    private final EventLoopGroup ofLightFrames = newThreads("network-reads", 1);
 
     /** An event loop that is told to end in the middle of a turn leaves its channels open, so they are closed first. */
     private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, /* stayClosed= */ true);
@@ -76,6 +76,11 @@ final class Sockets implements AutoCloseable {
         return threads.next();
     }
 
+    /** Returns the thread that sends and receives all light frames, and no others. */
+    EventLoop lightThread() {
+        return ofLightFrames.next();
+    }
+
     Bootstrap connector(EventLoop thread) {
         Bootstrap bootstrap = new Bootstrap()
                 .group(thread)
@@ -90,6 +95,13 @@ final class Sockets implements AutoCloseable {
                     .option(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_TIMEOUT_MILLIS);
         }
         return bootstrap;
+    }
+
+    private static EventLoopGroup newThreads(String name, int count) {
+        return new MultiThreadIoEventLoopGroup(
+                count,
+                new DefaultThreadFactory(name, true),
+                EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     }
 
     private static Channel newConnection() {
@@ -122,6 +134,8 @@ final class Sockets implements AutoCloseable {
     @Override
     public void close() {
         channels.close().awaitUninterruptibly(2, TimeUnit.SECONDS);
-        threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(2, TimeUnit.SECONDS);
+        for (EventLoopGroup group : List.of(threads, ofLightFrames)) {
+            group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(2, TimeUnit.SECONDS);
+        }
     }
 }

@@ -69,14 +69,16 @@ class NettyNetworkTest {
         }
     }
 
-    /** Each frame takes the receiver a millisecond, which is a thousand times as long as it takes the sender. */
+    /** Each frame takes the receiver a millisecond, and it begins once all are on their way. */
     @Test
     @Timeout(120)
-    void aFloodOfLightFramesOnAConnectionGivesWayToAnother() throws Exception {
+    void aFloodOfLightFramesIsCutShort() throws Exception {
         int flood = 20_000;
         AtomicInteger taken = new AtomicInteger();
+        CompletableFuture<Void> isSent = new CompletableFuture<>();
         CompletableFuture<Integer> takenFirst = new CompletableFuture<>();
         start(0).listen((_, frame) -> {
+            isSent.join();
             LockSupport.parkNanos(1_000_000);
             if (frame.length == 1) {
                 taken.incrementAndGet();
@@ -89,9 +91,35 @@ class NettyNetworkTest {
         for (int count = 0; count < flood; count++) {
             sender.sendLightly(0, new byte[1]);
         }
-        sender.send(0, CONTROL, new byte[2]);
+        isSent.complete(null);
+        while (!takenFirst.isDone()) {
+            sender.sendLightly(0, new byte[2]);
+            Thread.sleep(10);
+        }
 
         assertThat(takenFirst.get()).isBetween(1, flood - 1);
+    }
+
+    @Test
+    void lightFramesComeOnTheThreadOfTheTasksAndNoOthersDo() throws Exception {
+        Network receiver = start(0);
+        Network sender = start(1);
+        CompletableFuture<Thread> ofTasks = new CompletableFuture<>();
+        receiver.runAmongFrames(0, () -> ofTasks.complete(Thread.currentThread()));
+        BlockingQueue<Thread> threads = new LinkedBlockingQueue<>();
+        receiver.listen((_, _) -> threads.add(Thread.currentThread()));
+
+        // The first are read before the connection has moved.
+        do {
+            sender.sendLightly(0, FRAME);
+        } while (!threads.take().equals(ofTasks.get()));
+
+        for (int count = 0; count < 10; count++) {
+            sender.sendLightly(0, FRAME);
+            assertThat(threads.take()).isEqualTo(ofTasks.get());
+            sender.send(0, count % 2 == 0 ? CONTROL : BULK, FRAME);
+            assertThat(threads.take()).isNotEqualTo(ofTasks.get());
+        }
     }
 
     @Test
@@ -106,6 +134,8 @@ class NettyNetworkTest {
         Network receiver = start(0);
         Network sender = start(1);
         sender.send(0, CONTROL, FRAME);
+        sender.sendLightly(0, FRAME);
+        arrivals.take();
         arrivals.take();
         assertThat(receiver.quietMillis(1)).isEqualTo(Long.MAX_VALUE);
 

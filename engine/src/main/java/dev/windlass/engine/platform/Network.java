@@ -15,7 +15,7 @@ public interface Network {
     /** Sends a frame to another node. The caller never changes {@code frame} afterwards. */
     void send(int node, Lane lane, byte[] frame);
 
-    /** Like {@link #send} in the control lane, for a frame that a node drops first when it is flooded. */
+    /** Like {@link #send}, for a small frame of a read. It waits for no frame of either lane, and a node that is flooded with such frames drops some. */
     default void sendLightly(int node, byte[] frame) {
         send(node, Lane.CONTROL, frame);
     }
@@ -39,8 +39,8 @@ public interface Network {
     }
 
     /**
-     * Runs a quick task after a delay, which may be 0. All such tasks run on the same thread, which also receives frames. So a task sees all that
-     * have come by then, and what it sends often wakes no other thread.
+     * Runs a quick task after a delay, which may be 0. All such tasks run on the same thread, which also receives the light frames. So a task sees all
+     * that have come by then, and sending one wakes no other thread.
      */
     void runAmongFrames(long delayNanos, Runnable task);
 
