@@ -1,6 +1,7 @@
 package dev.windlass.server.http;
 
 import dev.windlass.text.Excerpts;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -10,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 /** Finds the first route that fits a request. Paths are taken as they were sent, since decoding would break ids that hold a slash. */
 final class RouteTable {
     private final List<Entry> entries;
+
+    /** The entries that fit each path which some route spells out, in their order. */
+    private final Map<String, List<Entry>> ofFixedPaths = new HashMap<>();
 
     /**
      * A route, as it fits one request.
@@ -52,10 +56,18 @@ final class RouteTable {
 
     RouteTable(List<Route> routes) {
         this.entries = routes.stream().map(Entry::of).toList();
+        entries.stream()
+                .filter(entry -> entry.end() == null)
+                .map(Entry::start)
+                .forEach(path -> ofFixedPaths.put(
+                        path,
+                        entries.stream()
+                                .filter(entry -> entry.argumentIn(path) != null)
+                                .toList()));
     }
 
     Optional<Match> find(String method, String path) {
-        for (Entry entry : entries) {
+        for (Entry entry : ofFixedPaths.getOrDefault(path, entries)) {
             String argument = entry.argumentIn(path);
             if (argument != null && entry.methods().contains(method)) {
                 return Optional.of(new Match(entry.route(), entry.name(), argument));

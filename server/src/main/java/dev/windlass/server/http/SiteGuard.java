@@ -16,7 +16,7 @@ import org.eclipse.jetty.server.Request;
  * @param hostNames the names, in lower case, under which the node may be called besides {@code localhost} and numbers
  */
 record SiteGuard(Set<String> hostNames, boolean tls) {
-    private static final Pattern IP_ADDRESS = Pattern.compile("[0-9.]+|\\[[0-9a-f:.]+]");
+    private static final Pattern IPV6_ADDRESS = Pattern.compile("\\[[0-9a-f:.]+]");
     private static final Pattern ORIGIN = Pattern.compile("(https?)://(.+)");
 
     void check(Request request) {
@@ -68,7 +68,19 @@ record SiteGuard(Set<String> hostNames, boolean tls) {
     }
 
     private static boolean isLocalOrAddress(String host) {
-        return host.equals("localhost") || IP_ADDRESS.matcher(host).matches();
+        return host.equals("localhost")
+                || isDigitsAndDots(host)
+                || IPV6_ADDRESS.matcher(host).matches();
+    }
+
+    private static boolean isDigitsAndDots(String host) {
+        for (int index = 0; index < host.length(); index++) {
+            char next = host.charAt(index);
+            if (next != '.' && (next < '0' || next > '9')) {
+                return false;
+            }
+        }
+        return !host.isEmpty();
     }
 
     private static Problem forbidden(String detail) {

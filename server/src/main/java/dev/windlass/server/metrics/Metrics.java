@@ -8,6 +8,8 @@ import dev.windlass.engine.calls.ClusterStatus;
 import dev.windlass.engine.calls.Engine;
 import dev.windlass.engine.memory.MemoryAccount;
 import dev.windlass.engine.memory.Use;
+import io.prometheus.metrics.core.datapoints.CounterDataPoint;
+import io.prometheus.metrics.core.datapoints.DistributionDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.Gauge;
@@ -26,6 +28,8 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiPredicate;
 import java.util.function.LongFunction;
 import java.util.function.ToLongFunction;
@@ -66,6 +70,10 @@ public final class Metrics {
             .labelNames("route", "status")
             .withoutExemplars()
             .register(registry);
+
+    /** Finding a series by its labels costs more than counting in it. */
+    private final Map<Outcome, Series> byOutcome = new ConcurrentHashMap<>();
+
     private final Histogram requestSeconds = Histogram.builder()
             .name("windlass_http_request_seconds")
             .help("Time from a request's first byte to the end of its reply.")
@@ -150,9 +158,20 @@ public final class Metrics {
     }
 
     public void countRequest(String route, int status, long nanos) {
-        requests.labelValues(route, Integer.toString(status)).inc();
-        requestSeconds.labelValues(route).observe(Unit.nanosToSeconds(nanos));
+        Outcome outcome = new Outcome(route, status);
+        Series series = byOutcome.get(outcome);
+        if (series == null) {
+            series = new Series(
+                    requests.labelValues(route, Integer.toString(status)), requestSeconds.labelValues(route));
+            byOutcome.put(outcome, series);
+        }
+        series.count.inc();
+        series.seconds.observe(Unit.nanosToSeconds(nanos));
     }
+
+    private record Outcome(String route, int status) {}
+
+    private record Series(CounterDataPoint count, DistributionDataPoint seconds) {}
 
     public void write(OutputStream out) throws IOException {
         PrometheusTextFormatWriter.create().write(out, registry.scrape());

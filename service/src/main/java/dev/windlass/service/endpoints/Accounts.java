@@ -39,6 +39,7 @@ import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.SerializableString;
+import tools.jackson.core.io.NumberOutput;
 import tools.jackson.core.io.SerializedString;
 
 /** Looks up the label, the size and the tags of accounts' components. */
@@ -65,10 +66,15 @@ record Accounts(Backend backend, Components components) {
     /** Up to so many ids {@linkplain #walk walk}, and need no thread. */
     private static final int MAX_WALKING = 16;
 
+    private static final List<String> FIRST_PLACES =
+            IntStream.range(0, MAX_WALKING).mapToObj(Accounts::placeOf).toList();
+
+    private static final int MAX_INTEGER_BYTES = 20;
     private static final int MAX_QUICK_BODY_BYTES = 3 << 10;
 
     private static final SerializableString WINDOW = new SerializedString("window");
     private static final SerializableString AS_OF = new SerializedString("as_of");
+    private static final SerializableString RESULTS = new SerializedString("results");
     private static final SerializableString ACCOUNT = new SerializedString("account");
     private static final SerializableString LABEL = new SerializedString("label");
     private static final SerializableString SIZE = new SerializedString("size");
@@ -167,10 +173,8 @@ record Accounts(Backend backend, Components components) {
     }
 
     private void writeAll(Found found, JsonGenerator json) {
-        json.writeStartObject()
-                .writeNumberProperty("window", found.window())
-                .writeNumberProperty("as_of", asOf(found))
-                .writeArrayPropertyStart("results");
+        json.writeStartObject().writeName(WINDOW).writeNumber(found.window());
+        json.writeName(AS_OF).writeNumber(asOf(found)).writeName(RESULTS).writeStartArray();
         for (Slice slice : found.slices()) {
             for (int i = slice.from(); i < slice.to(); i++) {
                 json.writeStartObject();
@@ -268,9 +272,14 @@ record Accounts(Backend backend, Components components) {
             if (last.size() == SLICE_ACCOUNTS || last.bytesOffset(last.size()) >= SLICE_TEXT_BYTES) {
                 slices.add(new AccountIds());
             }
-            slices.getLast().add(JsonAccount.read("accounts[" + count + "]", array));
+            slices.getLast()
+                    .add(JsonAccount.read(count < MAX_WALKING ? FIRST_PLACES.get(count) : placeOf(count), array));
         }
         return slices;
+    }
+
+    private static String placeOf(int index) {
+        return "accounts[" + index + "]";
     }
 
     static void writeResult(TaggedLabels tagged, int i, JsonGenerator json) {
@@ -293,7 +302,8 @@ record Accounts(Backend backend, Components components) {
     static void writeId(AccountIds ids, int i, JsonGenerator json) {
         RowView rows = ids.rows();
         if (rows.bytesLength(i) == 0) {
-            json.writeString(Long.toString(rows.get(i, 0)));
+            byte[] digits = new byte[MAX_INTEGER_BYTES];
+            json.writeRawUTF8String(digits, 0, NumberOutput.outputLong(rows.get(i, 0), digits, 0));
         } else {
             json.writeUTF8String(rows.bytes(), rows.bytesOffset(i), rows.bytesLength(i));
         }

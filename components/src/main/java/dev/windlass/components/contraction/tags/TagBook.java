@@ -6,6 +6,7 @@ import dev.windlass.api.Aggregate;
 import dev.windlass.api.KeyedRows;
 import dev.windlass.api.Keys;
 import dev.windlass.api.PartitionView;
+import dev.windlass.api.Rows;
 import dev.windlass.api.TableSpec;
 import dev.windlass.api.TableView;
 import dev.windlass.components.common.RingTags;
@@ -49,7 +50,7 @@ public final class TagBook {
 
         @Override
         public Appender in(PartitionView state) {
-            return areUsed(state) ? new TagBook(state).appender() : NONE.in(state);
+            return areUsed(state) ? new TagBook(state).new Counts() : NONE.in(state);
         }
     };
 
@@ -83,26 +84,53 @@ public final class TagBook {
         TableView stored = tables.apply(PREFIXES);
         prefixes = new byte[stored.size()][];
         prefixTags = new long[stored.size()];
-        Arrays.setAll(prefixes, stored::copyBytes);
-        Arrays.setAll(prefixTags, rule -> 1L << stored.get(rule, 0));
-        mayPrefixIntegers =
-                Arrays.stream(prefixes).anyMatch(prefix -> prefix[0] == '-' || Character.isDigit(prefix[0]));
+        boolean fitsIntegers = false;
+        for (int rule = 0; rule < prefixes.length; rule++) {
+            prefixes[rule] = stored.copyBytes(rule);
+            prefixTags[rule] = 1L << stored.get(rule, 0);
+            fitsIntegers |= prefixes[rule][0] == '-' || Character.isDigit(prefixes[rule][0]);
+        }
+        mayPrefixIntegers = fitsIntegers;
     }
 
-    private RingTags.Appender appender() {
-        record Tag(byte[] name, int number) {}
-        Tag[] byName = new Tag[tags()];
-        Arrays.setAll(byName, row -> new Tag(names.copyBytes(row), (int) names.get(row, NUMBER)));
-        Arrays.sort(byName, (one, other) -> Arrays.compare(one.name, other.name));
-        return (out, root) -> {
+    /** Each step of a lookup makes one, and most rings have no tag. So it reads the names only once it needs them. */
+    private final class Counts implements RingTags.Appender {
+        private record Tag(byte[] name, int row) {}
+
+        /** Both are by the rows of the names. */
+        private final int[] numbers = new int[tags()];
+
+        private final long[] counts = new long[numbers.length];
+        private Tag[] byName = {};
+
+        Counts() {
+            for (int row = 0; row < numbers.length; row++) {
+                numbers[row] = (int) names.get(row, NUMBER);
+            }
+        }
+
+        @Override
+        public void appendTo(Rows out, int root) {
             long own = ownOfSlot(root);
+            boolean hasAny = false;
+            for (int row = 0; row < counts.length; row++) {
+                counts[row] = below(root, numbers[row]) + (has(own, numbers[row]) ? 1 : 0);
+                hasAny |= counts[row] > 0;
+            }
+            if (!hasAny) {
+                return;
+            }
+            if (byName.length == 0) {
+                byName = new Tag[counts.length];
+                Arrays.setAll(byName, row -> new Tag(names.copyBytes(row), row));
+                Arrays.sort(byName, (one, other) -> Arrays.compare(one.name, other.name));
+            }
             for (Tag tag : byName) {
-                long count = below(root, tag.number) + (has(own, tag.number) ? 1 : 0);
-                if (count > 0) {
-                    TagCounts.append(out, tag.name, count);
+                if (counts[tag.row] > 0) {
+                    TagCounts.append(out, tag.name, counts[tag.row]);
                 }
             }
-        };
+        }
     }
 
     public static boolean has(long tags, int tag) {
