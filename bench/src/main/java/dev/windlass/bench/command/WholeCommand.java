@@ -6,7 +6,7 @@ import dev.windlass.bench.fault.Drumbeat;
 import dev.windlass.bench.http.ClusterClient;
 import dev.windlass.bench.load.Share;
 import dev.windlass.bench.load.Spelling;
-import dev.windlass.bench.run.StageMeter;
+import dev.windlass.bench.run.CostMeter;
 import dev.windlass.bench.run.Target;
 import dev.windlass.bench.whole.Graph;
 import dev.windlass.bench.whole.Load;
@@ -192,7 +192,12 @@ public final class WholeCommand extends TargetCommand {
         new WholeBenchmark(target, cluster, schedule, share, fromMs)
                 .run(
                         ownCluster == null ? null : new Drumbeat(ownCluster, every, length),
-                        stacksFile == null ? null : new StageMeter(target, stacksFile, out),
+                        // A node that is killed takes its counters with it.
+                        target.pids().isEmpty()
+                                        || (stacksFile == null
+                                                && phases.getFirst().fault() != Drumbeat.Kind.NONE)
+                                ? null
+                                : new CostMeter(target, stacksFile, out),
                         Objects.requireNonNullElse(
                                 connections, Math.max(WholeBenchmark.FIRST_CONNECTIONS, lookups / share.of() / 2)),
                         out,

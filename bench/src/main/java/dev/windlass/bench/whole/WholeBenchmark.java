@@ -8,7 +8,7 @@ import dev.windlass.bench.load.LookupLoad;
 import dev.windlass.bench.load.Share;
 import dev.windlass.bench.load.Tasks;
 import dev.windlass.bench.load.WallClock;
-import dev.windlass.bench.run.StageMeter;
+import dev.windlass.bench.run.CostMeter;
 import dev.windlass.bench.run.Target;
 import dev.windlass.client.ClientOptions;
 import dev.windlass.client.WindlassClient;
@@ -22,6 +22,7 @@ import java.util.NavigableMap;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -64,7 +65,7 @@ public final class WholeBenchmark {
     /** {@code faults} is null if something else strikes the nodes. A {@code meter} measures the first phase. */
     public void run(
             @Nullable Drumbeat faults,
-            @Nullable StageMeter meter,
+            @Nullable CostMeter meter,
             int connections,
             PrintWriter out,
             PrintWriter progress)
@@ -80,8 +81,11 @@ public final class WholeBenchmark {
                 tasks.start(() -> strike(faults, progress));
             }
             if (meter != null) {
-                tasks.start(
-                        () -> meter.measure(startMsOf(schedule.firstStepOf(0)), startMsOf(schedule.firstStepOf(1))));
+                int from = schedule.firstStepOf(0);
+                int until = schedule.firstStepOf(1);
+                long links =
+                        IntStream.range(from, until).mapToLong(schedule::links).sum();
+                tasks.start(() -> meter.measure(startMsOf(from), startMsOf(until), links));
             }
             tasks.awaitAll();
         }
