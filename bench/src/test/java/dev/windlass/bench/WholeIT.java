@@ -38,6 +38,18 @@ class WholeIT {
     }
 
     @Test
+    void pipelinedLookupsAreExactAndComeWithBareRoundTrips(@TempDir Path scratch) throws Exception {
+        String report = Bench.runAsGiven(
+                scratch,
+                "whole --nodes 1 --accounts 20000 --preload-links 20000 --hub 0 --links 2000 --lookups 1000 --pipelines 2"
+                        + " --removals 100 --warm-up 2 --windows 3 --phases calm");
+
+        assertThat(report)
+                .containsPattern("exact: the label, size and tags in [1-9]")
+                .containsPattern("bare round trips, by PING to each node\\Rcalm +p50 ");
+    }
+
+    @Test
     void processorTimeIsSortedIntoStages(@TempDir Path scratch) throws Exception {
         String report = Bench.runAsGiven(
                 scratch,

@@ -7,6 +7,7 @@ import dev.windlass.bench.http.ClusterClient;
 import dev.windlass.bench.load.Share;
 import dev.windlass.bench.load.Spelling;
 import dev.windlass.bench.run.CostMeter;
+import dev.windlass.bench.run.LookupsBenchmark;
 import dev.windlass.bench.run.Target;
 import dev.windlass.bench.whole.Graph;
 import dev.windlass.bench.whole.Load;
@@ -79,6 +80,12 @@ public final class WholeCommand extends TargetCommand {
                     "The most connections that this process opens for lookups. By default there is one for each lookup of half a second.")
     @Nullable
     Integer connections;
+
+    @Option(
+            names = "--pipelines",
+            paramLabel = "N",
+            description = "Looks up by the Redis protocol, from so many clients in this process, and also times PING.")
+    int pipelines;
 
     @Option(names = "--ids", description = "integer, text (20 bytes), uuid (36) or sha256 (64).")
     Spelling spelling = Spelling.INTEGER;
@@ -154,7 +161,9 @@ public final class WholeCommand extends TargetCommand {
                         && lookups > 0
                         && (connections == null || connections > 0),
                 "--window, --windows, --batch, --lookups and --connections must be above 0");
-        require(warmUp >= 0 && removals >= 0 && hubLinks >= 0, "--warm-up, --removals and --hub must not be negative");
+        require(
+                warmUp >= 0 && removals >= 0 && hubLinks >= 0 && pipelines >= 0,
+                "--warm-up, --removals, --hub and --pipelines must not be negative");
         require(
                 share.of() == 1 || preloadOnly || startMs != null,
                 "the processes of a shared run need --preload-only, and then one --start");
@@ -198,8 +207,11 @@ public final class WholeCommand extends TargetCommand {
                                                 && phases.getFirst().fault() != Drumbeat.Kind.NONE)
                                 ? null
                                 : new CostMeter(target, stacksFile, out),
-                        Objects.requireNonNullElse(
-                                connections, Math.max(WholeBenchmark.FIRST_CONNECTIONS, lookups / share.of() / 2)),
+                        new LookupsBenchmark.Clients(
+                                Objects.requireNonNullElse(
+                                        connections,
+                                        Math.max(WholeBenchmark.FIRST_CONNECTIONS, lookups / share.of() / 2)),
+                                pipelines),
                         out,
                         progress);
     }

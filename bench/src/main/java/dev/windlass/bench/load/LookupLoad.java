@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 import java.util.function.LongFunction;
 
 /** Small lookups at a fixed rate. They are shared among several {@linkplain LookupThread threads}, since one manages about 20,000 a second. */
-public final class LookupLoad implements AutoCloseable {
+public final class LookupLoad implements Asker {
     private static final int CORES_PER_THREAD = 2;
     private static final int MAX_THREADS = 6;
 
@@ -42,6 +42,7 @@ public final class LookupLoad implements AutoCloseable {
         }
     }
 
+    @Override
     public Outcome run(int rate, Duration length) throws InterruptedException {
         Latencies latencies = new Latencies();
         List<LookupThread.Running> shares = threads.stream()

@@ -20,9 +20,12 @@ import java.util.function.LongFunction;
 import java.util.function.Supplier;
 
 /** Small lookups at a fixed rate by the Redis protocol, from several of the Java client's pipelines. Each sends what is due once a millisecond. */
-public final class PipelinedLoad implements AutoCloseable {
+public final class PipelinedLoad implements Asker {
     private static final long TICK_NANOS = 1_000_000;
-    private static final Duration DEADLINE = Duration.ofSeconds(10);
+
+    /** A lookup that takes longer ends the run. */
+    private static final Duration DEADLINE = Duration.ofSeconds(60);
+
     private static final int CLIENTS_PER_THREAD = 4;
 
     /** A client that has so many under way sends no more, so that an overloaded run ends. */
@@ -36,15 +39,19 @@ public final class PipelinedLoad implements AutoCloseable {
     private final AtomicLong latestShown = new AtomicLong(-1);
     private final CompletableFuture<Void> failure = new CompletableFuture<>();
 
-    /** {@code accounts} gives the accounts for each lookup's number, on any thread. Each client gets its own consumer of answers. */
+    /**
+     * {@code accounts} gives the accounts for each lookup's number, on any thread. Each client gets its own consumer of answers. The clients of all
+     * shares begin at one node after another.
+     */
     public PipelinedLoad(
             List<URI> nodes,
             Login login,
             int count,
+            Share share,
             LongFunction<List<String>> accounts,
             Supplier<Consumer<Lookup>> answers) {
         this.accounts = accounts;
-        for (int number = 0; number < count; number++) {
+        for (int number = share.index() * count; clients.size() < count; number++) {
             List<URI> order = new ArrayList<>(nodes);
             Collections.rotate(order, -number);
             // With one order for all, clients that had once met at a node would stay together.
@@ -53,6 +60,7 @@ public final class PipelinedLoad implements AutoCloseable {
         }
     }
 
+    @Override
     public LookupLoad.Outcome run(int rate, Duration length) throws InterruptedException {
         Latencies latencies = new Latencies();
         AtomicLong unsent = new AtomicLong();
@@ -125,7 +133,7 @@ public final class PipelinedLoad implements AutoCloseable {
                 });
     }
 
-    /** A reply in which all are unseen names no window. They must then have been unseen in the last that was shown too, since nothing is retracted. */
+    /** A reply in which all are unseen names no window. They must then have been unseen in the last that was shown too, since no benchmark retracts all accounts of a lookup. */
     private void note(Client client, List<String> ids, LatestAccounts found, long shownBefore) {
         long window = found.window() == null ? shownBefore : found.window();
         if (window < shownBefore) {

@@ -9,7 +9,6 @@ import java.io.InputStreamReader;
 import java.net.Socket;
 import java.net.URI;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicReference;
 import javax.net.SocketFactory;
 import javax.net.ssl.SSLSocketFactory;
 
@@ -26,9 +25,9 @@ public final class RoundTrips implements AutoCloseable {
 
     private static final byte[] PING = "*1\r\n$4\r\nPING\r\n".getBytes(US_ASCII);
 
-    private final AtomicReference<Latencies> latencies = new AtomicReference<>(new Latencies());
     private final Login login;
     private final Tasks pingers;
+    private volatile Latencies latencies = new Latencies();
 
     public RoundTrips(List<URI> nodes, Login login) throws InterruptedException {
         this.login = login;
@@ -41,7 +40,9 @@ public final class RoundTrips implements AutoCloseable {
     /** Returns the times since the last call. */
     public Latencies take() {
         pingers.throwAnyFailure();
-        return latencies.getAndSet(new Latencies());
+        Latencies taken = latencies;
+        latencies = new Latencies();
+        return taken;
     }
 
     @Override
@@ -79,7 +80,7 @@ public final class RoundTrips implements AutoCloseable {
                 return;
             }
             if (!isFirst) {
-                latencies.get().recordSince(start);
+                latencies.recordSince(start);
             }
             Thread.sleep(GAP_MILLIS);
         }

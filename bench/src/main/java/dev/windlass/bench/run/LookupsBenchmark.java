@@ -5,10 +5,12 @@ import dev.windlass.bench.check.LookupLog;
 import dev.windlass.bench.fault.Drumbeat;
 import dev.windlass.bench.http.Lookup;
 import dev.windlass.bench.http.RequestFailure;
+import dev.windlass.bench.load.Asker;
 import dev.windlass.bench.load.LookupLoad;
 import dev.windlass.bench.load.PipelinedLoad;
 import dev.windlass.bench.load.Plan;
 import dev.windlass.bench.load.Sender;
+import dev.windlass.bench.load.Share;
 import dev.windlass.bench.load.Tasks;
 import dev.windlass.traffic.Link;
 import dev.windlass.traffic.Scramble;
@@ -58,10 +60,6 @@ public final class LookupsBenchmark {
     /** So many lookups a second, of so many ids each. */
     public record Step(int rate, int ids, Drumbeat.Kind fault) {}
 
-    private interface Load {
-        LookupLoad.Outcome run(int rate, Duration length) throws InterruptedException;
-    }
-
     /** The warm-up rises to the last rate. The step after it has no lookups, and shows what ingest alone costs. */
     public void run(List<Step> steps, Duration warmUp, Duration length, Clients clients, boolean plain)
             throws InterruptedException {
@@ -75,14 +73,14 @@ public final class LookupsBenchmark {
         List<URI> urls = run.target().urls();
         try (Tasks ingest = new Tasks(1);
                 LookupLoad byHttp = new LookupLoad(this::accounts, newLog.get());
-                PipelinedLoad pipelined =
-                        new PipelinedLoad(urls, run.target().login(), clients.pipelines, this::accounts, newLog)) {
+                PipelinedLoad pipelined = new PipelinedLoad(
+                        urls, run.target().login(), clients.pipelines, Share.ALL, this::accounts, newLog)) {
             ingest.start(() -> sender.sendOnTime(run.batches(), plain));
             run.cluster().awaitWindow(Math.max(tag(), plan.measured().getFirst().number()));
             if (clients.pipelines == 0) {
                 byHttp.connect(urls, run.target().login(), clients.connections, clients.connections);
             }
-            time(clients.pipelines == 0 ? byHttp::run : pipelined::run, steps, warmUp, length);
+            time(clients.pipelines == 0 ? byHttp : pipelined, steps, warmUp, length);
             ingest.throwAnyFailure();
             if (System.currentTimeMillis() > plan.endMs(plan.measured().getLast())) {
                 throw new RequestFailure("the ingest ended before the lookups did: raise --windows");
@@ -116,7 +114,7 @@ public final class LookupsBenchmark {
         return LongStream.range(0, preloaded / ACCOUNTS_PER_TAGGED).map(number -> number * ACCOUNTS_PER_TAGGED);
     }
 
-    private void time(Load load, List<Step> steps, Duration warmUp, Duration length) throws InterruptedException {
+    private void time(Asker load, List<Step> steps, Duration warmUp, Duration length) throws InterruptedException {
         for (int halvings = WARM_UP_STAGES - 1; halvings >= 0; halvings--) {
             var _ = load.run(steps.getLast().rate >> halvings, warmUp.dividedBy(WARM_UP_STAGES));
         }

@@ -1,5 +1,6 @@
 package dev.windlass.bench.whole;
 
+import dev.windlass.bench.load.Latencies;
 import dev.windlass.bench.load.LookupLoad;
 import dev.windlass.bench.run.Freshness;
 import dev.windlass.bench.run.Machine;
@@ -14,6 +15,7 @@ import java.util.Objects;
  *
  * @param shownNanosByStep when a lookup first answered from each window. A window that none answered from was shown by the next.
  * @param lookups one for each phase
+ * @param roundTrips one for each phase, or none
  */
 record Figures(
         Schedule schedule,
@@ -21,6 +23,7 @@ record Figures(
         List<Integer> retriedSteps,
         NavigableMap<Long, Long> shownNanosByStep,
         List<LookupLoad.Outcome> lookups,
+        List<Latencies> roundTrips,
         Corrector.Outcome retractions) {
 
     void print(PrintWriter out) {
@@ -41,6 +44,12 @@ record Figures(
                     outcome.latencies().count(),
                     outcome.refusals(),
                     outcome.unsent());
+        }
+        if (!roundTrips.isEmpty()) {
+            out.println("bare round trips, by PING to each node");
+        }
+        for (int phase = 0; phase < roundTrips.size(); phase++) {
+            out.printf("%-10s %s%n", phases.get(phase), roundTrips.get(phase));
         }
         out.println("retractions, from the request until their window was published");
         for (int phase = 0; phase < phases.size(); phase++) {

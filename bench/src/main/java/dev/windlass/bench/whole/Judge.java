@@ -5,9 +5,10 @@ import dev.windlass.bench.http.Lookup;
 import dev.windlass.bench.http.WindowSummary;
 import dev.windlass.bench.whole.Block.State;
 import dev.windlass.bench.whole.Effects.Done;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,7 @@ final class Judge {
     static final String TAG = "fraud";
 
     private static final Done NOTHING = new Done(/* tagged= */ false, /* cut= */ false);
+    private static final List<Done> ONLY_NOTHING = List.of(NOTHING);
     private static final List<Done> ANYTHING = List.of(
             NOTHING,
             new Done(/* tagged= */ true, /* cut= */ false),
@@ -60,10 +62,12 @@ final class Judge {
         long block = number / Block.ACCOUNTS;
         boolean glued = block >= schedule.firstGlued() && block < schedule.preloaded();
         boolean correctable = glued || block / schedule.groupBlocks() < schedule.steps();
-        List<Done> possible = (correctable ? ANYTHING : List.of(NOTHING))
-                .stream()
-                        .filter(done -> fits(answer, number, state(block, glued, done, answer.window()), done.tagged()))
-                        .toList();
+        List<Done> possible = new ArrayList<>(ANYTHING.size());
+        for (Done done : correctable ? ANYTHING : ONLY_NOTHING) {
+            if (fits(answer, number, state(block, glued, done, answer.window()), done.tagged())) {
+                possible.add(done);
+            }
+        }
         if (possible.isEmpty()) {
             throw new WrongAnswer(answer + " fits no state of account " + number);
         }
@@ -127,18 +131,20 @@ final class Judge {
         if (pieces.isInGiant(account)) {
             return giantLabel.equals(answer.label());
         }
-        long suspects =
-                tagged ? pieces.members(account).filter(Block::isSuspect).count() : 0;
-        OptionalLong least = pieces.members(account)
-                .mapToLong(member -> graph.id(number / Block.ACCOUNTS, member))
-                .min();
-        String label = least.isPresent() ? graph.spelling().spell(least.getAsLong()) : null;
-        return answer.equals(new Lookup(
-                answer.window(),
-                answer.account(),
-                label,
-                pieces.members(account).count(),
-                tags(suspects)));
+        int[] members = pieces.members(account);
+        if (answer.size() != members.length) {
+            return false;
+        }
+        long suspects = 0;
+        long least = Long.MAX_VALUE;
+        for (int member : members) {
+            suspects += tagged && Block.isSuspect(member) ? 1 : 0;
+            least = Math.min(least, graph.id(number / Block.ACCOUNTS, member));
+        }
+        return answer.tags().equals(tags(suspects))
+                && Objects.equals(
+                        answer.label(),
+                        members.length == 0 ? null : graph.spelling().spell(least));
     }
 
     private static Map<String, Long> tags(long count) {

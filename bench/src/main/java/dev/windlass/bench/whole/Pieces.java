@@ -31,9 +31,9 @@ final class Pieces {
         return pieceOf[account] == pieceOf[Block.MERCHANT];
     }
 
-    /** Returns the block's accounts that are connected to one. There are none if it is unseen. */
-    IntStream members(int account) {
-        return Arrays.stream(members[account]);
+    /** Returns the block's accounts that are connected to one. There are none if it is unseen. The caller must not change the array. */
+    int[] members(int account) {
+        return members[account];
     }
 
     IntStream inGiant() {

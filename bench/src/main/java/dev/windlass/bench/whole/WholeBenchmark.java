@@ -4,11 +4,16 @@ import dev.windlass.bench.fault.Drumbeat;
 import dev.windlass.bench.http.ClusterClient;
 import dev.windlass.bench.http.Lookup;
 import dev.windlass.bench.http.WindowSummary;
+import dev.windlass.bench.load.Asker;
+import dev.windlass.bench.load.Latencies;
 import dev.windlass.bench.load.LookupLoad;
+import dev.windlass.bench.load.PipelinedLoad;
+import dev.windlass.bench.load.RoundTrips;
 import dev.windlass.bench.load.Share;
 import dev.windlass.bench.load.Tasks;
 import dev.windlass.bench.load.WallClock;
 import dev.windlass.bench.run.CostMeter;
+import dev.windlass.bench.run.LookupsBenchmark;
 import dev.windlass.bench.run.Target;
 import dev.windlass.client.ClientOptions;
 import dev.windlass.client.WindlassClient;
@@ -22,6 +27,7 @@ import java.util.NavigableMap;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +38,9 @@ public final class WholeBenchmark {
 
     /** Lookups go on in such steps after the last phase, until one has shown the last window. */
     private static final Duration ENCORE = Duration.ofMillis(250);
+
+    /** The rate of pipelined lookups doubles with each, since cold nodes would fall far behind the full one. */
+    private static final int WARM_UP_STAGES = 4;
 
     /** So many payments of each window are looked up again at the end, to see that the past has not changed. */
     private static final int PAYMENTS_AS_HISTORY = 25;
@@ -49,6 +58,8 @@ public final class WholeBenchmark {
     private final Queue<Integer> retriedSteps = new ConcurrentLinkedQueue<>();
     private final List<Feed.Sent> sent = new ArrayList<>();
     private final List<LookupLoad.Outcome> lookups = new ArrayList<>();
+    private final List<Latencies> roundTrips = new ArrayList<>();
+    private volatile long lastHeardWindow = Long.MIN_VALUE;
 
     public WholeBenchmark(Target target, ClusterClient cluster, Schedule schedule, Share share, long startMs) {
         this.target = target;
@@ -66,7 +77,7 @@ public final class WholeBenchmark {
     public void run(
             @Nullable Drumbeat faults,
             @Nullable CostMeter meter,
-            int connections,
+            LookupsBenchmark.Clients clients,
             PrintWriter out,
             PrintWriter progress)
             throws InterruptedException {
@@ -76,7 +87,7 @@ public final class WholeBenchmark {
                 Tasks tasks = new Tasks(5)) {
             tasks.start(() -> sent.addAll(new Feed(client, schedule, firstWindow, share).run()));
             tasks.start(corrector::run);
-            tasks.start(() -> lookUp(connections, progress));
+            tasks.start(() -> lookUp(clients, progress));
             if (faults != null) {
                 tasks.start(() -> strike(faults, progress));
             }
@@ -104,34 +115,57 @@ public final class WholeBenchmark {
                 "exact: the label, size and tags in %,d answers, and the counts of %,d windows%n",
                 judge.conclude(corrector.effects()),
                 share.countOf(Math.toIntExact(lastWindow + 1 - firstWindow)));
-        new Figures(schedule, sent, List.copyOf(retriedSteps), shownNanosByStep, lookups, retractions).print(out);
+        new Figures(schedule, sent, List.copyOf(retriedSteps), shownNanosByStep, lookups, roundTrips, retractions)
+                .print(out);
     }
 
-    private void lookUp(int connections, PrintWriter progress) throws InterruptedException {
+    private void lookUp(LookupsBenchmark.Clients clients, PrintWriter progress) throws InterruptedException {
         long seed = Scramble.draw(load.graph().seed(), share.index());
-        try (LookupLoad asker =
-                new LookupLoad(number -> payments.parties(Scramble.draw(seed, number), stepNow()), this::hear)) {
-            WallClock.sleepUntil(startMsOf(-1));
-            // Until then, the latest window may be one of the preload.
-            var _ = cluster.awaitWindow(firstWindow - 2);
-            asker.connect(target.urls(), target.login(), Math.min(FIRST_CONNECTIONS, connections), connections);
-            var _ = lookUpUntil(asker, schedule.firstStepOf(0));
-            for (int phase = 0; phase < load.phases().size(); phase++) {
-                progress.printf(
-                        "%d: %s begins%n",
-                        System.currentTimeMillis(), load.phases().get(phase));
-                lookups.add(lookUpUntil(asker, schedule.firstStepOf(phase + 1)));
+        LongFunction<List<String>> parties = number -> payments.parties(Scramble.draw(seed, number), stepNow());
+        WallClock.sleepUntil(startMsOf(-1));
+        // Until then, the latest window may be one of the preload.
+        var _ = cluster.awaitWindow(firstWindow - 2);
+        if (clients.pipelines() == 0) {
+            try (LookupLoad asker = new LookupLoad(parties, this::hear)) {
+                int most = clients.connections();
+                asker.connect(target.urls(), target.login(), Math.min(FIRST_CONNECTIONS, most), most);
+                var _ = lookUpUntil(asker, schedule.firstStepOf(0));
+                lookUpInPhases(asker, () -> {}, progress);
             }
-            while (shownNanosByStep.ceilingKey(schedule.steps() - 1L) == null) {
-                var _ = asker.run(rateIn(0), ENCORE);
-                cluster.nodes().checkPatience("the last window", startMsOf(schedule.steps()));
+            return;
+        }
+        try (Asker asker = new PipelinedLoad(
+                        target.urls(), target.login(), clients.pipelines(), share, parties, () -> this::hear);
+                RoundTrips bare = new RoundTrips(target.urls(), target.login())) {
+            for (int left = WARM_UP_STAGES; left > 0; left--) {
+                var _ = asker.run(
+                        rateIn(0) >> (left - 1),
+                        timeUntil(schedule.firstStepOf(0)).dividedBy(left));
             }
+            var _ = bare.take();
+            lookUpInPhases(asker, () -> roundTrips.add(bare.take()), progress);
         }
     }
 
-    private LookupLoad.Outcome lookUpUntil(LookupLoad asker, int step) throws InterruptedException {
-        return asker.run(
-                rateIn(step - 1), Duration.ofMillis(Math.max(0, startMsOf(step) - System.currentTimeMillis())));
+    private void lookUpInPhases(Asker asker, Runnable afterEach, PrintWriter progress) throws InterruptedException {
+        for (int phase = 0; phase < load.phases().size(); phase++) {
+            progress.printf(
+                    "%d: %s begins%n", System.currentTimeMillis(), load.phases().get(phase));
+            lookups.add(lookUpUntil(asker, schedule.firstStepOf(phase + 1)));
+            afterEach.run();
+        }
+        while (shownNanosByStep.ceilingKey(schedule.steps() - 1L) == null) {
+            var _ = asker.run(rateIn(0), ENCORE);
+            cluster.nodes().checkPatience("the last window", startMsOf(schedule.steps()));
+        }
+    }
+
+    private LookupLoad.Outcome lookUpUntil(Asker asker, int step) throws InterruptedException {
+        return asker.run(rateIn(step - 1), timeUntil(step));
+    }
+
+    private Duration timeUntil(int step) {
+        return Duration.ofMillis(Math.max(0, startMsOf(step) - System.currentTimeMillis()));
     }
 
     private int rateIn(int step) {
@@ -139,7 +173,10 @@ public final class WholeBenchmark {
     }
 
     private void hear(Lookup answer) {
-        shownNanosByStep.computeIfAbsent(answer.window() - firstWindow, _ -> System.nanoTime());
+        if (answer.window() != lastHeardWindow) {
+            shownNanosByStep.putIfAbsent(answer.window() - firstWindow, System.nanoTime());
+            lastHeardWindow = answer.window();
+        }
         judge.hear(answer);
     }
 
