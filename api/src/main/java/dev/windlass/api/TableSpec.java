@@ -24,8 +24,8 @@ public record TableSpec(
         if (packing != null && width != PACKED_WIDTH) {
             throw new IllegalArgumentException("The table '" + name + "' needs a key and two values to be packed");
         }
-        if (isNumbered && packing == null) {
-            throw new IllegalArgumentException("The table '" + name + "' must be packed to be numbered");
+        if (isNumbered && width < 2) {
+            throw new IllegalArgumentException("The table '" + name + "' needs a value to be numbered");
         }
         if (isNumbered && allowsRemoval) {
             throw new IllegalArgumentException("The table '" + name + "' is numbered, so it cannot lose keys");
@@ -58,7 +58,7 @@ public record TableSpec(
         return new TableSpec(name, width, mayStartEmpty, packing, isNumbered, allowsRemoval);
     }
 
-    /** Returns the declaration of a packed table whose keys are its slots, and so are inserted in order. They and their index then take no memory. */
+    /** Returns the declaration of a table whose keys are its slots, and so are inserted in order. They and their index then take no memory. */
     public TableSpec numbered() {
         return new TableSpec(name, width, mayStartEmpty, packing, true, allowsRemoval);
     }

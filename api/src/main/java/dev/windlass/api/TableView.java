@@ -12,4 +12,9 @@ public interface TableView extends RowView {
     default boolean isVacant(int slot) {
         return false;
     }
+
+    /** Returns how many slots are vacant. */
+    default int vacancies() {
+        return 0;
+    }
 }

@@ -6,6 +6,8 @@ import dev.windlass.components.link.AccountId;
 import dev.windlass.components.read.RingReader.History;
 import dev.windlass.components.read.RingReader.Merge;
 import dev.windlass.engine.local.LocalRunner;
+import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,6 +34,39 @@ class HistoryFiguresTest {
             assertThat(history.earliest()).isFalse();
             assertThat(history.merges()).extracting(Merge::size).containsOnlyNulls();
             assertThat(history.merges()).extracting(Merge::label).containsExactly(AccountId.of(1));
+        }
+    }
+
+    /** The order of the first link's ends makes the label's account the part's root. */
+    @Test
+    void suchAPartIsNotNamedByAnIdThatHasTakenTheRowOfItsLabel() {
+        var options = LocalRunner.Options.defaults().withPartitions(1).withKeptWindows(1);
+        try (RetractingRun run = new RetractingRun(new Contraction(), options)) {
+            int main = TOO_LARGE_TO_COUNT;
+            List<AccountId> doomed = LongStream.range(0, main / 10)
+                    .mapToObj(number -> AccountId.of(3L * main * number))
+                    .toList();
+            run.link(1, 0);
+            run.close(1);
+            LongStream.range(2, main).forEach(account -> run.link(1, account));
+            LongStream.rangeClosed(1, main).forEach(account -> run.link(main, main + account));
+            doomed.forEach(account -> run.link(account.key(), account.key()));
+            run.close(1);
+            run.link(main, 1);
+            run.retractAccounts(doomed);
+            IntStream.range(0, 3).forEach(_ -> run.close(1));
+            assertThat(run.hasPending()).isFalse();
+            IntStream.range(0, 2).forEach(_ -> run.close(1));
+
+            run.link(main, 2 * main + 1);
+            run.close(1);
+
+            assertThat(Contraction.reader(run.runner.open(run.window() - 1))
+                            .history(AccountId.of(1), 2)
+                            .orElseThrow()
+                            .merges())
+                    .extracting(Merge::label)
+                    .containsExactly(AccountId.of(2 * main + 1), AccountId.of(1));
         }
     }
 

@@ -7,7 +7,6 @@ import dev.windlass.api.Keys;
 import dev.windlass.api.Rows;
 import dev.windlass.engine.page.PageArray;
 import dev.windlass.engine.page.PagePool;
-import java.util.function.IntPredicate;
 
 /**
  * A hash table of fixed size over the first rows of a table. A key is in the {@linkplain BucketLine line} that its hash picks, or if that was
@@ -72,13 +71,13 @@ final class Buckets implements AutoCloseable {
      * Returns the key's slot, or if it is absent the complement of the bucket where it belongs. It looks at no row from {@code end}
      * on, so another thread may be adding those.
      */
-    int probe(long key, byte[] bytes, int offset, int length, int end, IntPredicate isVacant) {
+    int probe(long key, byte[] bytes, int offset, int length, int end, Vacancies.View vacant) {
         int hash = hash(key);
         for (int line = home(hash); ; line = after(line)) {
             long place = placeOf(line);
             for (long matches = matches(place, hash); matches != 0; matches &= matches - 1) {
                 int slot = slotAt(place, BucketLine.entryOf(matches));
-                if (slot < end && rows.hasKey(slot, key, bytes, offset, length) && !isVacant.test(slot)) {
+                if (slot < end && rows.hasKey(slot, key, bytes, offset, length) && !vacant.has(slot)) {
                     return slot;
                 }
             }

@@ -368,7 +368,7 @@ public final class CarriedState implements AutoCloseable {
         return retired
                 ? 0
                 : tables.values().stream()
-                        .mapToLong(table -> table.vacancies().freeBytes())
+                        .mapToLong(table -> table.vacantSlots().freeBytes())
                         .sum();
     }
 
@@ -434,7 +434,7 @@ public final class CarriedState implements AutoCloseable {
         latest = Version.endOf(outline.window());
         floor = outline.floor();
         firstWithKeys = allowsRemoval() ? pages.next().get(0, 0) : 0;
-        tables.values().forEach(table -> table.vacancies().forgetBefore(floor));
+        tables.values().forEach(table -> table.vacantSlots().forgetBefore(floor));
         if (indexed) {
             catchUpIndexes();
         }
@@ -614,7 +614,7 @@ public final class CarriedState implements AutoCloseable {
     }
 
     private boolean allowsRemoval() {
-        return tables.values().stream().anyMatch(table -> table.vacancies().areAllowed());
+        return tables.values().stream().anyMatch(table -> table.vacantSlots().areAllowed());
     }
 
     private void catchUpIndexes() {

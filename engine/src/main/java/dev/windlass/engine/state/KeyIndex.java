@@ -7,7 +7,6 @@ import dev.windlass.engine.page.PagePool;
 import java.util.Arrays;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.StampedLock;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,16 +55,16 @@ final class KeyIndex implements RowIndex {
     }
 
     @Override
-    public int find(long key, byte[] bytes, int offset, int length, int end, IntPredicate isVacant) {
+    public int find(long key, byte[] bytes, int offset, int length, int end, Vacancies.View vacant) {
         if (end == 0 || rows.size() == 0) {
             return KeyedRows.ABSENT;
         }
         long stamp = moving.tryOptimisticRead();
-        int found = buckets.probe(key, bytes, offset, length, end, isVacant);
+        int found = buckets.probe(key, bytes, offset, length, end, vacant);
         if (found < 0 && !moving.validate(stamp)) {
             stamp = moving.readLock();
             try {
-                found = buckets.probe(key, bytes, offset, length, end, isVacant);
+                found = buckets.probe(key, bytes, offset, length, end, vacant);
             } finally {
                 moving.unlockRead(stamp);
             }
@@ -128,7 +127,7 @@ final class KeyIndex implements RowIndex {
             int to = Math.min(from + Buckets.PREFETCH_ROWS, slots.length);
             buckets.guessSlots(source, from, to, slots, scratch);
             int count = rows.listWithOtherKeys(source, from, to, slots, missed, scratch);
-            if (vacancies.mayHaveAny()) {
+            if (vacancies.now().count() > 0) {
                 count = listAlsoVacant(from, to, slots, missed, count);
             }
             placeEach(source, missed, count, slots, placing);
@@ -179,7 +178,7 @@ final class KeyIndex implements RowIndex {
         for (int row = from, next = 0; row < to; row++) {
             boolean isListed = next < count && others[next] == row;
             next += isListed ? 1 : 0;
-            if (isListed || vacancies.has(slots[row])) {
+            if (isListed || vacancies.now().has(slots[row])) {
                 listed[length++] = row;
             }
         }

@@ -5,6 +5,7 @@ import dev.windlass.api.RowPacking;
 import dev.windlass.api.Rows;
 import dev.windlass.engine.page.PageArray;
 import dev.windlass.engine.page.PagePool;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** A table's rows in pages: their fields, and the text of their keys. Other threads may read earlier rows while one adds more. */
@@ -14,7 +15,7 @@ final class PagedRows implements AutoCloseable {
 
     private final int width;
 
-    /** If there are any, a row is its key and one word for its values. A numbered row is only that word. */
+    /** If there are any, a row is its key and one word for its values. A numbered row has no key. */
     private final @Nullable PackedValues packed;
 
     private final boolean isNumbered;
@@ -31,12 +32,11 @@ final class PagedRows implements AutoCloseable {
         this(pool, width, packing, /* isNumbered= */ false);
     }
 
-    /** Only packed rows can be numbered. */
     PagedRows(PagePool pool, int width, @Nullable RowPacking packing, boolean isNumbered) {
         this.isNumbered = isNumbered;
         this.width = width;
         this.packed = packing == null ? null : new PackedValues(pool, packing);
-        this.longsPerRow = packing == null ? width : isNumbered ? 1 : 2;
+        this.longsPerRow = (packing == null ? width : 2) - (isNumbered ? 1 : 0);
         this.fields = PageArray.startingSmall(pool);
         this.text = PageArray.startingSmall(pool);
         this.textEnds = new TextEnds(pool);
@@ -69,15 +69,15 @@ final class PagedRows implements AutoCloseable {
     }
 
     long get(int slot, int field) {
-        if (packed == null) {
-            return fields.getLong((long) slot * longsPerRow + field);
+        if (field == 0) {
+            return key(slot);
         }
-        return field == 0 ? key(slot) : packed.get(word(slot), field);
+        return packed == null ? fields.getLong(placeOf(slot, field)) : packed.get(word(slot), field);
     }
 
     void set(int slot, int field, long value) {
         if (packed == null) {
-            fields.setLong((long) slot * longsPerRow + field, value);
+            fields.setLong(placeOf(slot, field), value);
         } else {
             setPair(slot, 1, field == 1 ? value : get(slot, 1), field == 1 ? get(slot, 2) : value);
         }
@@ -215,7 +215,9 @@ final class PagedRows implements AutoCloseable {
     /** Returns a range of the rows. For the thread that changes them. */
     Rows copy(int from, int to) {
         long[] values = HeapGate.newLongs(Math.multiplyExact(to - from, width));
-        if (packed == null) {
+        if (packed == null && isNumbered) {
+            Arrays.setAll(values, at -> get(from + at / width, at % width));
+        } else if (packed == null) {
             fields.getLongs((long) from * width, values, values.length);
         } else {
             long[] laidOut = new long[2 * Math.min(to - from, ROWS_PER_COPY)];
@@ -284,6 +286,11 @@ final class PagedRows implements AutoCloseable {
 
     private long word(int slot) {
         return fields.getLong(placeOfWord(slot));
+    }
+
+    /** For rows that are not packed. */
+    private long placeOf(int slot, int field) {
+        return (slot + 1L) * longsPerRow - width + field;
     }
 
     private long placeOfWord(int slot) {

@@ -1,14 +1,11 @@
 package dev.windlass.engine.state;
 
 import dev.windlass.api.Rows;
-import java.util.function.IntPredicate;
 
 /** Finds a table's rows by key, and adds and drops them. */
 sealed interface RowIndex permits KeyIndex, RowNumbers {
-    IntPredicate NONE_VACANT = _ -> false;
-
     /** Looks among the rows before {@code end} that are not vacant. */
-    int find(long key, byte[] bytes, int offset, int length, int end, IntPredicate isVacant);
+    int find(long key, byte[] bytes, int offset, int length, int end, Vacancies.View vacant);
 
     int insert(long key, byte[] bytes, int offset, int length);
 

@@ -2,13 +2,12 @@ package dev.windlass.engine.state;
 
 import dev.windlass.api.KeyedRows;
 import dev.windlass.api.Rows;
-import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /** Stands in for the index of a {@linkplain dev.windlass.api.TableSpec#numbered numbered} table. */
 record RowNumbers(PagedRows rows) implements RowIndex {
     @Override
-    public int find(long key, byte[] bytes, int offset, int length, int end, IntPredicate isVacant) {
+    public int find(long key, byte[] bytes, int offset, int length, int end, Vacancies.View vacant) {
         return length == 0 && key >= 0 && key < end ? (int) key : KeyedRows.ABSENT;
     }
 

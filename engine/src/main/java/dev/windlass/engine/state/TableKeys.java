@@ -2,7 +2,6 @@ package dev.windlass.engine.state;
 
 import dev.windlass.api.TableView;
 import java.util.Arrays;
-import java.util.function.IntPredicate;
 
 /** What all windows' views of a table share: a key changes only in a slot that all of them have vacant. So only the size, the values and the vacancies differ. */
 abstract class TableKeys implements TableView {
@@ -24,7 +23,7 @@ abstract class TableKeys implements TableView {
     /** Returns the view that holds the one copy of the text. */
     abstract TableKeys newest();
 
-    abstract IntPredicate vacant();
+    abstract Vacancies.View vacant();
 
     @Override
     public final int find(long key) {
@@ -38,7 +37,12 @@ abstract class TableKeys implements TableView {
 
     @Override
     public final boolean isVacant(int slot) {
-        return vacant().test(slot);
+        return vacant().has(slot);
+    }
+
+    @Override
+    public final int vacancies() {
+        return vacant().count();
     }
 
     @Override

@@ -2,10 +2,10 @@ package dev.windlass.engine.state;
 
 import dev.windlass.api.KeyedRows;
 import dev.windlass.api.TableView;
+import java.nio.LongBuffer;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * other values. The free ones follow from that table's old values, and are not stored.
  */
 final class Vacancies {
+    /** In row 0 this field counts the vacant slots. The bits begin in row 1. */
     private static final int BITS = 1;
 
     /** Looking for free slots reads all old values of the bits, so it waits until this share of the kept windows has expired. */
@@ -35,11 +36,24 @@ final class Vacancies {
     /** Null for a table that allows no removal. */
     private final @Nullable VersionedTable bits;
 
-    private final IntPredicate has = this::has;
+    private final View now;
     private final BitSet free = new BitSet();
     private final Map<Integer, OfLength> freeByLength = new HashMap<>();
     private long floor = CarriedState.NO_WINDOW;
     private long lookedAtFloor = CarriedState.NO_WINDOW;
+
+    /** The vacant slots of one version. */
+    record View(@Nullable TableView bits) {
+        static final View NONE = new View(null);
+
+        boolean has(int slot) {
+            return bits != null && rowOf(slot) < bits.size() && (bits.get(rowOf(slot), BITS) & 1L << slot) != 0;
+        }
+
+        int count() {
+            return bits == null || bits.size() == 0 ? 0 : (int) bits.get(0, BITS);
+        }
+    }
 
     /** How many slots are free for keys of one length, and where the search for the next goes on. */
     private static final class OfLength {
@@ -50,46 +64,35 @@ final class Vacancies {
     Vacancies(PagedRows rows, @Nullable VersionedTable bits) {
         this.rows = rows;
         this.bits = bits;
+        this.now = new View(bits);
     }
 
     boolean areAllowed() {
         return bits != null;
     }
 
-    /** Tells whether the table has ever lost a key. */
-    boolean mayHaveAny() {
-        return bits != null && bits.size() > 0;
-    }
-
-    boolean has(int slot) {
-        return bits != null && isSet(bits, slot);
-    }
-
-    IntPredicate now() {
-        return mayHaveAny() ? has : RowIndex.NONE_VACANT;
+    View now() {
+        return now;
     }
 
     /** It is valid as long as a view of that window. */
-    IntPredicate asOf(long window, Runnable onLongRead) {
-        if (bits == null || bits.size() == 0) {
-            return RowIndex.NONE_VACANT;
-        }
-        TableView then = bits.asOf(window, onLongRead);
-        return slot -> isSet(then, slot);
+    View asOf(long window, Runnable onLongRead) {
+        return bits == null || bits.size() == 0 ? View.NONE : new View(bits.asOf(window, onLongRead));
     }
 
     void set(int slot, boolean isVacant) {
         if (bits == null) {
             throw new IllegalStateException("A table must be declared withRemoval() to lose keys");
         }
-        if (slot < 0 || slot >= rows.size() || has(slot) == isVacant) {
+        if (slot < 0 || slot >= rows.size() || now.has(slot) == isVacant) {
             throw new IllegalArgumentException("Slot " + slot + (isVacant ? " has no key" : " is not vacant"));
         }
-        int row = slot / Long.SIZE;
+        int row = rowOf(slot);
         while (bits.size() <= row) {
             bits.insert(bits.size());
         }
         bits.set(row, BITS, bits.get(row, BITS) ^ 1L << slot);
+        bits.set(0, BITS, now.count() + (isVacant ? 1L : -1L));
     }
 
     /** Returns the earliest window whose end state is kept. */
@@ -140,13 +143,14 @@ final class Vacancies {
     }
 
     private void lookForFree() {
-        if (bits == null || bits.size() == 0 || floor == lookedAtFloor) {
+        if (bits == null || now.count() == 0 || floor == lookedAtFloor) {
             return;
         }
         if (lookedAtFloor == CarriedState.NO_WINDOW
                 || floor - lookedAtFloor >= (bits.latestWindow() - floor) / LOOKS_PER_KEEP) {
             lookedAtFloor = floor;
-            BitSet found = BitSet.valueOf(bits.bitsSetSince(Version.endOf(floor), BITS));
+            long[] words = bits.bitsSetSince(Version.endOf(floor), BITS);
+            BitSet found = BitSet.valueOf(LongBuffer.wrap(words).position(Math.min(words.length, rowOf(0))));
             found.andNot(free);
             free.or(found);
             found.stream()
@@ -154,7 +158,7 @@ final class Vacancies {
         }
     }
 
-    private static boolean isSet(TableView bits, int slot) {
-        return slot / Long.SIZE < bits.size() && (bits.get(slot / Long.SIZE, BITS) & 1L << slot) != 0;
+    private static int rowOf(int slot) {
+        return 1 + slot / Long.SIZE;
     }
 }

@@ -12,7 +12,6 @@ import java.util.Arrays;
 import java.util.Optional;
 import java.util.concurrent.locks.Lock;
 import java.util.function.Function;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -151,7 +150,7 @@ final class VersionedTable extends TableKeys implements Table, Part {
 
     @Override
     public int[] reuseOrInsertKeysOf(Rows source) {
-        if (!vacancies.mayHaveAny()) {
+        if (vacancies() == 0) {
             return insertKeysOf(source);
         }
         return ((KeyIndex) index).slotsOf(source, (key, bytes, offset, length) -> {
@@ -206,11 +205,11 @@ final class VersionedTable extends TableKeys implements Table, Part {
     }
 
     @Override
-    IntPredicate vacant() {
+    Vacancies.View vacant() {
         return vacancies.now();
     }
 
-    Vacancies vacancies() {
+    Vacancies vacantSlots() {
         return vacancies;
     }
 
@@ -350,10 +349,10 @@ final class VersionedTable extends TableKeys implements Table, Part {
         Extent extent = extentOf(window);
         int size = extent.size();
         OldValues values = new OldValues(undoLog, rows, extent.undoSize(), onLongRead);
-        IntPredicate vacant = vacancies.asOf(window, onLongRead);
+        Vacancies.View vacant = vacancies.asOf(window, onLongRead);
         return new TableKeys(rows, index) {
             @Override
-            IntPredicate vacant() {
+            Vacancies.View vacant() {
                 return vacant;
             }
 

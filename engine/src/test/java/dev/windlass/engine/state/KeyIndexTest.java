@@ -25,7 +25,7 @@ class KeyIndexTest {
         index.truncate(0);
 
         assertThat(index.insertKeysOf(new Rows(1))).isEmpty();
-        assertThat(index.find(7, TableKeys.NO_BYTES, 0, 0, 0, RowIndex.NONE_VACANT))
+        assertThat(index.find(7, TableKeys.NO_BYTES, 0, 0, 0, Vacancies.View.NONE))
                 .isEqualTo(KeyedRows.ABSENT);
         assertThat(pool.usedBytes()).isZero();
     }
@@ -75,8 +75,7 @@ class KeyIndexTest {
         assertThat(IntStream.range(0, keys.size()).filter(row -> {
                     int offset = keys.bytesOffset(row);
                     int length = keys.bytesLength(row);
-                    return index.find(
-                                    keys.get(row, 0), keys.bytes(), offset, length, model.size(), RowIndex.NONE_VACANT)
+                    return index.find(keys.get(row, 0), keys.bytes(), offset, length, model.size(), Vacancies.View.NONE)
                             != model.find(keys.get(row, 0), keys.bytes(), offset, length);
                 }))
                 .isEmpty();

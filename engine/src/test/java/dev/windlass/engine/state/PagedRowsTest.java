@@ -4,13 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import dev.windlass.api.RowPacking;
 import dev.windlass.api.Rows;
 import dev.windlass.engine.page.PagePool;
 import java.lang.foreign.Arena;
 import java.util.SplittableRandom;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PagedRowsTest {
     private static final int WIDTH = 3;
@@ -47,11 +48,13 @@ class PagedRowsTest {
         }
     }
 
-    @Test
-    void numberedRowsHaveTheirSlotsAsKeys() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void numberedRowsHaveTheirSlotsAsKeys(boolean packed) {
+        RowPacking packing = packed ? new SmallValues() : null;
         PagePool pool = new PagePool(128, Long.MAX_VALUE, Arena.ofAuto());
-        try (PagedRows rows = new PagedRows(pool, WIDTH, new SmallValues(), /* isNumbered= */ true);
-                PagedRows copy = new PagedRows(pool, WIDTH, new SmallValues(), /* isNumbered= */ true)) {
+        try (PagedRows rows = new PagedRows(pool, WIDTH, packing, /* isNumbered= */ true);
+                PagedRows copy = new PagedRows(pool, WIDTH, packing, /* isNumbered= */ true)) {
             RowNumbers index = new RowNumbers(rows);
             Rows values = batchOf(1_100, false);
             for (int slot = 0; slot < values.size(); slot++) {

@@ -216,6 +216,7 @@ class RemovedKeysTest {
                     found.put(key, ~slot);
                 }
             }
+            assertThat(table.vacancies()).isEqualTo(table.size() - found.size());
             return IntStream.range(0, table.size())
                     .filter(slot -> !table.isVacant(slot))
                     .count();

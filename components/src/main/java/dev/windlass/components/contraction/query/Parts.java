@@ -13,6 +13,7 @@ import dev.windlass.components.common.Root;
 import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.Joins;
 import dev.windlass.components.contraction.store.MergeLog;
+import dev.windlass.components.contraction.store.Nodes;
 import dev.windlass.components.link.AccountId;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -32,7 +33,8 @@ final class Parts {
     private static final int NEWEST_GROUP = 3;
     private static final int GAINED = 4;
     private static final int NEWEST_GROUP_BEFORE = 5;
-    private static final int ADDRESS = 6;
+    private static final int LABEL_HAS_LEFT = 6;
+    private static final int ADDRESS = 7;
 
     /** A group may hold one hook or thousands, so a round opens only as many as could give this many times the parts that are wanted. */
     private static final int MAX_SURPLUS = 32;
@@ -47,10 +49,18 @@ final class Parts {
     /**
      * What an attached account was the root of when its window began.
      *
+     * @param labelHasLeft whether the label is known to have left, in which case it may be any id
      * @param gained the groups that it got in that window before it was attached, which may have no members
      * @param groupsBefore the groups that it had when that window began
      */
-    record Part(long address, long era, AccountId label, long size, Branch gained, Branch groupsBefore) {}
+    record Part(
+            long address,
+            long era,
+            AccountId label,
+            boolean labelHasLeft,
+            long size,
+            Branch gained,
+            Branch groupsBefore) {}
 
     /** Returns the groups of a ring of several accounts. */
     static Branch groupsOf(PublishedWindow window, Root root) {
@@ -92,6 +102,7 @@ final class Parts {
                         rows.get(row, ADDRESS),
                         rows.get(row, ERA),
                         AccountId.read(rows, row, 0),
+                        rows.get(row, LABEL_HAS_LEFT) != 0,
                         rows.get(row, SIZE),
                         new Branch(Branch.Kind.NEWEST_GROUPS, rows.get(row, NEWEST_GROUP), rows.get(row, GAINED)),
                         new Branch(Branch.Kind.GROUPS, rows.get(row, NEWEST_GROUP_BEFORE), rows.get(row, SIZE) - 1)));
@@ -104,6 +115,11 @@ final class Parts {
         Forest.addLabel(
                 state.table(Forest.ACCOUNTS), state.table(AccountLayout.LABEL_TEXTS), slot, value, ringState, out);
         return ringState;
+    }
+
+    /** Tells whether a former ring in some state had its root's account as its label, and that has left. Another id may have taken its slot. */
+    static boolean hasLabelLeft(TableView accounts, int root, long ringState) {
+        return Forest.hasOwnLabel(ringState) && Nodes.isEmpty(accounts, root);
     }
 
     /** Returns the addresses of the first {@code wanted} accounts that some lists of groups hold, or else of all. */
@@ -145,6 +161,7 @@ final class Parts {
             int before = MergeLog.hadGrown(whenAttached) ? formerRing + 1 : formerRing;
             long stateBefore = addLabel(state, slot, formerRings, before, answer);
             answer.set(row, SIZE, Forest.sizeIn(stateBefore));
+            answer.set(row, LABEL_HAS_LEFT, hasLabelLeft(accounts, slot, stateBefore) ? 1 : 0);
             answer.set(row, ERA, joins.era(Forest.hook(accounts, slot)).number());
             answer.set(row, NEWEST_GROUP, Keys.address(state.partition(), Forest.reference(whenAttached)));
             answer.set(row, GAINED, Forest.sizeIn(whenAttached) - Forest.sizeIn(stateBefore));

@@ -83,7 +83,9 @@ final class Remnants {
         Map<Long, AccountId> ends =
                 HookReads.idsAt(window, uncounted.stream().map(linkEnds::get).toList());
         for (int index = 0; index < uncounted.size(); index++) {
-            if (now.sizes()[index] == 0 || !now.labels().get(index).equals(ring.label())) {
+            if (parts.get(uncounted.get(index)).labelHasLeft()
+                    || now.sizes()[index] == 0
+                    || !now.labels().get(index).equals(ring.label())) {
                 int part = uncounted.get(index);
                 RingReader.Merge merge = merges.get(part);
                 AccountId end = Objects.requireNonNull(ends.get(linkEnds.get(part)));

@@ -44,7 +44,8 @@ final class RingHistory {
     private static final int TAKEN_OVER = 3;
     private static final int FIRST_ERA = 4;
     private static final int MAY_HAVE_LOST = 5;
-    private static final int OWN_GROUPS = 6;
+    private static final int LABEL_HAS_LEFT = 6;
+    private static final int OWN_GROUPS = 7;
 
     private static final long NO_ADDRESS = -1;
 
@@ -181,6 +182,7 @@ final class RingHistory {
                 root,
                 era,
                 AccountId.read(answer, 0, 0),
+                answer.get(0, LABEL_HAS_LEFT) != 0,
                 answer.get(0, SIZE),
                 new Branch(Branch.Kind.NEWEST_GROUPS, root, 0),
                 groups);
@@ -201,6 +203,7 @@ final class RingHistory {
         answer.set(0, OWN_GROUPS, Keys.address(state.partition(), Forest.reference(ownState)));
         TableView accounts = state.table(Forest.ACCOUNTS);
         long arrival = Forest.arrivalOf(state, Nodes.slotOf(accounts, slot));
+        answer.set(0, LABEL_HAS_LEFT, Parts.hasLabelLeft(accounts, slot, ownState) ? 1 : 0);
         answer.set(0, HAS_LEFT, Nodes.isEmpty(accounts, slot) ? 1 : 0);
         boolean isAsItArrived = !Nodes.isExtra(slot) && slot >= Register.REBUILT_SLOTS.get(state);
         answer.set(0, FIRST_ERA, isAsItArrived ? Era.of(arrival) : Math.max(Era.REBUILT, Nodes.born(accounts, slot)));

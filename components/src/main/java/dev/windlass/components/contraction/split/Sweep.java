@@ -1,15 +1,16 @@
 package dev.windlass.components.contraction.split;
 
 import dev.windlass.api.Finish;
+import dev.windlass.api.KeyedRows;
 import dev.windlass.api.LoopPhase;
 import dev.windlass.api.Superstep;
 import dev.windlass.components.common.AccountLayout;
 import dev.windlass.components.contraction.removal.RetractedIds;
 import dev.windlass.components.contraction.store.Binding;
-import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.ForestPhase;
 import dev.windlass.components.contraction.store.LabelUses;
 import dev.windlass.components.contraction.store.NodeTable;
+import dev.windlass.components.contraction.store.Nodes;
 import dev.windlass.components.contraction.store.Register;
 import dev.windlass.components.contraction.store.Returns;
 import dev.windlass.components.contraction.store.Staged;
@@ -20,12 +21,11 @@ import java.util.stream.IntStream;
  * Goes through one partition's slots, a slice in each pass, and removes the ids of accounts that are gone and the texts of labels that no ring has.
  * The engine gives their rows to new ids once no kept window has them.
  *
- * <p>To all that names accounts by address, such as stored links, heights and notes of removed links, a new id in an old slot is the old account
+ * <p>To all that names accounts by address, such as parents, hooks, stored links, heights and notes of removed links, a new id in an old slot is the old account
  * coming back. So a slot has to wait only for what depends on its id:
  *
  * <ul>
- *   <li>a ring that has one of its nodes, which takes a {@link Rebuild} unless the ring has ended as a whole;
- *   <li>a rebuild that has begun to join, whose forest may still have the account;
+ *   <li>a {@link Rebuild} that has begun to join, whose forest may still have the account;
  *   <li>the window in which it went, whose splits name it;
  *   <li>a removal that has yet to decide whether it exists, and its being full.
  * </ul>
@@ -46,19 +46,15 @@ public final class Sweep {
         if (!hasWork(step, window, effort)) {
             return;
         }
-        if (Register.SWEEP_CURSOR.get(step) == 0) {
-            Register.SWEEP_CURSOR.set(step, 1);
-            Register.UNSWEPT.set(step, 0);
-        }
         ForestPhase live = ForestPhase.live(step, window);
         int end = Math.max(
                 ForestPhase.nodes(live).size(),
                 step.table(AccountLayout.LABEL_TEXTS).size());
-        int from = (int) Register.SWEEP_CURSOR.get(step) - 1;
+        int from = (int) Register.SWEEP_CURSOR.get(step);
         int to = removeGone(
                 live, window, from, from + Math.min(end - from, Math.max(effort.mostForSlice(), end / MOST_SLICES)));
         LabelUses.removeUnused(live, from, to);
-        Register.SWEEP_CURSOR.set(step, to < end ? to + 1 : 0);
+        Register.SWEEP_CURSOR.set(step, to < end ? to : 0);
         Register.SWEPT_WINDOW.set(step, to < end ? 0 : window + 1);
     }
 
@@ -74,11 +70,12 @@ public final class Sweep {
         if (Rebuild.isFollowing(phase) || Move.isUnderWay(phase)) {
             return false;
         }
-        int tolerated = Math.max(
-                effort.mostForSlice() / SLICE_ENTRIES_PER_LEAST_UNSWEPT,
-                phase.table(Forest.ACCOUNTS).size() / SLOTS_PER_UNSWEPT);
+        NodeTable nodes = ForestPhase.nodes(ForestPhase.live(phase, window));
+        long unswept = nodes.size() - nodes.vacancies() - Nodes.countAccounts(nodes);
+        int tolerated =
+                Math.max(effort.mostForSlice() / SLICE_ENTRIES_PER_LEAST_UNSWEPT, nodes.size() / SLOTS_PER_UNSWEPT);
         return Register.SWEEP_CURSOR.get(phase) != 0
-                || (Register.UNSWEPT.get(phase) > tolerated && Register.SWEPT_WINDOW.get(phase) <= window);
+                || (unswept > tolerated && Register.SWEPT_WINDOW.get(phase) <= window);
     }
 
     /** Returns the slot up to which it has got. */
@@ -89,14 +86,13 @@ public final class Sweep {
         IntStream.Builder removed = IntStream.builder();
         int slot = from;
         for (int room = Effort.fitting(live); slot < to && room > 0; slot++) {
-            if (!nodes.hasLeftNoTrace(slot) || nodes.isVacant(slot)) {
+            if (Nodes.of(nodes, slot) != KeyedRows.ABSENT || nodes.isVacant(slot)) {
                 continue;
             }
             if (nodes.wasInWindowBefore(slot)
                     || staged.has(slot)
                     || binding.isFull(slot)
                     || Removed.isUndecided(live, slot)) {
-                Register.UNSWEPT.add(live, 1);
                 continue;
             }
             if (Removed.unflag(live, slot)) {

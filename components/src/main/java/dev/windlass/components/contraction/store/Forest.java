@@ -152,6 +152,11 @@ public final class Forest {
         };
     }
 
+    /** Tells from a root's state whether its label is its own id. */
+    public static boolean hasOwnLabel(long state) {
+        return kind(state) == OWN_LABEL;
+    }
+
     /** Returns the size in a root's state. */
     public static long sizeIn(long state) {
         return number(state) + 1;

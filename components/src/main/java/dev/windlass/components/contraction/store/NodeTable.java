@@ -35,7 +35,6 @@ public final class NodeTable extends Nodes implements Table {
         if (!isForwarding(state)) {
             state = forwardingTo(
                     needed ? addExtra(values.get(slot, Forest.VALUE), state, slot, Forest.NONE, moment) : NO_ROW);
-            Register.UNSWEPT.set(registers, Register.UNSWEPT.get(registers) + (needed ? 0 : 1));
         }
         values.setPair(slot, Forest.VALUE, ~lastOf(slot), state);
         generation.gone.set(registers, generation.gone.get(registers) + 1);
@@ -94,8 +93,8 @@ public final class NodeTable extends Nodes implements Table {
 
     @Override
     public void remove(int slot) {
-        if (!hasLeftNoTrace(slot)) {
-            throw new IllegalStateException("The forest still needs the id in slot " + slot);
+        if (of(this, slot) != KeyedRows.ABSENT) {
+            throw new IllegalStateException("The account in slot " + slot + " is not gone");
         }
         ids.remove(slot);
     }

@@ -8,13 +8,13 @@ import java.util.function.Function;
 /**
  * A {@link Forest} from which accounts may have left, shown as one table of <em>nodes</em>. An account's first node has the number of
  * its slot. Others may be below it, so when the account leaves, that node stays in the tree, empty, and the account gets an
- * <em>extra</em> one (Kaplan, Shafrir and Tarjan, 2002). A node's key is always its account's id.
+ * <em>extra</em> one (Kaplan, Shafrir and Tarjan, 2002). A node's key is its account's id.
  *
  * <p>The slot's row then becomes a <em>forwarding</em>, and the first node's values move to an extra row too. So an account that never
  * moved costs no further read. A forwarding's value is the account's node, or the complement of its last one if it is gone.
  *
- * <p>The slot of an account that {@linkplain #hasLeftNoTrace has left no trace} is made vacant, and later given to another id. To the forest
- * that is the same account coming back.
+ * <p>The slot of an account that is gone is made vacant, and later given to another id. To the forest that is the same account coming back.
+ * So the key of an empty node means nothing.
  */
 public class Nodes implements TableView {
     static final int ACCOUNT = 3;
@@ -24,7 +24,8 @@ public class Nodes implements TableView {
     static final int BORN = 5;
 
     /** A row's number, a value and a state, and the fields above. Rows are used again after a rebuild. */
-    public static final TableSpec EXTRA = new TableSpec("extra-nodes", BORN + 1).startingEmpty();
+    public static final TableSpec EXTRA =
+            new TableSpec("extra-nodes", BORN + 1).numbered().startingEmpty();
 
     /** The node in row 0 of those. No slot is this high. */
     static final int FIRST_EXTRA = Forest.MAX_REFERENCE + 2;
@@ -91,13 +92,6 @@ public class Nodes implements TableView {
         return node;
     }
 
-    /** Tells whether an account is gone, and has had no node that any ring still has. No parent, hook or list of members then leads to its slot. */
-    public boolean hasLeftNoTrace(int slot) {
-        return slot < values.size()
-                && values.get(slot, Forest.STATE) == DEAD
-                && values.get(slot, Forest.VALUE) == ~slot;
-    }
-
     /** Returns how many extra rows are in use. */
     public int extraRows() {
         return (int) generation.extra.get(registers);
@@ -149,6 +143,11 @@ public class Nodes implements TableView {
     @Override
     public boolean isVacant(int slot) {
         return ids.isVacant(slot);
+    }
+
+    @Override
+    public int vacancies() {
+        return ids.vacancies();
     }
 
     @Override

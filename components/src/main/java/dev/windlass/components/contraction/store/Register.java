@@ -126,9 +126,7 @@ public enum Register {
     YOUNGER_NOTES_QUICK,
     YOUNGER_NOTES_SLOW,
 
-    /** How many of this partition's accounts have left a first node that nothing leads to, since its last sweep began. */
-    UNSWEPT,
-    /** One more than the slot at which its sweep goes on, or 0 if there is none, and one more than the window in which the last ended. */
+    /** The slot at which this partition's sweep goes on, or 0 if there is none, and one more than the window in which the last ended. */
     SWEEP_CURSOR,
     SWEPT_WINDOW,
     /** The last fence at which it has removed any of its {@link Returns}. */
