@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.windlass.api.Finish;
 import dev.windlass.api.JobPlan;
 import dev.windlass.components.contraction.heights.StoredHeights;
+import dev.windlass.components.contraction.removal.Retraction;
 import dev.windlass.components.contraction.removal.RetractionReader;
 import dev.windlass.components.contraction.split.Effort;
 import dev.windlass.components.link.AccountId;
 import dev.windlass.components.testing.Harness;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -86,6 +88,30 @@ class LargeRemovalTest {
 
                 finish(run, _ -> {});
             }
+        }
+    }
+
+    @Test
+    void itsPercentageRisesWhileALaterRetractionHasNone() {
+        try (RetractingRun run = newRun()) {
+            linkHub(run, 300);
+            run.retractAccount(AccountId.of(HUB));
+            run.spare(8);
+            IntStream.range(0, 3).forEach(_ -> run.close(1));
+            run.retractPair(AccountId.of(1), AccountId.of(2), null);
+            List<Integer> percents = new ArrayList<>();
+            run.close(1);
+            finish(run, window -> {
+                List<Retraction> both = new RetractionReader(run.runner.open(window - 1)).through(Long.MAX_VALUE, 2);
+                if (both.getLast().stage() == Retraction.Stage.RELABELLING) {
+                    percents.add(both.getLast().percent());
+                    assertThat(both.getFirst().percent()).isZero();
+                }
+            });
+
+            assertThat(percents).isSorted().allMatch(percent -> percent < 100);
+            assertThat(percents.stream().distinct()).hasSizeGreaterThan(5);
+            assertThat(percents.getLast()).isGreaterThan(70);
         }
     }
 

@@ -261,6 +261,11 @@ public final class Proof {
         return leavers.lacksLinks();
     }
 
+    /** Guesses which part of the running stage this partition has done, from 0 to 1. */
+    public double shareDone() {
+        return region.shareRead() * (ends.size() - ends.unsettled()) / Math.max(1, ends.size());
+    }
+
     /** Counts the rows that it keeps in the heap, other than links and what its running searches have seen. */
     public long rows() {
         return (long) ends.size() + ends.losses() + rings.size() + region.rows();

@@ -198,6 +198,11 @@ final class Region {
                         .isEnough();
     }
 
+    /** Returns which part of its accounts have had their turn to be read, or 1 if it has none. */
+    double shareRead() {
+        return exists() ? (double) passed() / accounts.size() : 1;
+    }
+
     /** Counts its rows in the heap. */
     long rows() {
         return accounts.size() + (long) links.size() / LINKS_PER_ROW;

@@ -16,6 +16,7 @@ import dev.windlass.components.contraction.removal.Retraction.Stage;
 import dev.windlass.components.contraction.removal.RetractionLog.Entry;
 import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.LinkStore;
+import dev.windlass.components.contraction.store.Register;
 import dev.windlass.components.link.LinkRows;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -55,6 +56,7 @@ public record RetractionReader(PublishedWindow window) {
             new Query("link-store-gaps", Routing.BY_ADDRESS, (_, state) -> answerStore(state));
 
     private static final int RESTORED_PER_PAGE = 2_048;
+    private static final int MILLIONTHS_PER_PERCENT = 10_000;
 
     private static final int NUMBER = 0;
     private static final int MARKED = 1;
@@ -207,13 +209,22 @@ public record RetractionReader(PublishedWindow window) {
                     _ -> RetractionLog.windowOf(state.sets(RetractionLog.SETS), lane, entry.until())
                             .orElse(-1));
             long percent = isMarked
-                    ? percentAt(Cursor.LINKS_LEFT, state)
+                    ? percentRelabelled(state, lane, entry.until())
                     : lane == Lane.SLOW ? percentAt(Cursor.SEEN, state) : 0;
             byte[] bytes = entry.encode();
             answer.add(entry.number(), isMarked ? 1 : 0, percent, entry.failed() ? -1 : window);
             answer.appendBytes(bytes, 0, bytes.length);
         }
         return answer;
+    }
+
+    /** A retraction that waits behind a large removal has not begun. Without one of those, it takes a rebuild or a repair that is over at once. */
+    private static long percentRelabelled(PartitionView state, Lane lane, long until) {
+        if (Register.PREPARATION_PHASE.get(state) == 0) {
+            return percentAt(Cursor.LINKS_LEFT, state);
+        }
+        Cut prepared = new Cut(Register.PREPARED_QUICK.get(state), Register.PREPARED_SLOW.get(state));
+        return prepared.includes(lane, until) ? Register.PREPARED_MILLIONTHS.get(state) / MILLIONTHS_PER_PERCENT : 0;
     }
 
     /** One partition stands for all. */

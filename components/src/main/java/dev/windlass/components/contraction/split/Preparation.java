@@ -105,6 +105,7 @@ public final class Preparation {
                         Register.PREPARED_SLOW,
                         Register.NOTES_SEARCHED_QUICK,
                         Register.NOTES_SEARCHED_SLOW,
+                        Register.PREPARED_MILLIONTHS,
                         Register.LAST_REPAIRS)
                 .forEach(register -> register.set(phase, 0));
         enter(phase, Phase.IDLE);

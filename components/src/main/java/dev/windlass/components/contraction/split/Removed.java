@@ -109,9 +109,9 @@ public final class Removed implements RemovalListener {
         return new Notes(phase, lane).addSome(from.until(lane), to.until(lane), firstRow, limit, out);
     }
 
-    /** Tells whether that may find more from a row on. */
-    static boolean hasMore(LoopPhase phase, Lane lane, Cut from, Cut to, int row) {
-        return from.until(lane) < to.until(lane) && row < new Notes(phase, lane).size();
+    /** Returns how many more that may find from a row on. */
+    static int countFrom(LoopPhase phase, Lane lane, Cut from, Cut to, int row) {
+        return from.until(lane) < to.until(lane) ? Math.max(0, new Notes(phase, lane).size() - row) : 0;
     }
 
     /** Counts the notes of retractions by name, some of which may have taken effect. */

@@ -59,6 +59,7 @@ public final class Repair {
             SPENT,
             SAVED_BY_REBUILD,
             Survey.NOTES,
+            PreparedShare.NOTES_LEFT,
             RepairLog.MOST_SPENT,
             RepairLog.LEAVING,
             RepairLog.OBSTACLES,

@@ -42,6 +42,7 @@ final class Slice {
 
     private final Repair repair;
     private final Proof proof;
+    private final PreparedShare share;
     private final Variables<Count> counts;
 
     /** In the last repair, the {@link Preparation#SUMS} by the root that they name. */
@@ -50,6 +51,7 @@ final class Slice {
     Slice(LoopContext context, Repair repair, Proof proof) {
         this.repair = repair;
         this.proof = proof;
+        share = new PreparedShare(context);
         counts = new Variables<>(context, "slice-counts");
         rings = context.keyedRows("rings-of-staged", RING + 1);
     }
@@ -57,15 +59,24 @@ final class Slice {
     /** Returns the next rows of {@link Removed} to search from. */
     Rows nextNotes(Superstep step) {
         Rows notes = new Rows(Removed.WIDTH);
-        boolean hasMore = false;
+        long left = 0;
         for (Lane lane : Lane.values()) {
             int from = (int) Preparation.notesSearched(lane).get(step);
             int to = Removed.addSome(step, lane, repair.from(), repair.to(), from, size(step), notes);
             counts.set(notesOf(lane), to);
-            hasMore |= Removed.hasMore(step, lane, repair.from(), repair.to(), to);
+            left += Removed.countFrom(step, lane, repair.from(), repair.to(), to);
         }
-        repair.noteMoreSlices(hasMore);
+        repair.noteMoreSlices(left > 0);
+        step.contribute(PreparedShare.NOTES_LEFT, left);
         return notes;
+    }
+
+    /** Comes after each later superstep of that search. */
+    void noteSearched(Superstep step) {
+        if (step.number() == 1) {
+            share.beginSearching(step, repair.size());
+        }
+        share.advance(step, proof.shareDone());
     }
 
     /** Has the proof read the next accounts of the queue. One that an overtaking retraction has taken away is staged no more. */
@@ -80,10 +91,12 @@ final class Slice {
             }
         }
         counts.set(Count.ACCOUNTS, proof.leavers());
+        share.beginReading(step, counts.get(Count.PLACES), staged.queued());
     }
 
     /** Comes after each superstep of that. */
     void noteLeftToRead(Superstep step) {
+        share.advance(step, proof.shareDone());
         Staged staged = new Staged(step);
         long left = staged.queued() - counts.get(Count.PLACES) + proof.leavers() - counts.get(Count.ACCOUNTS);
         repair.noteMoreSlices(left > leftOver() && staged.passed() <= (long) MOST_READINGS * staged.size());

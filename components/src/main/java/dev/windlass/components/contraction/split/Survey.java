@@ -119,6 +119,9 @@ final class Survey {
             repair.noteSize(step.aggregated(NOTES));
         }
         proof.searching(step);
+        if (repair.task() == Repair.Task.SEARCHING) {
+            slice.noteSearched(step);
+        }
         repair.requireHeap(step);
         repair.requireRoom(step, proof.lackingMemory(step), 0);
         account(step);

@@ -133,7 +133,10 @@ public enum Register {
     RETURNS_DROPPED_AT,
     /** For each generation, 1 if all the texts of its labels are among the {@link LabelUses}. */
     NOTES_LABELS_0,
-    NOTES_LABELS_1;
+    NOTES_LABELS_1,
+
+    /** A guess at how much of a large removal has been prepared. Only the partition with the log of retractions has it. */
+    PREPARED_MILLIONTHS;
 
     /** A register's number, which is also its slot, and its value. */
     static final TableSpec TABLE = new TableSpec("forest-registers", 2).startingEmpty();
