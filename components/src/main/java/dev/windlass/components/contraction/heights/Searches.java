@@ -93,6 +93,8 @@ final class Searches {
         /** How often cohorts have been halved for lack of memory. */
         HALVINGS,
         IS_THINNED,
+        /** One more than the number of the {@linkplain #isPioneer pioneer}. */
+        PIONEER,
         IS_HELD_BACK,
         WANTS_FLOOD,
         GREATEST_AGE,
@@ -305,7 +307,7 @@ final class Searches {
                 && heights.treeOf(ends.slotOf(end)) != current
                 && keeper.isFlooding(current);
         // Where there is no tree yet, the oldest search of each partition goes on until it can choose an anchor.
-        boolean choosesAnchor = isOldest && (hasNoTree || current == Probes.ANY_TREE);
+        boolean choosesAnchor = (hasNoTree || current == Probes.ANY_TREE) && (isOldest || isPioneer(search));
         if (searches.get(search, UNANSWERED) == 0 && !visits.hasLeads(search) && !isMostOfRing) {
             visits.forEachReached(search, step.outbox(Leavers.ORDERS)::send);
             stop(search, Ends.State.IDLE);
@@ -330,6 +332,16 @@ final class Searches {
             counts.set(Count.WANTS_FLOOD, true);
         }
         return isRunning(search);
+    }
+
+    /** In a slice the oldest search is mostly in a piece that is cut off, and the others would be parked before it ends. So one more goes on. */
+    private boolean isPioneer(int search) {
+        int pioneer = (int) counts.get(Count.PIONEER) - 1;
+        if (isOfSlice && visits.count(search) > VISITS_BEFORE_YIELDING && (pioneer < 0 || !isRunning(pioneer))) {
+            pioneer = search;
+            counts.set(Count.PIONEER, search + 1L);
+        }
+        return pioneer == search;
     }
 
     private void awaitFlood(int search, Coverage coverage) {
@@ -364,13 +376,13 @@ final class Searches {
 
     /** Shares the probes out that the pass has time for, and some further ones. The oldest search is never held back. */
     private void probeAll(Superstep step, Heights heights, long further, Rows own) {
-        long allowed =
-                (long) PROBES_PER_SPARE_SUPERSTEP * Math.max(step.headroom().spareSupersteps(), LEAST_SPARE)
-                        + further
-                        - IntStream.range(0, searches.size())
-                                .filter(this::isRunning)
-                                .mapToLong(search -> searches.get(search, UNANSWERED))
-                                .sum();
+        int spare = isOfSlice ? LEAST_SPARE : Math.max(step.headroom().spareSupersteps(), LEAST_SPARE);
+        long allowed = (long) PROBES_PER_SPARE_SUPERSTEP * spare
+                + further
+                - IntStream.range(0, searches.size())
+                        .filter(this::isRunning)
+                        .mapToLong(search -> searches.get(search, UNANSWERED))
+                        .sum();
         counts.set(Count.IS_HELD_BACK, false);
         counts.set(Count.WANTS_FLOOD, false);
         boolean isOldest = true;
@@ -378,7 +390,7 @@ final class Searches {
             if (!isRunning(search) || !goesOn(step, heights, search, isOldest)) {
                 continue;
             }
-            if (allowed <= 0 && !isOldest && visits.hasLeads(search)) {
+            if (allowed <= 0 && !isOldest && counts.get(Count.PIONEER) != search + 1 && visits.hasLeads(search)) {
                 counts.set(Count.IS_HELD_BACK, true);
                 continue;
             }
@@ -443,6 +455,7 @@ final class Searches {
         counts.set(Count.HALVINGS, Math.max(0, halvings));
         counts.set(Count.IS_THINNED, false);
         counts.add(Count.EARLIER, searches.size());
+        counts.set(Count.PIONEER, 0);
         searches.clear();
         visits.clear();
     }
