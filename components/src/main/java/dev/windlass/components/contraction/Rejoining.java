@@ -73,6 +73,9 @@ final class Rejoining implements Loop {
         Ends ends = new Ends(step);
         Outbox owners = step.outbox(LINKS);
         for (int row = 0; row < links.size(); row++) {
+            if (row % Lookahead.ROWS == 0) {
+                prefetchOwnEnds(ends.nodes, row);
+            }
             int first = Keys.addressPartition(links.get(row, 0)) == partition ? 0 : OTHER;
             long account = links.get(row, first);
             long end = Keys.addressPartition(account) == partition ? ends.of(account, links, row) : NOT_KNOWN;
@@ -97,6 +100,17 @@ final class Rejoining implements Loop {
         }
         joining.finish(finish);
         tags.finish(finish);
+    }
+
+    /** Overlaps the cache misses of the next links. One without an end here fetches some other row, which does no harm. */
+    private void prefetchOwnEnds(NodeTable nodes, int from) {
+        int[] slots = new int[Math.min(Lookahead.ROWS, links.size() - from)];
+        Arrays.setAll(slots, index -> {
+            long first = links.get(from + index, 0);
+            return Keys.addressIndex(
+                    Keys.addressPartition(first) == partition ? first : links.get(from + index, OTHER));
+        });
+        nodes.prefetch(slots, 0, slots.length);
     }
 
     private void receive(Superstep step, Rows batch, Joining.NewEdges edges) {

@@ -227,9 +227,11 @@ public final class Move {
         NodeTable nodes = ForestPhase.nodes(step);
         Staged staged = new Staged(step);
         IntPredicate needsLink = Removed.needingLink(step, Preparation.cut(step));
-        int slot = staged.next(cursor(step), nodes.size());
+        int end = nodes.size();
+        int most = itemsAllowed();
+        int slot = staged.next(cursor(step), end);
         int count = 0;
-        for (; slot < nodes.size() && count < itemsAllowed(); slot = staged.next(slot + 1, nodes.size())) {
+        for (; slot < end && count < most; slot = staged.next(slot + 1, end)) {
             if (Nodes.of(nodes, slot) != KeyedRows.ABSENT) {
                 continue;
             }
@@ -243,7 +245,7 @@ public final class Move {
         ForestWriter forest = new ForestWriter(step, context, Long.MIN_VALUE);
         forest.listNewAccounts();
         forest.flush();
-        note(slot, nodes.size(), count);
+        note(slot, end, count);
     }
 
     /** A piece has only accounts that have moved, so one of the new nodes is its root. */
@@ -257,8 +259,12 @@ public final class Move {
 
     private void announce(Superstep step, int piece, int slot, boolean gone) {
         Table oldRoots = oldRoots(step);
+        int row = oldRoots.find(slot);
         Inheritance.announce(
-                step, Keys.address(context.partition(), piece), gone, oldRoots.get(oldRoots.find(slot), 1));
+                step,
+                Keys.address(context.partition(), piece),
+                gone,
+                oldRoots.get(row == KeyedRows.ABSENT ? 0 : row, 1));
     }
 
     private void showRoots(Superstep step) {
@@ -313,7 +319,7 @@ public final class Move {
         return phase.windowTable("ended-rings", RING_SIZE + 1);
     }
 
-    /** By the slot of each account that has left: the address of its root then. */
+    /** By the slot of each account that has left: the address of its root then. Those with the first row's root, as all of a hub's have, are left out. */
     private static Table oldRoots(LoopPhase phase) {
         return phase.windowTable("old-roots", 2);
     }
@@ -379,7 +385,9 @@ public final class Move {
             for (int row = 0; row < leaving.size(); row++) {
                 long root = leaving.get(row, Repair.OLD_ROOT);
                 leaving.set(row, Repair.WHOLE_RING, ended.find(root) == KeyedRows.ABSENT ? 0 : 1);
-                oldRoots.set(oldRoots.insert(leaving.get(row, 0)), 1, root);
+                if (oldRoots.size() == 0 || root != oldRoots.get(0, 1)) {
+                    oldRoots.set(oldRoots.insert(leaving.get(row, 0)), 1, root);
+                }
             }
             Departure.leave(step, leaving);
             Heights.clear(
