@@ -62,7 +62,7 @@ final class RetractingPass implements Loop {
     private static final long NO_TIME_TO_PREPARE = 64;
 
     /** With so many supersteps to spare a whole repair will probably fit, so the pass holds for it, and it shows a window sooner. */
-    private static final int SUPERSTEPS_PER_REPAIR = 48;
+    private static final int SUPERSTEPS_PER_REPAIR = 32;
 
     /** How long a hold lasts if recent links have outdated the repair. It doubles whenever that was too short, so no traffic can starve one. */
     private static final int FIRST_PATIENCE = 24;
@@ -400,13 +400,14 @@ final class RetractingPass implements Loop {
 
     /**
      * A flood that no repair waits for gets only the time that repairs and slices leave. It must stand still from a check until that takes
-     * effect. In a window that has closed it gets one superstep, so that it still gets on in a cluster that has no other passes.
+     * effect. In a window that has closed it gets one small slice, so that it still gets on in a cluster that has no other passes.
      */
     private HeightKeeper.Allowance flood(Superstep step, Repair work, Repair.@Nullable Stage stage) {
         boolean isWanted = stage != null && work.waitsForHeights();
         boolean givesWay = stage == null
-                ? flags.is(Flag.HOLDS) || (flags.is(Flag.MARKS) && marking.isBusy(step))
-                : stage != Repair.Stage.WAITING && stage.compareTo(Repair.Stage.REJOINING) <= 0;
+                ? (flags.is(Flag.MARKS) && marking.isBusy(step))
+                        || (!flags.is(Flag.LETS_REPAIR_WAIT) && RepairPlan.isDue(step))
+                : stage != Repair.Stage.WAITING;
         return new HeightKeeper.Allowance(
                 isWanted
                         || (!givesWay

@@ -13,7 +13,7 @@ package dev.windlass.components.contraction.heights;
  */
 record Coverage(long ringSize, long flooded, long ends) {
     /** An account costs a search about so many times what it costs a flood, whose work also serves later removals. */
-    private static final int COST_OF_VISIT = 16;
+    private static final int COST_OF_VISIT = 48;
 
     /** The longest of many searches in a random graph reaches ten times the average, and by then knows of several times as many. */
     private static final int SPREAD_OF_VISITS = 64;

@@ -101,7 +101,7 @@ public final class HeightKeeper {
     private static final int FREE_SPARSE_ROWS = 512;
 
     /** With more sparse rows than that, all accounts get a row, though a proof has to wait for it. */
-    private static final int ACCOUNTS_PER_SPARSE_ROW = 16;
+    private static final int ACCOUNTS_PER_SPARSE_ROW = 12;
 
     /**
      * What a superstep allows a flood.
@@ -356,7 +356,8 @@ public final class HeightKeeper {
     private int entriesFor(Headroom room, boolean isWanted) {
         long writes = Math.min(room.heapBytes() / HEAP_BYTES_PER_WRITE, room.diskBytes() / DISK_BYTES_PER_WRITE);
         int whole = isWanted ? SPARE_FOR_WANTED_SLICE : SPARE_FOR_WHOLE_SLICE;
-        long byTime = Math.ceilDiv((long) sliceEntries * Math.clamp(room.spareSupersteps(), 1, whole), whole);
+        int spare = room.isClosed() && !isWanted ? 0 : room.spareSupersteps();
+        long byTime = Math.ceilDiv((long) sliceEntries * Math.clamp(spare, 1, whole), whole);
         return Math.clamp(Math.max(writes, isWanted ? LEAST_ENTRIES : 0) - counts.get(Count.WRITES), 0, (int) byTime);
     }
 
