@@ -68,8 +68,11 @@ public final class HeightKeeper {
     private static final long IS_WORKING_HARD = 16;
     private static final long IS_OUT_OF_ROOM = 32;
 
-    /** Adding an empty row takes a fraction of the time of reading an entry. */
-    private static final int ROWS_PER_ENTRY = 4;
+    /** Adding an empty row takes such a fraction of the time of reading an entry, and of a write's heap. */
+    private static final int ROWS_PER_ENTRY = 8;
+
+    /** So many missing rows for each entry of a slice are added by the first write beyond them. */
+    private static final int FREE_ROWS_PER_ENTRY = 4;
 
     /**
      * A superstep gets a whole slice only with so many to spare, and otherwise its share. Slices make supersteps longer, and so leave fewer to
@@ -350,7 +353,7 @@ public final class HeightKeeper {
     /** Returns what the rows of all further accounts would take, or 0 if they are so few that a write may simply add those up to its own. */
     private long missingBytes(LoopPhase phase, Heights heights) {
         long missing = phase.table(Forest.ACCOUNTS).size() - (long) heights.size();
-        return missing > (long) ROWS_PER_ENTRY * sliceEntries ? missing * MEMORY_PER_ACCOUNT : 0;
+        return missing > (long) FREE_ROWS_PER_ENTRY * sliceEntries ? missing * MEMORY_PER_ACCOUNT : 0;
     }
 
     private int entriesFor(Headroom room, boolean isWanted) {
