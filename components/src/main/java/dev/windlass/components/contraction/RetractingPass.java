@@ -417,7 +417,8 @@ final class RetractingPass implements Loop {
                                 && Background.hasTime(step)
                                 && !Preparation.isUnderWay(step)),
                 isWanted,
-                work.joinedBefore());
+                work.joinedBefore(),
+                Rebuild.memoryToBuild(step));
     }
 
     private void advanceAll(Superstep step) {

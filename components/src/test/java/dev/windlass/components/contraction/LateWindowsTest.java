@@ -105,7 +105,7 @@ class LateWindowsTest {
         WindowRun closed = run(List.of());
 
         assertThat(closed.supersteps()).isLessThanOrEqualTo(USUAL_SUPERSTEPS);
-        assertThat(closed.messages()).as("one slice of the flood").isBetween(10L, 1_000L);
+        assertThat(closed.messages()).as("one small slice of the flood").isBetween(1L, 100L);
     }
 
     @Test

@@ -111,7 +111,7 @@ final class RemovalCosts implements AutoCloseable {
         out.println(String.join(" ", words) + ": " + Arrays.toString(Cost.values()));
         try (RemovalCosts costs = new RemovalCosts(
                 Effort.DEFAULT, graph, LocalRunner.Options.defaults().withPartitions(PARTITIONS))) {
-            costs.spare(Integer.getInteger("spare", Integer.MAX_VALUE));
+            costs.spare(Integer.getInteger("spare", Integer.MAX_VALUE), Long.MAX_VALUE);
             print(out, "first", List.of(costs.remove(size)));
             print(out, "second", List.of(costs.remove(size)));
             print(out, "afterwards", List.of(costs.finishBackgroundWork()));
@@ -130,10 +130,10 @@ final class RemovalCosts implements AutoCloseable {
         }
     }
 
-    /** Gives each later pass so many supersteps for retractions. */
-    void spare(int supersteps) {
+    /** Gives each later pass so many supersteps for retractions, and each partition so much spare memory. */
+    void spare(int supersteps, long memoryBytes) {
         runner.setSpare(new PassHeadroom(
-                Long.MAX_VALUE,
+                memoryBytes,
                 Long.MAX_VALUE,
                 Long.MAX_VALUE,
                 done -> Math.max(0, supersteps - done),

@@ -112,9 +112,10 @@ public final class HeightKeeper {
      * @param mayFlood false while a {@link Proof} needs the heights to stand still, or there is no time
      * @param isWanted whether a proof waits for heights
      * @param joinedBefore the time before which the forest has all stored links
+     * @param keptBytes the spare memory that it leaves to other work, for as long as removals do well enough without a row for every account
      */
-    public record Allowance(boolean mayFlood, boolean isWanted, long joinedBefore) {
-        public static final Allowance NONE = new Allowance(false, false, 0);
+    public record Allowance(boolean mayFlood, boolean isWanted, long joinedBefore, long keptBytes) {
+        public static final Allowance NONE = new Allowance(false, false, 0, 0);
     }
 
     private enum Count {
@@ -197,9 +198,13 @@ public final class HeightKeeper {
         counts.add(Count.WRITES, lowered.size());
         int allowed = allowance.mayFlood ? entriesFor(step.headroom(), allowance.isWanted) : 0;
         long missingBytes = missingBytes(step, heights);
-        boolean wantsRows = missingBytes > 0 && wantsRows(step, heights, allowance.isWanted);
-        boolean grows =
-                allowed > 0 && wantsRows && missingBytes <= step.headroom().memoryBytes();
+        boolean needsRows = missingBytes > 0 && hasManySparseRows(step, heights);
+        // Adding rows takes as long as there are accounts, so a flood that a proof waits for makes do with sparse ones
+        // at first.
+        boolean wantsRows = needsRows || (missingBytes > 0 && !allowance.isWanted && hasLargeTree(step, heights));
+        boolean grows = allowed > 0
+                && wantsRows
+                && missingBytes <= step.headroom().memoryBytes() - (needsRows ? 0 : allowance.keptBytes);
         int entries = allowed;
         if (grows) {
             heights.growTo(heights.size() + ROWS_PER_ENTRY * allowed);
@@ -334,15 +339,15 @@ public final class HeightKeeper {
         return (stateOfAll & IS_WORKING_HARD) != 0;
     }
 
-    /** Adding rows takes as long as there are accounts, so a flood that a proof waits for makes do with sparse ones at first. */
-    private boolean wantsRows(LoopPhase phase, Heights heights, boolean isWanted) {
-        boolean hasLargeTree = heights.size() > 0
+    private boolean hasLargeTree(LoopPhase phase, Heights heights) {
+        return heights.size() > 0
                 || (knowsOthers && Flood.hasLargeRings(stateOfAll))
                 || Flood.hasLargeRings(Flood.waiting(phase));
-        return (hasLargeTree && !isWanted)
-                || heights.sparseRows()
-                        > Math.max(
-                                FREE_SPARSE_ROWS, phase.table(Forest.ACCOUNTS).size() / ACCOUNTS_PER_SPARSE_ROW);
+    }
+
+    private static boolean hasManySparseRows(LoopPhase phase, Heights heights) {
+        return heights.sparseRows()
+                > Math.max(FREE_SPARSE_ROWS, phase.table(Forest.ACCOUNTS).size() / ACCOUNTS_PER_SPARSE_ROW);
     }
 
     /** Returns how many sparse rows a pass may add. */

@@ -202,7 +202,8 @@ public final class Rebuild {
                 && (long) nodes.size() * DISK_PER_ACCOUNT <= step.headroom().diskBytes();
     }
 
-    private static long memoryToBuild(LoopPhase phase) {
+    /** Returns the memory that a rebuild still has to take in this partition. */
+    public static long memoryToBuild(LoopPhase phase) {
         return (long) ForestPhase.nodes(ForestPhase.building(phase)).missingRows() * MEMORY_PER_ACCOUNT;
     }
 
