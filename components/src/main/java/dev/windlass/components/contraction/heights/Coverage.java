@@ -30,7 +30,7 @@ record Coverage(long ringSize, long flooded, long ends) {
 
     /** Returns how far the flood has to get before a search that stops now is tried again. */
     long nextGoal() {
-        return 2 * flooded + 1;
+        return (isEnough() ? 2 * flooded : flooded) + 1;
     }
 
     boolean hasReached(long goal) {

@@ -77,8 +77,11 @@ final class Searches {
     /** Without a height, one that has seen so many waits for a flood, which is far cheaper than a blind search by every end. That grows in the same way. */
     private static final int VISITS_BEFORE_WAITING = 32;
 
-    /** The same in a ring that has no tree yet, where it cannot meet one. */
-    private static final int VISITS_BEFORE_FIRST_TREE = 4;
+    /** At its first try it sees only so many, which is enough for the smallest pieces that are cut off. */
+    private static final int VISITS_BEFORE_FIRST_WAIT = 4;
+
+    /** A search that has seen one part in so many of a ring is hardly in a piece that is cut off, so it may choose the first anchor. */
+    private static final int SHARE_BEFORE_ANCHOR = 32;
 
     /** A first cohort assumes that each search will see so many. */
     private static final int USUAL_VISITS = 16;
@@ -296,8 +299,10 @@ final class Searches {
                 Math.min(reach.mostVisits(), coverage.blindVisits()),
                 Math.min(
                         keeper.lacksMemory() ? reach.mostVisits() : reach.firstVisits(),
-                        growth * VISITS_BEFORE_WAITING));
+                        ends.timesParked(end) == 0 ? VISITS_BEFORE_FIRST_WAIT : growth * VISITS_BEFORE_WAITING));
         int ring = ends.ringOf(end);
+        long anchorsFrom = Math.min(
+                reach.firstVisits(), Math.max(2 * VISITS_BEFORE_WAITING, rings.sizeOf(ring) / SHARE_BEFORE_ANCHOR));
         boolean isMostOfRing = rings.sizeOf(ring) >= reach.smallRing() && seen > rings.sizeOf(ring) / 2;
         boolean hasNoTree = rings.isKnown(ring) && treesOf(search).current() == Tree.NONE;
         boolean isPreviousAnchor = heights.isAnchorOf(treesOf(search).previous(), ends.slotOf(end));
@@ -322,10 +327,10 @@ final class Searches {
         } else if (hasNoTree
                 && !choosesAnchor
                 && !isMostOfRing
-                && seen > Math.min(waitsFrom, growth * VISITS_BEFORE_FIRST_TREE)
+                && seen > waitsFrom
                 && rings.sizeOf(ring) > reach.firstVisits()) {
             awaitFlood(search, coverage);
-        } else if ((isMostOfRing && !awaitsFlood) || seen > (hasNoTree ? reach.firstVisits() : reach.mostVisits())) {
+        } else if ((isMostOfRing && !awaitsFlood) || seen > (hasNoTree ? anchorsFrom : reach.mostVisits())) {
             plant(heights, search);
             awaitFlood(search, coverage);
         } else if (awaitsFlood && isRanked && seen > reach.firstVisits()) {
