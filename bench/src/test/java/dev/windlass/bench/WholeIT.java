@@ -50,6 +50,18 @@ class WholeIT {
     }
 
     @Test
+    void countsAreExactWithKindsCapsAndExpiryOnASecuredCluster(@TempDir Path scratch) throws Exception {
+        String report = Bench.runAsGiven(
+                scratch,
+                "whole --nodes 1 --accounts 20000 --hub 0 --links 2000 --logins 300 --lookups 100 --removals 60"
+                        + " --warm-up 2 --windows 4 --phases calm,calm --ids text --cluster-option=--secure");
+
+        assertThat(report)
+                .contains("exact: the label, size and tags in ", "expiries of devices")
+                .doesNotContain("NOT APPLIED");
+    }
+
+    @Test
     void processorTimeIsSortedIntoStages(@TempDir Path scratch) throws Exception {
         String report = Bench.runAsGiven(
                 scratch,

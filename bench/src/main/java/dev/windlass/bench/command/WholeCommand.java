@@ -11,6 +11,7 @@ import dev.windlass.bench.run.LookupsBenchmark;
 import dev.windlass.bench.run.Target;
 import dev.windlass.bench.whole.Graph;
 import dev.windlass.bench.whole.Load;
+import dev.windlass.bench.whole.Logins;
 import dev.windlass.bench.whole.Phase;
 import dev.windlass.bench.whole.Preloader;
 import dev.windlass.bench.whole.Schedule;
@@ -53,6 +54,12 @@ public final class WholeCommand extends TargetCommand {
 
     @Option(names = "--links", paramLabel = "N", description = "Links a second, of which a tenth are new.")
     int links = 30_000;
+
+    @Option(
+            names = "--logins",
+            paramLabel = "N",
+            description = "Further links a second, with kinds, caps and expiry. They need text ids and a new cluster.")
+    int logins;
 
     @Option(names = "--lookups", paramLabel = "N", description = "Lookups of four accounts a second.")
     int lookups = 7_500;
@@ -167,6 +174,9 @@ public final class WholeCommand extends TargetCommand {
         require(
                 share.of() == 1 || preloadOnly || startMs != null,
                 "the processes of a shared run need --preload-only, and then one --start");
+        require(
+                logins == 0 || (logins > 0 && spelling != Spelling.INTEGER),
+                "--logins must be above 0, and needs --ids");
         Drumbeat.checkPace(every, length);
         require(giantAccounts >= LEAST_GIANT, "--giant-accounts must be at least " + LEAST_GIANT);
         planned = schedule();
@@ -175,18 +185,19 @@ public final class WholeCommand extends TargetCommand {
     @Override
     LocalCluster startCluster() throws IOException, InterruptedException {
         require(share.of() == 1 && startMs == null, "--share and --start need --url or --cluster");
-        ownCluster = newCluster.start(
-                window,
-                "--clock=manual",
-                "--grace=0s",
-                "--max-retry-wait=0s",
-                "--zones=" + Math.min(LocalCluster.ZONES, newCluster.nodes));
+        List<String> settings = new ArrayList<>(List.of("--clock=manual", "--grace=0s", "--max-retry-wait=0s"));
+        settings.add("--zones=" + Math.min(LocalCluster.ZONES, newCluster.nodes));
+        if (logins > 0) {
+            settings.addAll(logins().settings());
+        }
+        ownCluster = newCluster.start(window, settings.toArray(String[]::new));
         return ownCluster;
     }
 
     @Override
     void executeOn(Target target, ClusterClient cluster, PrintWriter out, PrintWriter progress)
             throws IOException, InterruptedException {
+        require(logins == 0 || ownCluster != null, "--logins needs a new cluster");
         Schedule schedule = Objects.requireNonNull(planned);
         if (startMs == null) {
             ClientOptions options = ClientOptions.defaults().withLogin(target.login());
@@ -216,6 +227,11 @@ public final class WholeCommand extends TargetCommand {
                         progress);
     }
 
+    /** Their links are kept for half of a phase. */
+    private Logins logins() {
+        return Logins.of(logins * window.toMillis() / 1000, Math.ceilDiv(windows, 2) * window.toMillis());
+    }
+
     private Schedule schedule() {
         return new Schedule(new Load(
                 new Graph(seed, spelling),
@@ -225,6 +241,7 @@ public final class WholeCommand extends TargetCommand {
                 giant,
                 giantAccounts,
                 links,
+                logins(),
                 lookups,
                 removals,
                 batch,

@@ -1,7 +1,10 @@
 package dev.windlass.bench.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.net.URI;
+import java.net.URLEncoder;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
@@ -123,6 +126,17 @@ public record ClusterClient(Nodes nodes) implements WriterCalls {
         return retraction.required("state").asString().equals("applied")
                 ? OptionalLong.of(retraction.required("window").asLong())
                 : OptionalLong.empty();
+    }
+
+    public List<JsonNode> retractions() throws InterruptedException {
+        JsonNode page = read("/v1/retractions");
+        List<JsonNode> all = new ArrayList<>(page.required("retractions").values());
+        while (page.hasNonNull("next")) {
+            page = read("/v1/retractions?cursor="
+                    + URLEncoder.encode(page.get("next").asString(), UTF_8));
+            all.addAll(page.required("retractions").values());
+        }
+        return all;
     }
 
     public void moveWatermark(long timeMs) throws InterruptedException {

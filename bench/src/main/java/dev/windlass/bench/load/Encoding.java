@@ -41,6 +41,11 @@ public enum Encoding {
         return this == BINARY ? Batch.ofIntegers(key, triples) : Batch.ofCsv(key, CSV.encode(triples, spelling));
     }
 
+    /** Returns such triples as a batch of links that all have one kind. */
+    public static Batch ofKind(String key, long[] triples, Spelling spelling, String kind) {
+        return Batch.ofCsv(key, lines(triples, spelling, "", ",", ",", "," + kind + "\n"));
+    }
+
     private static byte[] lines(
             long[] triples, Spelling spelling, String beforeSrc, String beforeDst, String beforeTime, String end) {
         StringBuilder text = new StringBuilder();

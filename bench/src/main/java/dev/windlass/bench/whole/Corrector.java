@@ -85,9 +85,7 @@ final class Corrector {
             OptionalLong appliedIn = cluster.retractionWindow(retraction.id());
             if (appliedIn.isPresent()) {
                 long window = appliedIn.getAsLong();
-                long publishedMs = cluster.read("/v1/windows/" + window)
-                        .required("published_at")
-                        .asLong();
+                long publishedMs = publishedMs(window);
                 if (cuts == null || retraction.group() == Effects.HUB) {
                     effects.noteCut(retraction.group(), window);
                 } else {
@@ -111,6 +109,25 @@ final class Corrector {
             Thread.sleep(POLL);
         }
         return true;
+    }
+
+    /** Adds to the {@link #effects} the expiries that have taken effect by now, and returns how long each took after it was due. */
+    List<Long> noteExpiries() throws InterruptedException {
+        List<Long> millis = new ArrayList<>();
+        for (var listed : cluster.retractions()) {
+            if (listed.path("kind").asString("").equals(Logins.DEVICE_KIND) && listed.hasNonNull("window")) {
+                long window = listed.required("window").asLong();
+                effects.noteExpiryOfDevices(window, listed.at("/seen/to").asLong());
+                if (window >= firstWindow) {
+                    millis.add(publishedMs(window) - listed.required("until").asLong());
+                }
+            }
+        }
+        return millis;
+    }
+
+    private long publishedMs(long window) throws InterruptedException {
+        return cluster.read("/v1/windows/" + window).required("published_at").asLong();
     }
 
     Effects effects() {

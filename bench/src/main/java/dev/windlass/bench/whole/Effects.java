@@ -11,6 +11,7 @@ final class Effects {
     private final Map<Integer, Long> taggedFrom = new ConcurrentHashMap<>();
     private final Map<Integer, Long> cutFrom = new ConcurrentHashMap<>();
     private final Map<Integer, Long> removedFrom = new ConcurrentHashMap<>();
+    private final Map<Long, Long> devicesExpiredToMs = new ConcurrentHashMap<>();
 
     /** What has been done to a group by some window. */
     record Done(boolean tagged, boolean cut) {}
@@ -26,6 +27,18 @@ final class Effects {
     /** For a group of the giant's {@link Cuts}. */
     void noteRemoved(int group, long window) {
         removedFrom.put(group, window);
+    }
+
+    void noteExpiryOfDevices(long window, long toMs) {
+        devicesExpiredToMs.merge(window, toMs, Math::max);
+    }
+
+    /** Returns the time before which a window has no links of the {@link Logins}' devices. */
+    long devicesExpiredToMs(long window) {
+        return devicesExpiredToMs.entrySet().stream()
+                .filter(expiry -> expiry.getKey() <= window)
+                .mapToLong(Map.Entry::getValue)
+                .reduce(0, Math::max);
     }
 
     boolean isRemoved(int group, long window) {

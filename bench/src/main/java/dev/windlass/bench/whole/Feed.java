@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.IntUnaryOperator;
 
 /** Sends a share of the live links through the Java client as a named writer, each batch when it is due. */
 record Feed(WindlassClient client, Schedule schedule, long firstWindow, Share share) implements WriterCalls {
@@ -27,13 +28,41 @@ record Feed(WindlassClient client, Schedule schedule, long firstWindow, Share sh
     /** A batch that has its verdict. Its moments are those of {@link System#nanoTime}. */
     record Sent(int step, int links, long dueNanos, long answeredNanos) {}
 
-    List<Sent> run() throws InterruptedException {
+    /** A batch, and the time of its last link. */
+    private record Due(Batch batch, int links, long timeMs) {}
+
+    private interface Batches {
+        Due of(int step, int number);
+    }
+
+    List<Sent> sendBlocks() throws InterruptedException {
         int size = schedule.load().batch();
+        return send(step -> Math.ceilDiv(schedule.links(step), size), (step, number) -> {
+            Links links = Links.ofStep(schedule, firstWindow, step);
+            long from = (long) number * size;
+            long until = Math.min(from + size, links.count());
+            return new Due(links.batch(from, until), (int) (until - from), links.timeMs(until - 1));
+        });
+    }
+
+    List<Sent> sendLogins() throws InterruptedException {
+        Logins logins = schedule.load().logins();
+        long windowMs = schedule.load().windowMs();
+        int batches = logins.batchesInWindow();
+        return batches == 0
+                ? List.of()
+                : send(_ -> batches, (step, number) -> {
+                    long timeMs = (firstWindow + step) * windowMs + number * windowMs / batches;
+                    return new Due(
+                            logins.batch(firstWindow + step, number, timeMs), logins.linksInBatch(number), timeMs);
+                });
+    }
+
+    private List<Sent> send(IntUnaryOperator batchesInStep, Batches batches) throws InterruptedException {
         Map<Long, Integer> ownBatches = new TreeMap<>();
         for (int step = 0; step < schedule.steps(); step++) {
             ownBatches.put(
-                    (firstWindow + step) * schedule.load().windowMs(),
-                    share.countOf(Math.ceilDiv(schedule.links(step), size)));
+                    (firstWindow + step) * schedule.load().windowMs(), share.countOf(batchesInStep.applyAsInt(step)));
         }
         WindowMarks marks = new WindowMarks(this, ownBatches);
         Queue<Sent> sent = new ConcurrentLinkedQueue<>();
@@ -42,16 +71,14 @@ record Feed(WindlassClient client, Schedule schedule, long firstWindow, Share sh
             tasks.start(marks::run);
             for (int next = 0; next < schedule.steps(); next++) {
                 int step = next;
-                Links links = Links.ofStep(schedule, firstWindow, step);
-                for (long number = share.index(); number * size < links.count(); number += share.of()) {
-                    long from = number * size;
-                    long until = Math.min(from + size, links.count());
-                    Batch batch = links.batch(from, until).fromWriter(marks.name());
-                    long dueNanos = WallClock.sleepUntil(links.timeMs(until - 1));
+                for (int number = share.index(); number < batchesInStep.applyAsInt(step); number += share.of()) {
+                    Due due = batches.of(step, number);
+                    Batch batch = due.batch().fromWriter(marks.name());
+                    long dueNanos = WallClock.sleepUntil(due.timeMs());
                     tasks.start(() -> {
                         sendWhole(client, batch);
-                        sent.add(new Sent(step, (int) (until - from), dueNanos, System.nanoTime()));
-                        marks.noteVerdict(links.startMs());
+                        sent.add(new Sent(step, due.links(), dueNanos, System.nanoTime()));
+                        marks.noteVerdict((firstWindow + step) * schedule.load().windowMs());
                     });
                 }
             }

@@ -104,11 +104,19 @@ final class Judge {
     void check(WindowSummary summary, Effects effects) {
         Totals totals = new Totals(schedule, effects, firstWindow, summary.window());
         long step = summary.window() - firstWindow;
-        long links = step < schedule.steps() ? schedule.links((int) step) : 0;
+        Logins logins = schedule.load().logins();
+        long links = step < schedule.steps() ? schedule.links((int) step) + logins.linksInWindow() : 0;
+        long loginWindows = Math.min(step + 1, schedule.steps());
+        long expiredWindows = Math.clamp(
+                effects.devicesExpiredToMs(summary.window()) / schedule.load().windowMs() - firstWindow,
+                0,
+                loginWindows);
+        long ofLogins = logins.accounts(loginWindows);
         GiantJudge.Counts more =
                 ofGiant == null ? new GiantJudge.Counts(0, 0) : ofGiant.check(summary.window(), effects);
-        long accounts = totals.accounts() + more.accounts();
-        long components = totals.components() + more.components();
+        long accounts = totals.accounts() + more.accounts() + ofLogins;
+        long components =
+                totals.components() + more.components() + ofLogins - logins.joins(loginWindows - expiredWindows);
         if (summary.links() != links || summary.accounts() != accounts || summary.components() != components) {
             throw new WrongAnswer("%s should have %d links, %d accounts and %d components"
                     .formatted(summary, links, accounts, components));

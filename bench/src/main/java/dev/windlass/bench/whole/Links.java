@@ -62,8 +62,10 @@ record Links(Schedule schedule, long window, Range cycles, Range ties, Range ofG
     Batch batch(long from, long until) {
         Graph graph = schedule.load().graph();
         Encoding encoding = graph.spelling() == Spelling.INTEGER ? Encoding.BINARY : Encoding.CSV;
-        return encoding.forClient(
-                "whole-" + graph.seed() + "-" + window + "-" + from, triples(from, until), graph.spelling());
+        String key = "whole-" + graph.seed() + "-" + window + "-" + from;
+        return schedule.load().logins().groups() > 0
+                ? Encoding.ofKind(key, triples(from, until), graph.spelling(), Logins.OTHER_KIND)
+                : encoding.forClient(key, triples(from, until), graph.spelling());
     }
 
     /** Returns the src, dst and time of each link between two positions. */

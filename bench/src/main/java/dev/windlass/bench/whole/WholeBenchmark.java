@@ -27,6 +27,7 @@ import java.util.NavigableMap;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -56,7 +57,7 @@ public final class WholeBenchmark {
     private final Corrector corrector;
     private final NavigableMap<Long, Long> shownNanosByStep = new ConcurrentSkipListMap<>();
     private final Queue<Integer> retriedSteps = new ConcurrentLinkedQueue<>();
-    private final List<Feed.Sent> sent = new ArrayList<>();
+    private final List<Feed.Sent> sent = new CopyOnWriteArrayList<>();
     private final List<LookupLoad.Outcome> lookups = new ArrayList<>();
     private final List<Latencies> roundTrips = new ArrayList<>();
     private volatile long lastHeardWindow = Long.MIN_VALUE;
@@ -84,8 +85,10 @@ public final class WholeBenchmark {
         ClientOptions options =
                 ClientOptions.defaults().withLogin(target.login()).withOnRetry(_ -> retriedSteps.add(stepNow()));
         try (WindlassClient client = new WindlassClient(target.urls(), options);
-                Tasks tasks = new Tasks(5)) {
-            tasks.start(() -> sent.addAll(new Feed(client, schedule, firstWindow, share).run()));
+                Tasks tasks = new Tasks(6)) {
+            Feed feed = new Feed(client, schedule, firstWindow, share);
+            tasks.start(() -> sent.addAll(feed.sendBlocks()));
+            tasks.start(() -> sent.addAll(feed.sendLogins()));
             tasks.start(corrector::run);
             tasks.start(() -> lookUp(clients, progress));
             if (faults != null) {
@@ -107,6 +110,8 @@ public final class WholeBenchmark {
                 retractions.applied().stream()
                         .mapToLong(Corrector.Applied::window)
                         .reduce(firstWindow + schedule.steps(), Math::max));
+        var _ = cluster.awaitWindow(lastWindow);
+        List<Long> expiryMillis = corrector.noteExpiries();
         for (long window = firstWindow + share.index(); window <= lastWindow; window += share.of()) {
             examine(window, progress);
         }
@@ -117,6 +122,9 @@ public final class WholeBenchmark {
                 share.countOf(Math.toIntExact(lastWindow + 1 - firstWindow)));
         new Figures(schedule, sent, List.copyOf(retriedSteps), shownNanosByStep, lookups, roundTrips, retractions)
                 .print(out);
+        if (load.logins().groups() > 0) {
+            out.println("expiries of devices, ms from due until published: " + expiryMillis.reversed());
+        }
     }
 
     private void lookUp(LookupsBenchmark.Clients clients, PrintWriter progress) throws InterruptedException {

@@ -32,6 +32,7 @@ class JudgeTest {
             null,
             0,
             8_000,
+            Logins.NONE,
             1,
             100,
             500,
