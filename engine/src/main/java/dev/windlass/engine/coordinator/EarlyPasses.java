@@ -79,6 +79,12 @@ final class EarlyPasses {
 
     private long firstToPassAtClose;
 
+    /** The last window that got a large pass shortly before its close, and how long that took. */
+    private long relieved = Long.MIN_VALUE;
+
+    private long reliefMillis = Integer.MAX_VALUE;
+    private boolean isRelieving;
+
     EarlyPasses(NodeContext node) {
         this.node = node;
         this.sinceLastStart = new Timeout(node.fibers()::now);
@@ -97,8 +103,9 @@ final class EarlyPasses {
     }
 
     void noteEnd(long supersteps) {
-
         lastPassMillis = sinceLastStart.elapsed();
+        reliefMillis = isRelieving ? lastPassMillis : reliefMillis;
+        isRelieving = false;
         superstepMillis = Math.clamp(lastPassMillis / Math.max(1, supersteps), 1, MAX_SUPERSTEP_MILLIS);
     }
 
@@ -186,10 +193,15 @@ final class EarlyPasses {
         boolean runsAhead = control.watermark().clock() == ClockMode.WALL
                 && waiting >= worthAPass / RELIEF_DIVISOR
                 && hasGatheredLong(window, clusterTime);
-        return passes - sparePasses < MAX_SMALL_PASSES
+        boolean isDue = passes - sparePasses < MAX_SMALL_PASSES
                 && (waiting > records / LEFT_OVER_DIVISOR
                         ? closesSoon || runsAhead || (waiting >= worthAPass && hasRested())
                         : closesSoon && hasTimeForRemainder(dueAt(window) - clusterTime));
+        if (isDue && closesSoon && relieved != window && waiting >= worthAPass / SURE_RELIEF_DIVISOR) {
+            relieved = window;
+            isRelieving = true;
+        }
+        return isDue;
     }
 
     /**
@@ -242,12 +254,20 @@ final class EarlyPasses {
                 && !sinceLastStart.isWithin(longMillis);
     }
 
-    /** In a grid the barriers take most of a small pass, and the close needs as many again. */
+    /**
+     * A large pass starts as late as lets it end in time, going by the last window's. An earlier one would only leave time for more of
+     * them, each with its barriers and syncs. In a grid the barriers take most of a small pass, and the close needs as many again.
+     */
     private boolean relievesClose(Control control, long waiting, long worthAPass, long untilDueMillis) {
-        boolean isLarge = waiting >= worthAPass / SURE_RELIEF_DIVISOR;
-        return control.plan().grid()
-                ? isLarge && (untilDueMillis > lastPassMillis || waiting >= worthAPass)
-                : isLarge || (waiting >= worthAPass / RELIEF_DIVISOR && endsJustInTime(untilDueMillis));
+        boolean isGrid = control.plan().grid();
+        if (relieved == control.published() + 1) {
+            return waiting >= worthAPass / SURE_RELIEF_DIVISOR && untilDueMillis > 2 * lastPassMillis;
+        }
+        if (waiting < worthAPass / SURE_RELIEF_DIVISOR) {
+            return !isGrid && waiting >= worthAPass / RELIEF_DIVISOR && endsJustInTime(untilDueMillis);
+        }
+        return waiting >= worthAPass
+                || (untilDueMillis <= reliefMillis + Coordinator.TICK_MILLIS && (!isGrid || untilDueMillis > lastPassMillis));
     }
 
     /** An earlier pass would leave more to the close, and a later one would keep it waiting. */
