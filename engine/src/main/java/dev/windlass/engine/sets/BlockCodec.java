@@ -2,6 +2,7 @@ package dev.windlass.engine.sets;
 
 import dev.windlass.api.Rows;
 import dev.windlass.api.Sets;
+import dev.windlass.engine.page.Bisection;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
@@ -36,6 +37,9 @@ final class BlockCodec {
     /** Four longs, two flags and the number of a text. */
     private static final int MAX_ENTRY_BYTES = 4 * Long.BYTES + Short.BYTES;
 
+    /** A further block's header and its row in the index are worth the wide steps of about a third as many. */
+    private static final int LEAST_DENSE_ENTRIES = 128;
+
     private static final long LOW_HALF = 0xffff_ffffL;
 
     private long[] column = {};
@@ -62,8 +66,8 @@ final class BlockCodec {
     byte[] pack(Entries entries, int count, int blockEntries) {
         out.position(0);
         reserve(Math.min(count, blockEntries));
-        for (int from = 0; from < count; from += blockEntries) {
-            int to = Math.min(count, from + blockEntries);
+        for (int from = 0, to; from < count; from = to) {
+            to = endOfBlock(entries.keys, from, Math.min(count, from + blockEntries));
             int[] texts = numberTexts(entries, from, to);
             int bound = HEADER_BYTES
                     + COLUMNS * (Bits.HEADER_BYTES + 1)
@@ -107,6 +111,15 @@ final class BlockCodec {
             into.ends[i] += into.firsts[i] << 1;
         }
         readTexts(in, into);
+    }
+
+    /** Every step of a block's keys takes as many bits as the largest. So a block ends before a leap that follows many dense keys. */
+    private static int endOfBlock(long[] keys, int from, int most) {
+        if ((keys[most - 1] - keys[from]) >>> Integer.SIZE == 0) {
+            return most;
+        }
+        int leap = from + Bisection.first(most - from, i -> (keys[from + i] - keys[from]) >>> Integer.SIZE != 0 );
+        return leap - from >= LEAST_DENSE_ENTRIES ? leap : most;
     }
 
     private void reserve(int count) {
