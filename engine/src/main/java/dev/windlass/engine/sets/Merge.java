@@ -23,6 +23,12 @@ public final class Merge {
     private static final double OTHERS_SHARE = 0.5;
 
     /**
+     * A repeat whose replaced time is kept takes as much room after a merge as before. So that share is also of those times, up to this
+     * share of the largest run, which bounds what a scan reads in vain.
+     */
+    private static final double MOST_OTHERS_SHARE = 1;
+
+    /**
      * In a bulk load that share would write each entry three times and free nothing. So this one holds after a merge of all runs that
      * found mostly new values, but only for so many windows, which bounds what repeats can take meanwhile.
      */
@@ -84,12 +90,12 @@ public final class Merge {
      * Returns those of some runs that are worth merging now, which may be none. They are the newest, unless there are too many.
      *
      * @param mostlyNew whether the last merge of all runs {@linkplain #foundMostlyNew found} that, and nothing has been removed
+     * @param replacedBytes the size of the {@link ReplacedTimes}
      */
-    public static List<Run> choose(List<Run> byAge, boolean mostlyNew, long heapBytes) {
+    public static List<Run> choose(List<Run> byAge, boolean mostlyNew, long replacedBytes, long heapBytes) {
         boolean isLoading = mostlyNew
                 && !byAge.isEmpty()
                 && byAge.getLast().lastWindow() - byAge.getFirst().lastWindow() < LOADING_WINDOWS;
-        double othersShare = isLoading ? OTHERS_SHARE_WHILE_LOADING : OTHERS_SHARE;
         int first = byAge.size();
         long bytes = 0;
         Run largest = null;
@@ -98,6 +104,9 @@ public final class Merge {
             int count = byAge.size() - older;
             bytes += run.bytes();
             largest = largest == null || run.bytes() > largest.bytes() ? run : largest;
+            double othersShare = isLoading
+                    ? OTHERS_SHARE_WHILE_LOADING
+                    : Math.min(MOST_OTHERS_SHARE, OTHERS_SHARE * (1 + (double) replacedBytes / largest.bytes()));
             boolean takesAll = older == 0
                     && bytes >= (1 + othersShare) * largest.bytes()
                     && (count > FEW_RUNS || largest.blocks() > TINY_BLOCKS);

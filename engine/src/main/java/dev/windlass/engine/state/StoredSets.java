@@ -410,7 +410,7 @@ final class StoredSets implements Sets, Part {
         boolean hasRemovals = Arrays.stream(fencesAt(last).latest()).anyMatch(time -> time > 0);
         return isPurgeDue
                 ? Merge.asManyAsFit(runsThrough(last), heapBytes)
-                : Merge.choose(runsThrough(last), foundMostlyNew && !hasRemovals, heapBytes);
+                : Merge.choose(runsThrough(last), foundMostlyNew && !hasRemovals, replaced.bytes(), heapBytes);
     }
 
     void startMerge(List<Run> inputs, long window) {
