@@ -7,7 +7,7 @@ import java.util.function.BooleanSupplier;
 
 /**
  * Lets one node's heavy background work, such as writing an image or a checkpoint, go on one piece at a time, and keeps it away
- * from the moments at which a window or a read would wait for the cores.
+ * from the moments at which a window or a read would wait for the cores. A large node has several merges beside that piece.
  */
 public final class Upkeep {
     /** A cluster that is always behind still needs its upkeep. */
@@ -16,9 +16,13 @@ public final class Upkeep {
     /** Short windows that are late for longer than this are not just getting over a failure. */
     private static final long LEAST_POSTPONED_MILLIS = 10_000;
 
+    /** Merging takes about this part of the work for a link, so one thread would not keep up with a large node's loops. */
+    private static final int CORES_PER_MERGE = 8;
+
     private final NodeContext node;
     private final BooleanSupplier restoring;
     private final Permits oneAtATime;
+    private final Permits merging;
     private final Timeout postponed;
     private long offers;
 
@@ -27,7 +31,12 @@ public final class Upkeep {
         this.node = node;
         this.restoring = restoring;
         this.oneAtATime = new Permits(node.fibers(), 1);
+        this.merging = mergesAtOnce(node) == 1 ? oneAtATime : new Permits(node.fibers(), mergesAtOnce(node));
         this.postponed = new Timeout(node.fibers()::now);
+    }
+
+    static int mergesAtOnce(NodeContext node) {
+        return Math.max(1, node.platform().scheduler().cores() / CORES_PER_MERGE);
     }
 
     long offers() {
@@ -41,16 +50,16 @@ public final class Upkeep {
 
     /** Like {@link #run}, but leaves the work undone at a bad moment. The caller offers it again later. */
     public void offer(Runnable work) {
-        offer(work, LEAST_POSTPONED_MILLIS);
+        offer(oneAtATime, work, LEAST_POSTPONED_MILLIS);
     }
 
     /** Like {@link #offer}, but gives way only for the length of a window. Without merges, late windows would get ever slower. */
     public void offerMerge(Replica replica) {
         if (replica.isCrowded()) {
-            run(replica::mergeForAWhile);
+            merging.hold(replica::mergeForAWhile);
             offers++;
         } else {
-            offer(replica::mergeForAWhile, 0);
+            offer(merging, replica::mergeForAWhile, 0);
         }
     }
 
@@ -70,10 +79,10 @@ public final class Upkeep {
         }
     }
 
-    private void offer(Runnable work, long leastMillis) {
+    private void offer(Permits permits, Runnable work, long leastMillis) {
         offers++;
         long forWindows = Math.clamp(node.settings().window().toMillis(), leastMillis, MAX_POSTPONED_MILLIS);
-        run(() -> {
+        permits.hold(() -> {
             boolean isRestoring = restoring.getAsBoolean();
             postponed.runWhile(isRestoring || node.view().isNearClose());
             if (!postponed.isWithin(isRestoring ? MAX_POSTPONED_MILLIS : forWindows)) {
