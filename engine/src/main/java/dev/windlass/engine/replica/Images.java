@@ -32,6 +32,9 @@ final class Images {
     /** Replaying a megabyte is quicker than syncing an image, however small that is. */
     private static final int LEAST_BEHIND_PER_SEGMENT = 16;
 
+    /** While the journal grows fast, a small image would otherwise be written every few seconds, with syncs of all the runs that it names. */
+    private static final int LEAST_BEHIND_FACTOR_WHILE_GROWING_FAST = 4;
+
     /** The journal grows fast, as in a bulk load, if a close image would be outdated sooner than this. */
     private static final long WORTHWHILE_LIFE_MILLIS = 120_000;
 
@@ -154,15 +157,16 @@ final class Images {
     }
 
     private long allowedBytes(double share) {
-        return Math.max(leastBehindBytes, (long) (share * disk.image().fileBytes()));
+        int factor = sinceGrowth.isWithin(fastMillis) ? LEAST_BEHIND_FACTOR_WHILE_GROWING_FAST : 1;
+        return Math.max(factor * leastBehindBytes, (long) (share * disk.image().fileBytes()));
     }
 
     /** It grows in steps, a window at a time, and has calmed down once the next step is well overdue. */
     private void measureGrowth(long settledBytes) {
         if (settledBytes > lastSettledBytes) {
             long stepMillis = sinceGrowth.elapsed();
-            boolean fast =
-                    (settledBytes - lastSettledBytes) * WORTHWHILE_LIFE_MILLIS > allowedBytes(CLOSE) * stepMillis;
+            long closeBytes = Math.max(leastBehindBytes, (long) (CLOSE * disk.image().fileBytes()));
+            boolean fast = (settledBytes - lastSettledBytes) * WORTHWHILE_LIFE_MILLIS > closeBytes * stepMillis;
             longestStepMillis = Math.max(longestStepMillis, stepMillis);
             fastMillis = fast ? 2 * stepMillis : 0;
             lastSettledBytes = settledBytes;
