@@ -18,6 +18,9 @@ final class NodeJvm {
     /** Room for the passes over a busy window. A heap that shrank below it would be collected far more often. */
     private static final long WORKING_HEAP_BYTES = 1 << 30;
 
+    /** A node with many cores runs larger passes, and all its cores wait while their rows are copied by a collection. */
+    private static final long WORKING_HEAP_BYTES_PER_CORE = 256 << 20;
+
     /**
      * G1 grows a heap whenever its pauses seem long, as they do on shared cores, and then lets garbage fill it. These keep
      * the heap within a fifth of what it holds.
@@ -58,8 +61,8 @@ final class NodeJvm {
         MemoryBudget budget = sizing.budget(memoryBytes, shareOf(localNodes));
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        int cores = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), localNodes);
-        command.addAll(sizing.flags(budget, WORKING_HEAP_BYTES, cores));
+        int cores = coresOf(localNodes);
+        command.addAll(sizing.flags(budget, Math.max(WORKING_HEAP_BYTES, cores * WORKING_HEAP_BYTES_PER_CORE), cores));
         if (inherited.stream().noneMatch(HEAP_FLAG.asMatchPredicate())) {
             command.addAll(TIGHT_HEAP);
         }
@@ -69,6 +72,10 @@ final class NodeJvm {
         command.addAll(List.of("node", "--memory", Sizes.format(budget.totalBytes())));
         command.addAll(nodeOptions);
         return command;
+    }
+
+    private static int coresOf(int localNodes) {
+        return Math.ceilDiv(Runtime.getRuntime().availableProcessors(), localNodes);
     }
 
     private static long shareOf(int localNodes) {

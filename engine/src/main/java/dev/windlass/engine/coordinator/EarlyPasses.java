@@ -267,7 +267,8 @@ final class EarlyPasses {
             return !isGrid && waiting >= worthAPass / RELIEF_DIVISOR && endsJustInTime(untilDueMillis);
         }
         return waiting >= worthAPass
-                || (untilDueMillis <= reliefMillis + Coordinator.TICK_MILLIS && (!isGrid || untilDueMillis > lastPassMillis));
+                || (untilDueMillis <= reliefMillis + Coordinator.TICK_MILLIS
+                        && (!isGrid || untilDueMillis > lastPassMillis));
     }
 
     /** An earlier pass would leave more to the close, and a later one would keep it waiting. */

@@ -165,7 +165,8 @@ final class Images {
     private void measureGrowth(long settledBytes) {
         if (settledBytes > lastSettledBytes) {
             long stepMillis = sinceGrowth.elapsed();
-            long closeBytes = Math.max(leastBehindBytes, (long) (CLOSE * disk.image().fileBytes()));
+            long closeBytes =
+                    Math.max(leastBehindBytes, (long) (CLOSE * disk.image().fileBytes()));
             boolean fast = (settledBytes - lastSettledBytes) * WORTHWHILE_LIFE_MILLIS > closeBytes * stepMillis;
             longestStepMillis = Math.max(longestStepMillis, stepMillis);
             fastMillis = fast ? 2 * stepMillis : 0;

@@ -212,7 +212,9 @@ public final class Replica {
             images.deleteUnusedRuns(copy);
             space.spill(copy);
             copy.measure();
-            copy.state().sets().limitMerges(node.settings().memoryBytes() / HEAP_PER_MERGE_BYTE / Upkeep.mergesAtOnce(node));
+            copy.state()
+                    .sets()
+                    .limitMerges(node.settings().memoryBytes() / HEAP_PER_MERGE_BYTE / Upkeep.mergesAtOnce(node));
             wantsMerge = copy.state().sets().wantsMerge(mergeable, space::hasRoomToMerge);
         });
         countSets(copy);

@@ -118,7 +118,7 @@ final class BlockCodec {
         if ((keys[most - 1] - keys[from]) >>> Integer.SIZE == 0) {
             return most;
         }
-        int leap = from + Bisection.first(most - from, i -> (keys[from + i] - keys[from]) >>> Integer.SIZE != 0 );
+        int leap = from + Bisection.first(most - from, i -> (keys[from + i] - keys[from]) >>> Integer.SIZE != 0);
         return leap - from >= LEAST_DENSE_ENTRIES ? leap : most;
     }
 

@@ -70,6 +70,12 @@ class ShortWindowsTest {
     }
 
     @Test
+    void aLargeWindowHasOnlyOnePassBeforeItsClose() {
+        s.tuning = s.tuning.withPassRecordsPerNode(2);
+        underTraffic(() -> assertThat(passesOf20Windows()).isBetween(30, 42));
+    }
+
+    @Test
     void aMinutesInputIsMostlyRunTenSecondsBeforeItsEnd() {
         s.windowMillis = 60_000;
         s.tuning = s.tuning.withPassRecordsPerNode(1_000);
