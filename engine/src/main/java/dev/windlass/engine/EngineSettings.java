@@ -102,7 +102,7 @@ public record EngineSettings(
         long kept = defaultKeptWindows(window);
         return new EngineSettings(
                 nodes,
-                defaultPartitions(nodes),
+                defaultPartitions(nodes, 1),
                 window,
                 grace,
                 DEFAULT_MAX_RETRY_WAIT,
@@ -115,9 +115,12 @@ public record EngineSettings(
                 Runtime.getRuntime().maxMemory());
     }
 
-    /** Returns enough partitions that a dead node's go to many survivors, and few enough to keep metadata small. */
-    public static int defaultPartitions(int nodes) {
-        return Math.max(Math.min(8 * nodes, 2_000), 3 * nodes);
+    /**
+     * Returns enough partitions that a dead node's go to many survivors and that each of a node's cores has one, since one thread runs a
+     * partition's turn. They are few enough to keep metadata small.
+     */
+    public static int defaultPartitions(int nodes, int coresOfEach) {
+        return Math.max(Math.min(Math.max(8, coresOfEach) * nodes, 2_000), 3 * nodes);
     }
 
     /** Returns a day of windows, and never fewer than 1,440. */

@@ -94,7 +94,11 @@ public final class ClusterCommand implements Callable<Integer> {
             // A restore, or nodes that were restarted by hand, may have changed the settings since the last run began.
             Optional<Settings> stored = lastRun.map(last -> SettingsCopy.latest(last, earlier, copies));
             Optional<NodeList> agreed = new NodeListFile(directory.root()).read();
-            Settings settings = CommandFailure.onBadInput(() -> settings(stored, agreed));
+            NodeJvm jvm = new NodeJvm(
+                    memory.bytes(),
+                    Stream.concat(standbys.arguments().stream(), resp.arguments().stream())
+                            .toList());
+            Settings settings = CommandFailure.onBadInput(() -> settings(stored, agreed, jvm));
             // Before the settings are stored, so that a mistake in the job's name does not become the cluster's.
             settings.job().load();
             int firstPort = port != null ? port : directory.readFirstPort().orElse(Addresses.DEFAULT_PORT);
@@ -109,10 +113,7 @@ public final class ClusterCommand implements Callable<Integer> {
                     settings,
                     firstPort,
                     secure || Files.exists(directory.credentials().root()),
-                    new NodeJvm(
-                            memory.bytes(),
-                            Stream.concat(standbys.arguments().stream(), resp.arguments().stream())
-                                    .toList()));
+                    jvm);
             cluster.setZones(zones != null ? zones : directory.readZones());
             PendingOptions pending = earlier.plus(options.named(), stored.orElse(settings), settings, copies);
             cluster.setNamedOptions(pending.options());
@@ -164,10 +165,11 @@ public final class ClusterCommand implements Callable<Integer> {
         }
     }
 
-    private Settings settings(Optional<Settings> stored, Optional<NodeList> agreed) {
+    private Settings settings(Optional<Settings> stored, Optional<NodeList> agreed, NodeJvm jvm) {
         Optional<Integer> otherSize = Optional.ofNullable(nodes)
                 .filter(size -> agreed.isEmpty() || agreed.get().lineup().count() != size);
+        int newSize = Objects.requireNonNullElse(nodes, DEFAULT_NODES);
         return stored.map(old -> options.forResuming(old, otherSize.orElse(old.nodes())))
-                .orElseGet(() -> options.forNewCluster(Objects.requireNonNullElse(nodes, DEFAULT_NODES)));
+                .orElseGet(() -> options.forNewCluster(newSize, newSize > 0 ? jvm.loopCores(newSize) : 1));
     }
 }

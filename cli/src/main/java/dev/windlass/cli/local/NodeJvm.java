@@ -74,6 +74,13 @@ final class NodeJvm {
         return command;
     }
 
+    /** Returns how many cores each node's loops can use. */
+    int loopCores(int localNodes) {
+        return MemoryBudget.loopCores(
+                coresOf(localNodes),
+                sizing.budget(memoryBytes, shareOf(localNodes)).heapBytes());
+    }
+
     private static int coresOf(int localNodes) {
         return Math.ceilDiv(Runtime.getRuntime().availableProcessors(), localNodes);
     }

@@ -26,6 +26,23 @@ class SettingsTest {
     }
 
     @Test
+    void partitionsFollowTheCoresThatANewClustersLoopsCanUse() {
+        assertThat(options("--window 1s").forNewCluster(3, 2).partitions()).isEqualTo(24);
+        assertThat(options("--window 1s").forNewCluster(3, 24).partitions()).isEqualTo(72);
+        assertThat(options("--window 1s").forNewCluster(200, 24).partitions()).isEqualTo(2_000);
+        assertThat(options("--partitions 5").forNewCluster(3, 24).partitions()).isEqualTo(5);
+        assertThat(MemoryBudget.loopCores(24, 8L << 30)).isEqualTo(24);
+        assertThat(MemoryBudget.loopCores(24, 1L << 30)).isEqualTo(8);
+    }
+
+    @Test
+    void aClusterKeepsItsPartitionsOnOtherCores() {
+        Settings large = options("--window 1s").forNewCluster(3, 24);
+
+        assertThat(options("--window 1s").forNode(large, 3).partitions()).isEqualTo(72);
+    }
+
+    @Test
     void surviveBeingStoredAndBeingPassedToANode() {
         assertThat(Settings.fromJson(created.toJson(), "here")).isEqualTo(created);
         assertThat(options(String.join(" ", created.arguments(Set.of()))).forNewCluster(3))

@@ -34,6 +34,9 @@ public record MemoryBudget(long totalBytes, long heapBytes) {
     /** Each core brings threads with stacks, buffers and malloc arenas, which the overhead must cover. */
     private static final long TOTAL_PER_CORE = 128 * MIB;
 
+    /** With less, passes are so small that a further partition's fixed costs outweigh its core. */
+    private static final long HEAP_PER_LOOP_CORE = 128 * MIB;
+
     /** The libraries' and the engine's own objects, and what a voter keeps for a cluster of some dozen nodes. */
     private static final long FIXED_HEAP_BYTES = 24 * MIB;
 
@@ -162,6 +165,11 @@ public record MemoryBudget(long totalBytes, long heapBytes) {
     /** Returns how many of the cores the node can afford to use. */
     public int cores(int available) {
         return Math.clamp(totalBytes / TOTAL_PER_CORE, 1, available);
+    }
+
+    /** Returns how many of a node's cores are worth a partition each. */
+    public static int loopCores(int available, long heapBytes) {
+        return Math.clamp(heapBytes / HEAP_PER_LOOP_CORE, 1, available);
     }
 
     private static long totalFor(long heapBytes, long pageBytes) {

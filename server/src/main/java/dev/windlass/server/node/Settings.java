@@ -110,6 +110,24 @@ public record Settings(
         return with(allowances(), longest, job, ids);
     }
 
+    /** Returns these settings with the usual partitions for nodes whose loops can use so many cores each. */
+    Settings forLoopCores(int cores) {
+        return new Settings(
+                nodes,
+                EngineSettings.defaultPartitions(nodes, cores),
+                window,
+                grace,
+                maxRetryWait,
+                clock,
+                job,
+                maxSupersteps,
+                futureWindows,
+                keptWindows,
+                keptLinkWindows,
+                keepsLinksApart,
+                ids);
+    }
+
     Settings with(Allowances next) {
         return with(next, maxRetryWait, job, ids);
     }

@@ -75,7 +75,8 @@ public final class SettingsOptions {
     @Option(
             names = "--partitions",
             paramLabel = "N",
-            description = "How many partitions hold the state. Fixed. Default: 8 for each node, fewer past 250 nodes.")
+            description =
+                    "How many partitions hold the state. Fixed. Default: for each node 8, or one for each core; fewer past 2,000.")
     private @Nullable Integer partitions;
 
     @Option(
@@ -129,7 +130,12 @@ public final class SettingsOptions {
 
     /** Returns these options, with the defaults for those that were left out. */
     public Settings forNewCluster(int nodes) {
-        Settings base = defaults(backup, nodes);
+        return forNewCluster(nodes, 1);
+    }
+
+    /** Likewise, for nodes whose loops {@linkplain MemoryBudget#loopCores can use} so many cores each. */
+    public Settings forNewCluster(int nodes, int loopCores) {
+        Settings base = defaults(backup, nodes, loopCores);
         jobOptions.requireValues(base.job());
         return checkedAsNew(over(base, nodes));
     }
@@ -170,7 +176,7 @@ public final class SettingsOptions {
 
     /** Returns what a node shows until it has reached the voters. Only a new cluster needs the backup, which may be gone by now. */
     Settings whileStarting(Optional<Settings> last, int nodes) {
-        Settings base = last.orElseGet(() -> defaults(presentBackup(), nodes));
+        Settings base = last.orElseGet(() -> defaults(presentBackup(), nodes, ownLoopCores()));
         return checked(over(base.waitingForRetries(EngineSettings.DEFAULT_MAX_RETRY_WAIT), nodes));
     }
 
@@ -179,7 +185,7 @@ public final class SettingsOptions {
      * are changes like any later one, so that a slip on this node removes nothing.
      */
     Settings forFounding(int nodes) {
-        Settings base = defaults(backup, nodes);
+        Settings base = defaults(backup, nodes, ownLoopCores());
         Settings own = checkedAsNew(over(base, nodes));
         List<String> decided = own.job().builtIn().isPresent()
                 ? Stream.concat(Stream.of(Choice.LINK_STORE, TagPrefixOption.CHOICE), BindingOptions.CHOICES.stream())
@@ -205,11 +211,20 @@ public final class SettingsOptions {
         return backup != null && Files.exists(backup.resolve("backup.json")) ? backup : null;
     }
 
-    private Settings defaults(@Nullable Path restored, int nodes) {
+    private static int ownLoopCores() {
+        return MemoryBudget.loopCores(
+                Runtime.getRuntime().availableProcessors(), Runtime.getRuntime().maxMemory());
+    }
+
+    private Settings defaults(@Nullable Path restored, int nodes, int loopCores) {
         return restored != null
                 ? Settings.forRestoring(nodes, new BackupFolder(restored).describe())
                 : Settings.of(
-                        nodes, requireNonNullElse(window, DEFAULT_WINDOW), Settings.DEFAULT_GRACE, JobSpec.usual());
+                                nodes,
+                                requireNonNullElse(window, DEFAULT_WINDOW),
+                                Settings.DEFAULT_GRACE,
+                                JobSpec.usual())
+                        .forLoopCores(loopCores);
     }
 
     Settings over(Settings base, int nodes) {

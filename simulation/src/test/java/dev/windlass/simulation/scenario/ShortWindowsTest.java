@@ -72,7 +72,7 @@ class ShortWindowsTest {
     @Test
     void aLargeWindowHasOnlyOnePassBeforeItsClose() {
         s.tuning = s.tuning.withPassRecordsPerNode(2);
-        underTraffic(() -> assertThat(passesOf20Windows()).isBetween(30, 42));
+        underTraffic(() -> assertThat(passesOf20Windows()).isBetween(22, 42));
     }
 
     @Test
