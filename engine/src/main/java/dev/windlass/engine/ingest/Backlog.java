@@ -218,21 +218,35 @@ public final class Backlog {
     }
 
     /**
-     * Returns the first window that leaves a batch no room for another, among as many as a report lists. It either has more input than a
-     * pass takes, or brings the waiting input to a part of that.
+     * Returns the first window after a given one that leaves a batch no room for another, among as many as a report lists. It brings the
+     * waiting input of a node's partitions to a part of what the node takes into a pass. They share that room, since a request with the
+     * links of many windows falls on one of them.
      */
-    long firstToFillBatch(long passBytes) {
-        Iterator<Map.Entry<Long, WindowInput>> all = windows.entrySet().iterator();
-        long waitingBytes = 0;
-        for (int seen = 0; seen < listedWindows && all.hasNext(); seen++) {
-            Map.Entry<Long, WindowInput> window = all.next();
-            WindowInput input = window.getValue();
-            waitingBytes += input.rowBytes();
-            if (input.rowBytes() > passBytes - input.releasedBytes || waitingBytes > passBytes / PASS_PER_BATCH) {
+    public static long firstToFillBatch(List<Backlog> ofNode, long after, NodeContext node) {
+        long room = PassSize.bytesForNode(node) / PASS_PER_BATCH;
+        NavigableMap<Long, Long> bytesByWindow = new TreeMap<>();
+        ofNode.forEach(backlog -> backlog.addBytesAfter(after, room, bytesByWindow));
+        long left = room;
+        for (Map.Entry<Long, Long> window : bytesByWindow.entrySet()) {
+            left -= window.getValue();
+            if (left < 0) {
                 return window.getKey();
             }
         }
         return Long.MAX_VALUE;
+    }
+
+    /** Stops after the window that passes the room by itself. No sum goes further past that than by one, so none can overflow. */
+    private void addBytesAfter(long after, long room, Map<Long, Long> bytesByWindow) {
+        Iterator<Map.Entry<Long, WindowInput>> all =
+                windows.tailMap(after, false).entrySet().iterator();
+        long left = room;
+        for (int seen = 0; seen < listedWindows && left >= 0 && all.hasNext(); seen++) {
+            Map.Entry<Long, WindowInput> window = all.next();
+            long taken = Math.min(room + 1, window.getValue().rowBytes() + window.getValue().releasedBytes);
+            bytesByWindow.merge(window.getKey(), taken, (sum, more) -> Math.min(room + 1, sum + more));
+            left -= taken;
+        }
     }
 
     /** Returns the latest window that has had input here. */

@@ -279,17 +279,14 @@ public final class InputLog implements AutoCloseable {
         }
     }
 
-    /**
-     * Returns the first window that must be the last of its batch. That is one that fills the heap's share for a batch, or one before which covering
-     * input may ask for passes in the empty windows that follow.
-     */
-    public long firstToEndBatch(long passBytes) {
+    /** Returns the first window that must be the last of its batch, because covering input may ask for passes in the empty windows that follow. */
+    public long firstToEndBatch() {
         long beforeGap = orderedWindows.firstCovering();
         long furthest = published() + node.tuning().listedWindows();
         while (beforeGap < furthest && backlog.records(beforeGap + 1) > 0) {
             beforeGap++;
         }
-        return Math.min(beforeGap, backlog.firstToFillBatch(passBytes));
+        return beforeGap;
     }
 
     public Backlog backlog() {

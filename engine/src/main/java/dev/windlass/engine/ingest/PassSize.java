@@ -66,7 +66,7 @@ public record PassSize(long bytes, long weight, long leastRecords) {
     }
 
     /** Returns how much input one of this node's partitions can always loop over. A job without passes has no limit. */
-    public static long bytesForPartition(NodeContext node) {
+    static long bytesForPartition(NodeContext node) {
         return bytesForNode(node) / ownedPartitions(node);
     }
 

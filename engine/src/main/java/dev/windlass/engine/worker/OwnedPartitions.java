@@ -9,12 +9,13 @@ import dev.windlass.engine.fiber.Permits;
 import dev.windlass.engine.fiber.Signal;
 import dev.windlass.engine.health.Timeout;
 import dev.windlass.engine.ingest.Admission;
+import dev.windlass.engine.ingest.Backlog;
 import dev.windlass.engine.ingest.InputLog;
 import dev.windlass.engine.ingest.Outstanding;
-import dev.windlass.engine.ingest.PassSize;
 import dev.windlass.engine.log.OpeningLimit;
 import dev.windlass.engine.memory.Use;
 import dev.windlass.engine.platform.Disk;
+import dev.windlass.engine.protocol.Batch;
 import dev.windlass.engine.protocol.Duties;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Plan;
@@ -154,13 +155,15 @@ final class OwnedPartitions {
         return partitions.values().stream().map(Partition::kept).reduce(Kept.ALL, Kept::and);
     }
 
-    Report.Input reportInput() {
+    /** The next batch is chosen while the {@code last} one's windows are still listed, and those must not count as its input. */
+    Report.Input reportInput(@Nullable Batch last) {
         List<InputLog> logs = inputLogs();
         long firstOpen = node.view().progress().firstOpen();
         long sealedBelow = logs.size() < partitions.size()
                 ? 0
                 : logs.stream().mapToLong(InputLog::sealedBelow).reduce(firstOpen, Math::min);
-        long passBytes = PassSize.bytesForPartition(node);
+        long firstToFillBatch = Backlog.firstToFillBatch(
+                logs.stream().map(InputLog::backlog).toList(), last == null ? Long.MIN_VALUE : last.lastWindow(), node);
         int listedWindows = node.tuning().listedWindows();
         List<WindowCount> waiting = WindowCount.merge(
                 logs.stream()
@@ -177,7 +180,7 @@ final class OwnedPartitions {
                 sealedBelow,
                 waiting,
                 waiting.size() < listedWindows ? sealedBelow : waiting.getLast().window() + 1,
-                logs.stream().mapToLong(log -> log.firstToEndBatch(passBytes)).reduce(Long.MAX_VALUE, Math::min),
+                logs.stream().mapToLong(InputLog::firstToEndBatch).reduce(firstToFillBatch, Math::min),
                 new WindowCount(
                         firstOpen,
                         logs.stream()

@@ -204,10 +204,11 @@ public final class Worker {
 
     private void report(boolean evenWithoutNews) {
         String cut = reach.cut();
+        Report.Looping looping = attempt == null ? Report.Looping.IDLE : attempt.report();
         Report.Work work = new Report.Work(
                 partitions.epoch(),
-                partitions.reportInput(),
-                attempt == null ? Report.Looping.IDLE : attempt.report(),
+                partitions.reportInput(looping.directed()),
+                looping,
                 cut.isEmpty() ? partitions.trouble() : cut,
                 !cut.isEmpty());
         trace.noteReported(work.input());

@@ -61,6 +61,31 @@ class SharedLoopTest {
         });
     }
 
+    /** A history comes in requests of many windows, each of which falls on one partition. A batch here has room for 20 windows on each node. */
+    @Test
+    void aHistoryInLargeRequestsFillsItsBatchesAsFarAsTheNodeHasRoom() {
+        Scenario s = new Scenario(1);
+        s.futureWindows = 400;
+        s.workload = new JoiningLinks(600, 100_000);
+        s.tuning = s.tuning.withPassBytes(4 * 20 * 10 * 24);
+        AtomicInteger loops = new AtomicInteger();
+        s.probe.superstep = (place, step) -> loops.addAndGet(place.partition() == 0 && step.number() == 0 ? 1 : 0);
+        s.run(() -> {
+            for (long first = 0; first < s.futureWindows; first += 50) {
+                s.clients
+                        .writer()
+                        .submitAt(LongStream.range(10 * first, 10 * (first + 50))
+                                .map(link -> link / 10 * s.windowMillis)
+                                .toArray());
+            }
+            s.close(s.futureWindows - 1);
+            awaitPublished(s, s.futureWindows - 1);
+
+            assertThat(loops).hasValueLessThanOrEqualTo(35);
+            s.clients.verify(3);
+        });
+    }
+
     /** Where supersteps are slow, a backlog that took a loop for every few windows would hardly shrink. */
     @Test
     void windowsShareALoopUpToSeveralBatchesOfRecordsForEachNode() {
