@@ -25,6 +25,8 @@ With `Follow.BINDING` the same search is the fall-back for paths after a retract
 **The preview** grows a group from each end of a matching link. Every piece holds an end, so the last open group of a ring is the rest of that ring, and needs no search while the ring keeps its label. That lists a giant which loses a small piece: 100 random links of a giant of half a million took 0.6 s, and the answer was complete.
 Its first version, and its oracle, forgot that an account which was retracted once goes with its last link. Comparing previews with real retractions on a cluster showed that.
 
+The outside checker asks for previews too. Two runs of `check local mixed --retract`, one with kinds, caps, expiry and `--forget-unlinked`, had 15 faults and 235 previews, of which 97 listed several pieces. Both passed. Every preview was complete, so only `NearTest` covers those that are not.
+
 ## Links of other kinds
 
 A search for cards reads a merchant's links and follows none, so the count above never stopped it. Counting them is easy. Stopping at the same place every time is not, and the same query must give the same accounts.
@@ -39,6 +41,7 @@ A partition's answer ends wherever its allowance does, which depends on spare me
 | **Stages** | Each partition pauses after passing 256 links of an account, then 1,024, up to 16,384. When all have paused or ended, the account is either busy or not, whatever the timing was. Only then is the stage's sum counted. |
 
 The price is a further round for an account with over 256 such links in one partition. The limit is still two million entries, since a link may be read at both ends. So the hub of 1.5 million is still read whole, and what is new is that a larger one is not.
+Three runs of `1eeea601` on the quiet machine showed no cost: a p99 of 22 to 27 ms at 2,000 calls a second, where `719e2a60` had 23 to 29 ms on another day.
 The last stage of a busy account is not counted. Links that do not bind are passed over without a bound by previews and by paths after a retraction, which must give an answer.
 
 ## Speed
