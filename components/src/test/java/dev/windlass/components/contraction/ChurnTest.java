@@ -1,5 +1,7 @@
 package dev.windlass.components.contraction;
 
+import dev.windlass.components.contraction.near.PieceSearch;
+import dev.windlass.components.contraction.near.RetractionPreview;
 import static dev.windlass.components.contraction.RetractingRun.WINDOW_MILLIS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -88,6 +90,10 @@ class ChurnTest {
             run.link(List.of(new Link(first, other, run.window() * WINDOW_MILLIS, "")));
             run.close(1);
             SplitChecks.assertExact(run, run.window() - 1, new Random(1));
+            var window = run.runner.open(run.window() - 1L);
+            assertThat(RetractionPreview.of(window, Contraction.reader(window), List.of(),
+                    List.of(new RetractionPreview.Pair(first, other, null)), PieceSearch.Bounds.DEFAULT).pieces())
+                    .containsExactly(new RetractionPreview.Piece(other, 1));
             run.retractPair(first, other, null);
             do {
                 run.close(8);

@@ -1,5 +1,6 @@
 package dev.windlass.simulation.scenario;
 
+import dev.windlass.simulation.workload.Churn;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.api.Declaration;
@@ -114,6 +115,38 @@ class BudgetTest {
                 s.clients.readWhole(window);
                 s.world.sleep(Scenario.WINDOW_MILLIS);
             }
+        });
+    }
+
+    @Test
+    void aClusterThatIsFullOfAccountsTakesNewOnesOnceThoseAreGone() {
+        int age = 1_000;
+        s.nodes = 1;
+        s.partitions = 1;
+        s.keptWindows = 3;
+        var workload = new Churn(new RetractedLinks(
+                0,
+                16_384,
+                Map.of(Expiry.AGES, "%2A=" + age * Scenario.WINDOW_MILLIS, Expiry.EVERY, "1000000", Expiry.FORGETS, "true")));
+        s.workload = workload;
+        s.run(() -> {
+            restartWithPages(s.cluster.nodes(), 7 * PAGE_BYTES);
+            fill(Resource.MEMORY);
+            writing = false;
+            s.clients.readWhole(status().published());
+            long windowsThatFit = nextWindow;
+
+            for (nextWindow = 2L * age; !status().ready(); nextWindow++) {
+                assertThat(nextWindow).as("The room is not seen").isLessThan(2L * age + 100);
+                s.clients.publish(nextWindow);
+                s.world.sleep(Scenario.WINDOW_MILLIS);
+            }
+            s.await("stop writing", writer::isDone);
+            s.clients.expect("fill a quarter again", () -> LongStream.range(0, windowsThatFit / 4).forEach(_ -> writeWindow()));
+            s.clients.publish(nextWindow);
+            s.clients.readWhole(nextWindow);
+
+            assertThat(workload.reusedSlots()).isGreaterThan((int) windowsThatFit * BATCH_RECORDS / 8);
         });
     }
 

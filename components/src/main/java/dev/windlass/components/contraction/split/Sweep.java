@@ -37,7 +37,7 @@ public final class Sweep {
     private static final int SLICE_ENTRIES_PER_LEAST_UNSWEPT = 128;
 
     /** It takes at most so many passes, as far as the heap allows. */
-    private static final int MOST_SLICES = 8;
+    private static final int MOST_SLICES = 32;
 
     private Sweep() {}
 

@@ -6,10 +6,14 @@ import dev.windlass.api.RowPacking;
 /**
  * Keeps most rows of the {@link Forest} in one long. A root that is its own label has no value, so that long is its state. For an attached
  * account it is two flags, the parent's partition and slot, and the row of the hook. The last two share the bits that the partition leaves.
+ * A {@linkplain Nodes forwarding} is a flag, its value and its row. Only a root of over 2^33 accounts would have that flag too, so it does not fit.
  */
 final class ForestPacking implements RowPacking {
     private static final long ATTACHED = 1L << 62;
     private static final int WAS_RING_SHIFT = 61;
+    private static final long FORWARDING = 1L << 61;
+    private static final int FLAG_BITS = 3;
+    private static final int FORWARDED_ROW_BITS = 31;
 
     private final int rowBits;
     private final long rowMask;
@@ -25,7 +29,11 @@ final class ForestPacking implements RowPacking {
     @Override
     public long pack(long value, long state) {
         if (Forest.isRoot(state)) {
-            return value == 0 && Forest.kind(state) == Forest.OWN_LABEL ? state : NO_FIT;
+            return value == 0 && Forest.kind(state) == Forest.OWN_LABEL && state < FORWARDING ? state : NO_FIT;
+        }
+        if (Nodes.isForwarding(state)) {
+            long packed = FORWARDING | (value << FORWARDED_ROW_BITS & (FORWARDING - 1)) | (Forest.hookIn(state) & Integer.MAX_VALUE);
+            return first(packed) == value && second(packed) == state ? packed : NO_FIT;
         }
         long packed = ATTACHED
                 | (Forest.wasRing(state) ? 1L : 0) << WAS_RING_SHIFT
@@ -37,6 +45,10 @@ final class ForestPacking implements RowPacking {
 
     @Override
     public long first(long packed) {
+        if (isForwarding(packed)) {
+            // The value's sign comes back with the shift.
+            return packed << FLAG_BITS >> (FLAG_BITS + FORWARDED_ROW_BITS);
+        }
         long parent =
                 Keys.address((int) (packed >>> (2 * rowBits) & partitionMask), (int) (packed >>> rowBits & rowMask));
         return packed < ATTACHED ? 0 : parent;
@@ -44,6 +56,13 @@ final class ForestPacking implements RowPacking {
 
     @Override
     public long second(long packed) {
+        if (isForwarding(packed)) {
+            return Nodes.forwardingTo((int) packed & Integer.MAX_VALUE);
+        }
         return packed < ATTACHED ? packed : Forest.attachedState(packed & rowMask, packed >>> WAS_RING_SHIFT & 1);
+    }
+
+    private static boolean isForwarding(long packed) {
+        return (packed & (ATTACHED | FORWARDING)) == FORWARDING;
     }
 }

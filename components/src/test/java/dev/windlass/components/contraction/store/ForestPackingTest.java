@@ -26,11 +26,25 @@ class ForestPackingTest {
     }
 
     @Test
-    void aRootThatIsItsOwnLabelFitsAtAnySize() {
-        long state = Forest.state(Forest.OWN_LABEL, (1L << 34) - 1, (1 << 28) - 2);
+    void aRootThatIsItsOwnLabelFitsUpToHalfOfTheLargestSize() {
+        long state = Forest.state(Forest.OWN_LABEL, (1L << 33) - 1, (1 << 28) - 2);
 
         assertFits(new ForestPacking(200), 0, state);
-        assertThat(Forest.sizeIn(state)).isEqualTo(1L << 34);
+        assertThat(Forest.sizeIn(state)).isEqualTo(1L << 33);
+        assertThat(new ForestPacking(200).pack(0, Forest.state(Forest.OWN_LABEL, 1L << 33, 0))).isEqualTo(RowPacking.NO_FIT);
+    }
+
+    @Test
+    void anAccountThatHasMovedOrIsGoneFits() {
+        RowPacking packing = new ForestPacking(200);
+        int lastNode = (1 << 29) - 1;
+
+        for (int node : new int[] {0, Nodes.FIRST_EXTRA, lastNode}) {
+            assertFits(packing, node, Nodes.forwardingTo(0));
+            assertFits(packing, ~node, Nodes.forwardingTo(1 << 28));
+            assertFits(packing, ~node, Nodes.DEAD);
+        }
+        assertThat(packing.pack(lastNode + 1L, Nodes.DEAD)).isEqualTo(RowPacking.NO_FIT);
     }
 
     /** Release 0.3.0 had no budget of rows, so it may have accepted the links that need this one. */
