@@ -10,11 +10,14 @@ import dev.windlass.components.contraction.caps.BindingRules;
 import dev.windlass.components.contraction.caps.Standing;
 import dev.windlass.components.contraction.store.Binding;
 import dev.windlass.components.contraction.store.Forest;
+import dev.windlass.components.contraction.store.ForestPhase;
 import dev.windlass.components.contraction.store.Handle;
 import dev.windlass.components.contraction.store.Nodes;
+import dev.windlass.components.contraction.store.Returns;
 
 /** One partition's accounts as the earlier passes left them, for the ends of links. It is valid for one superstep. */
 final class OwnAccounts {
+    private final Superstep step;
     private final int partition;
     private final Table accounts;
     private final Horizon.Earlier horizons;
@@ -22,6 +25,7 @@ final class OwnAccounts {
     private final Binding binding;
 
     OwnAccounts(Superstep step, int partition, BindingRules rules) {
+        this.step = step;
         this.rules = rules;
         binding = Binding.of(step);
         this.partition = partition;
@@ -29,9 +33,13 @@ final class OwnAccounts {
         horizons = new Horizon.Earlier(step);
     }
 
-    /** Returns the slot of the id that is each row's key. An id that is new gets one. */
+    /** Returns the slot of the id that is each row's key. An id that is new gets one, and an account that was gone is back. */
     int[] slotsOf(Rows ids) {
-        return accounts.reuseOrInsertKeysOf(ids);
+        int[] slots = accounts.reuseOrInsertKeysOf(ids);
+        if (accounts instanceof Nodes) {
+            Returns.enter((ForestPhase) step, slots);
+        }
+        return slots;
     }
 
     /** Like {@link #find}, but an id without a slot takes a free one if it can. Its account is then gone until a window brings it. */

@@ -1,7 +1,5 @@
 package dev.windlass.components.contraction;
 
-import dev.windlass.components.contraction.near.PieceSearch;
-import dev.windlass.components.contraction.near.RetractionPreview;
 import static dev.windlass.components.contraction.RetractingRun.WINDOW_MILLIS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +8,8 @@ import dev.windlass.api.KeyedRows;
 import dev.windlass.api.Keys;
 import dev.windlass.api.TableSpec;
 import dev.windlass.components.common.AccountLayout;
+import dev.windlass.components.contraction.near.PieceSearch;
+import dev.windlass.components.contraction.near.RetractionPreview;
 import dev.windlass.components.contraction.split.Effort;
 import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.link.AccountId;
@@ -91,8 +91,13 @@ class ChurnTest {
             run.close(1);
             SplitChecks.assertExact(run, run.window() - 1, new Random(1));
             var window = run.runner.open(run.window() - 1L);
-            assertThat(RetractionPreview.of(window, Contraction.reader(window), List.of(),
-                    List.of(new RetractionPreview.Pair(first, other, null)), PieceSearch.Bounds.DEFAULT).pieces())
+            assertThat(RetractionPreview.of(
+                                    window,
+                                    Contraction.reader(window),
+                                    List.of(),
+                                    List.of(new RetractionPreview.Pair(first, other, null)),
+                                    PieceSearch.Bounds.DEFAULT)
+                            .pieces())
                     .containsExactly(new RetractionPreview.Piece(other, 1));
             run.retractPair(first, other, null);
             do {

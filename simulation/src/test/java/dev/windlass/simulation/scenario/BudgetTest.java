@@ -1,6 +1,5 @@
 package dev.windlass.simulation.scenario;
 
-import dev.windlass.simulation.workload.Churn;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.api.Declaration;
@@ -21,6 +20,7 @@ import dev.windlass.engine.memory.Reservation;
 import dev.windlass.engine.memory.Use;
 import dev.windlass.engine.platform.Lineup;
 import dev.windlass.simulation.platform.Site;
+import dev.windlass.simulation.workload.Churn;
 import dev.windlass.simulation.workload.Components;
 import dev.windlass.simulation.workload.RetractedLinks;
 import dev.windlass.simulation.workload.Sums;
@@ -127,7 +127,13 @@ class BudgetTest {
         var workload = new Churn(new RetractedLinks(
                 0,
                 16_384,
-                Map.of(Expiry.AGES, "%2A=" + age * Scenario.WINDOW_MILLIS, Expiry.EVERY, "1000000", Expiry.FORGETS, "true")));
+                Map.of(
+                        Expiry.AGES,
+                        "%2A=" + age * Scenario.WINDOW_MILLIS,
+                        Expiry.EVERY,
+                        "1000000",
+                        Expiry.FORGETS,
+                        "true")));
         s.workload = workload;
         s.run(() -> {
             restartWithPages(s.cluster.nodes(), 7 * PAGE_BYTES);
@@ -142,11 +148,12 @@ class BudgetTest {
                 s.world.sleep(Scenario.WINDOW_MILLIS);
             }
             s.await("stop writing", writer::isDone);
-            s.clients.expect("fill a quarter again", () -> LongStream.range(0, windowsThatFit / 4).forEach(_ -> writeWindow()));
+            // With the tiny pages here, the indexes of the expiry's archives keep much of the room.
+            LongStream.range(0, windowsThatFit / 6).forEach(_ -> s.clients.expect("write again", this::writeWindow));
             s.clients.publish(nextWindow);
             s.clients.readWhole(nextWindow);
 
-            assertThat(workload.reusedSlots()).isGreaterThan((int) windowsThatFit * BATCH_RECORDS / 8);
+            assertThat(workload.reusedSlots()).isGreaterThan((int) windowsThatFit * BATCH_RECORDS / 12);
         });
     }
 

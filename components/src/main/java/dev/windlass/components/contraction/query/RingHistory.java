@@ -18,6 +18,7 @@ import dev.windlass.components.contraction.store.MainParts;
 import dev.windlass.components.contraction.store.MergeLog;
 import dev.windlass.components.contraction.store.Nodes;
 import dev.windlass.components.contraction.store.Register;
+import dev.windlass.components.contraction.store.Returns;
 import dev.windlass.components.link.AccountId;
 import dev.windlass.components.link.Link;
 import dev.windlass.components.read.ComponentsReader;
@@ -189,6 +190,20 @@ final class RingHistory {
         return new Origin(root, era, answer.get(0, HAS_LEFT) != 0, own, main);
     }
 
+    /** Returns the era from which a node had its account, as far as a rebuild has not blurred that. */
+    private static long firstEraOf(PartitionView state, int node) {
+        TableView accounts = state.table(Forest.ACCOUNTS);
+        if (Nodes.isExtra(node)) {
+            return Math.max(Era.REBUILT, Nodes.born(accounts, node));
+        }
+        if (node >= Register.REBUILT_SLOTS.get(state)) {
+            return Era.of(Forest.arrivalOf(state, node));
+        }
+        long arrival = Returns.arrivalsOf(state, new int[] {node})[0];
+        long rebuiltIn = Register.REBUILT_IN.get(state);
+        return rebuiltIn > 0 && arrival >= rebuiltIn && !Nodes.isEmpty(accounts, node) ? Era.of(arrival) : Era.REBUILT;
+    }
+
     private static Rows origin(Rows request, PartitionView state) {
         int slot = Keys.addressIndex(request.get(0, 0));
         TableView takeovers = state.table(MainParts.TAKEOVERS);
@@ -202,11 +217,9 @@ final class RingHistory {
         answer.set(0, SIZE, Forest.sizeIn(ownState));
         answer.set(0, OWN_GROUPS, Keys.address(state.partition(), Forest.reference(ownState)));
         TableView accounts = state.table(Forest.ACCOUNTS);
-        long arrival = Forest.arrivalOf(state, Nodes.slotOf(accounts, slot));
         answer.set(0, LABEL_HAS_LEFT, Parts.hasLabelLeft(accounts, slot, ownState) ? 1 : 0);
         answer.set(0, HAS_LEFT, Nodes.isEmpty(accounts, slot) ? 1 : 0);
-        boolean isAsItArrived = !Nodes.isExtra(slot) && slot >= Register.REBUILT_SLOTS.get(state);
-        answer.set(0, FIRST_ERA, isAsItArrived ? Era.of(arrival) : Math.max(Era.REBUILT, Nodes.born(accounts, slot)));
+        answer.set(0, FIRST_ERA, firstEraOf(state, slot));
         answer.set(0, MAY_HAVE_LOST, accounts instanceof Nodes ? 1 : 0);
         answer.set(0, TAKEN_OVER, hasTakenOver ? takeovers.get(takeover, MainParts.TAKEN_OVER) : NO_ADDRESS);
         return answer;

@@ -61,7 +61,8 @@ final class WindowMerges {
     }
 
     private Rows page() {
-        addChanged(Forest.ACCOUNTS, slot -> Nodes.of(before, slot) == slot && addOldRoot(slot));
+        addChanged(
+                Forest.ACCOUNTS, slot -> Nodes.of(before, slot) == slot ? addOldRoot(slot) : addIfInUnusedSlot(slot));
         addSection(accounts.size() - before.size(), index -> addNew(before.size() + index));
         if (accounts instanceof Nodes now && before instanceof Nodes then) {
             addChanged(Nodes.EXTRA, row -> row < then.extraRows() && addOldRoot(now.nodeInExtraRow(row)));
@@ -110,6 +111,10 @@ final class WindowMerges {
         answer.set(row, 1, Forest.LAYOUT.parent(accounts, state.partition(), node));
         answer.set(row, 2, 1);
         return true;
+    }
+
+    private boolean addIfInUnusedSlot(int slot) {
+        return before instanceof Nodes then && then.isUnused(slot) && Nodes.of(accounts, slot) == slot && addNew(slot);
     }
 
     /** An account counts as new if it was gone in the window before. */

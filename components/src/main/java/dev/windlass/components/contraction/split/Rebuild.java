@@ -385,7 +385,7 @@ public final class Rebuild {
             if (Nodes.of(live, slot) == KeyedRows.ABSENT
                     && !Nodes.isEmpty(nodes, slot)
                     && Forest.state(nodes, slot) == Forest.ALONE) {
-                nodes.leave(slot, /* needed= */ false);
+                nodes.leaveOut(slot);
             } else {
                 forest.count(slot);
                 roots++;
@@ -525,6 +525,7 @@ public final class Rebuild {
         Preparation.end(phase);
         Removed.forgetUsed(phase);
         Register.LIVE.set(phase, 1 - Register.LIVE.get(phase));
+        Register.REBUILT_IN.set(phase, context.window());
         Register.REBUILT_SLOTS.set(phase, phase.table(Forest.ACCOUNTS).size());
         end(phase);
     }
@@ -567,7 +568,7 @@ public final class Rebuild {
                 .forEach(row -> linked.insert(entries.get(row, SetsView.KEY)));
         Arrays.stream(alone)
                 .filter(slot -> linked.find(slot) == KeyedRows.ABSENT)
-                .forEach(slot -> nodes.leave(slot, /* needed= */ false));
+                .forEach(nodes::leaveOut);
         Suspects.addGone(building, ranges);
     }
 

@@ -32,7 +32,9 @@ final class ForestPacking implements RowPacking {
             return value == 0 && Forest.kind(state) == Forest.OWN_LABEL && state < FORWARDING ? state : NO_FIT;
         }
         if (Nodes.isForwarding(state)) {
-            long packed = FORWARDING | (value << FORWARDED_ROW_BITS & (FORWARDING - 1)) | (Forest.hookIn(state) & Integer.MAX_VALUE);
+            long packed = FORWARDING
+                    | (value << FORWARDED_ROW_BITS & (FORWARDING - 1))
+                    | (Forest.hookIn(state) & Integer.MAX_VALUE);
             return first(packed) == value && second(packed) == state ? packed : NO_FIT;
         }
         long packed = ATTACHED

@@ -40,6 +40,24 @@ public final class NodeTable extends Nodes implements Table {
         generation.gone.set(registers, generation.gone.get(registers) + 1);
     }
 
+    /** Leaves out an account that a rebuild has neither joined nor counted. */
+    public void leaveOut(int slot) {
+        if (Forest.state(this, slot) != Forest.ALONE || isEmpty(this, slot)) {
+            throw new IllegalStateException("The account in slot " + slot + " is not alone in its first node");
+        }
+        leave(slot, /* needed= */ false);
+        values.set(slot, Forest.VALUE, UNUSED);
+    }
+
+    /** Gives an {@linkplain #isUnused unused} slot's account its first node, alone. The caller must list it. */
+    void enterFirstNode(int slot) {
+        if (!isUnused(slot) || isVacant(slot)) {
+            throw new IllegalStateException("The first node of slot " + slot + " cannot be given to an account");
+        }
+        values.setPair(slot, Forest.VALUE, 0, Forest.ALONE);
+        generation.gone.set(registers, generation.gone.get(registers) - 1);
+    }
+
     /**
      * Returns an account's node. One that is gone gets a new one, alone. If it went only in this window, no reader has missed it. It then
      * counts as moved by that window's removals, and not as new.
@@ -77,15 +95,22 @@ public final class NodeTable extends Nodes implements Table {
     /** A link names each of these accounts, so any that was gone is back. */
     @Override
     public int[] insertKeysOf(Rows rows) {
-        return enterAll(ids.insertKeysOf(rows));
+        int[] slots = withRows(ids.insertKeysOf(rows));
+        if (hasGone()) {
+            for (int slot : slots) {
+                enter(slot);
+            }
+        }
+        return slots;
     }
 
+    /** An account that was gone stays so, and so is an id that takes a slot, until it {@linkplain Returns#enter enters}. */
     @Override
     public int[] reuseOrInsertKeysOf(Rows rows) {
-        return enterAll(ids.reuseOrInsertKeysOf(rows));
+        return withRows(ids.reuseOrInsertKeysOf(rows));
     }
 
-    /** An id that takes a slot is gone until it {@linkplain #enter enters}. */
+    /** The same holds here. */
     @Override
     public int reuse(long key, byte[] bytes, int offset, int length) {
         return ids.reuse(key, bytes, offset, length);
@@ -99,15 +124,10 @@ public final class NodeTable extends Nodes implements Table {
         ids.remove(slot);
     }
 
-    private int[] enterAll(int[] slots) {
+    private int[] withRows(int[] slots) {
         addRowsUpTo(ids.size());
         if (generation != Generation.FIRST) {
             values.prefetch(slots, 0, slots.length);
-        }
-        if (generation.gone.get(registers) > 0) {
-            for (int slot : slots) {
-                enter(slot);
-            }
         }
         return slots;
     }

@@ -39,6 +39,9 @@ public class Nodes implements TableView {
     /** The state of such a node, and of the root of a ring that all accounts have left. */
     public static final long DEAD = forwardingTo(NO_ROW);
 
+    /** A forwarding's value if a rebuild has left the account out, so that nothing in the forest has ever named its first node. */
+    static final int UNUSED = -(1 << 29);
+
     private final TableView ids;
     private final TableView values;
     private final TableView extra;
@@ -92,6 +95,11 @@ public class Nodes implements TableView {
         return node;
     }
 
+    /** Tells whether a slot's account is gone, and has never had a node in this forest. The next to come can have the first. */
+    public boolean isUnused(int slot) {
+        return forwarded(slot) == UNUSED;
+    }
+
     /** Returns how many extra rows are in use. */
     public int extraRows() {
         return (int) generation.extra.get(registers);
@@ -99,6 +107,11 @@ public class Nodes implements TableView {
 
     public int nodeInExtraRow(int row) {
         return extra.get(row, PREVIOUS) == Forest.NONE ? (int) extra.get(row, ACCOUNT) : FIRST_EXTRA + row;
+    }
+
+    /** Tells whether any slot's account is gone. */
+    boolean hasGone() {
+        return generation.gone.get(registers) > 0;
     }
 
     /** Returns how many accounts are not gone. */
@@ -186,7 +199,7 @@ public class Nodes implements TableView {
     /** Returns the node that an account has, or had last. */
     int lastOf(int slot) {
         int node = forwarded(slot);
-        return node < 0 ? ~node : node;
+        return node == UNUSED ? slot : node < 0 ? ~node : node;
     }
 
     private int forwarded(int slot) {

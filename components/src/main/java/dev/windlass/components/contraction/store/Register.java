@@ -134,6 +134,8 @@ public enum Register {
     /** For each generation, 1 if all the texts of its labels are among the {@link LabelUses}. */
     NOTES_LABELS_0,
     NOTES_LABELS_1,
+    /** The window in which the live forest took over, or 0 if it is the first or a release up to 0.6.0 has built it. */
+    REBUILT_IN,
 
     /** A guess at how much of a large removal has been prepared. Only the partition with the log of retractions has it. */
     PREPARED_MILLIONTHS;

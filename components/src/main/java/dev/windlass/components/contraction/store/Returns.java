@@ -76,16 +76,46 @@ public final class Returns {
         }
     }
 
+    /**
+     * Brings back those of some accounts that are gone, since a link of the running window names them. One whose slot is {@linkplain
+     * Nodes#isUnused unused} needs no extra node, so a cluster that a rebuild has emptied can fill up again without growing.
+     */
+    public static void enter(ForestPhase live, int[] slots) {
+        NodeTable nodes = ForestPhase.nodes(live);
+        if (!nodes.hasGone()) {
+            return;
+        }
+        Rows inFirstNodes = new Rows(UNCHECKED.width());
+        SizeIndexWriter sizes = new SizeIndexWriter(live);
+        for (int slot : slots) {
+            if (nodes.isUnused(slot) && !nodes.wasInWindowBefore(slot)) {
+                nodes.enterFirstNode(slot);
+                sizes.list(slot, 1, 1);
+                inFirstNodes.add(slot);
+            } else {
+                nodes.enter(slot);
+            }
+        }
+        sizes.flush();
+        add(live, inFirstNodes);
+    }
+
     /** Notes the accounts that a window's links have brought to a range of extra nodes. */
     static void add(ForestPhase live, int firstNode, int endNode) {
         NodeTable nodes = ForestPhase.nodes(live);
-        long window = live.era().window();
         Rows slots = new Rows(UNCHECKED.width());
         for (int node = firstNode; node < endNode; node++) {
             if (Nodes.born(nodes, node) == live.era().moment() && !Nodes.isEmpty(nodes, node)) {
                 slots.add(Nodes.slotOf(nodes, node));
-                live.sets(WINDOWS).add(Nodes.slotOf(nodes, node), ~window, window);
             }
+        }
+        add(live, slots);
+    }
+
+    private static void add(ForestPhase live, Rows slots) {
+        long window = live.era().window();
+        for (int row = 0; row < slots.size(); row++) {
+            live.sets(WINDOWS).add(slots.get(row, 0), ~window, window);
         }
         if (!slots.isEmpty()) {
             live.archive(UNCHECKED).append(slots);

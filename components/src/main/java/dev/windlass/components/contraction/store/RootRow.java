@@ -3,6 +3,7 @@ package dev.windlass.components.contraction.store;
 import dev.windlass.api.LoopPhase;
 import dev.windlass.api.TableView;
 import dev.windlass.components.common.AccountLayout;
+import org.jspecify.annotations.Nullable;
 
 /** A copy of one root's row in the {@link Forest}, as it is now and as the window found it. One instance serves for many in turn. */
 final class RootRow {
@@ -21,6 +22,9 @@ final class RootRow {
     private final int firstNewSlot;
     private final int firstNewNode;
 
+    /** The accounts as the window found them, if any was gone. */
+    private final @Nullable Nodes withGone;
+
     RootRow(LoopPhase phase, Era era) {
         this.era = era;
         accounts = phase.table(Forest.ACCOUNTS);
@@ -28,6 +32,7 @@ final class RootRow {
         labelTexts = phase.table(AccountLayout.LABEL_TEXTS);
         firstNewSlot = era.isAnew() ? 0 : before.size();
         firstNewNode = !era.isAnew() && before instanceof Nodes nodes ? Nodes.FIRST_EXTRA + nodes.extraRows() : 0;
+        withGone = before instanceof Nodes nodes && nodes.hasGone() ? nodes : null;
     }
 
     void read(int root) {
@@ -46,7 +51,9 @@ final class RootRow {
 
     /** An account that {@linkplain NodeTable#enter went and came back} in this window has a new node too. */
     private boolean hasNewNode() {
-        return slot >= (Nodes.isExtra(slot) ? firstNewNode : firstNewSlot);
+        return Nodes.isExtra(slot)
+                ? slot >= firstNewNode
+                : slot >= firstNewSlot || (withGone != null && withGone.isUnused(slot));
     }
 
     long size() {

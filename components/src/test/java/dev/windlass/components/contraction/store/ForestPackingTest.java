@@ -31,7 +31,8 @@ class ForestPackingTest {
 
         assertFits(new ForestPacking(200), 0, state);
         assertThat(Forest.sizeIn(state)).isEqualTo(1L << 33);
-        assertThat(new ForestPacking(200).pack(0, Forest.state(Forest.OWN_LABEL, 1L << 33, 0))).isEqualTo(RowPacking.NO_FIT);
+        assertThat(new ForestPacking(200).pack(0, Forest.state(Forest.OWN_LABEL, 1L << 33, 0)))
+                .isEqualTo(RowPacking.NO_FIT);
     }
 
     @Test
