@@ -126,7 +126,7 @@ final class Flood {
     /** For an own account that has just entered a tree. */
     void enqueue(long account, long tree) {
         Rows queue = added.get(queueOf(tree));
-        queue.add(account, account, tree, context.partition(), Pages.FIRST, FIRST_LIMIT);
+        queue.add(0, account, tree, context.partition(), Pages.FIRST, FIRST_LIMIT);
     }
 
     /** A hub's share in another partition links it to that one's accounts, so the offers from it need no message. */
@@ -140,10 +140,16 @@ final class Flood {
         read(shares);
     }
 
-    /** Takes turns for up to about so many entries of the store, and returns how many that were. It follows only links from before a time. */
-    int advance(int entries, long joinedBefore) {
+    /**
+     * Takes turns for up to about so many entries of the store, and returns how many that were. It follows only links from before a time.
+     *
+     * @param sorts whether to put a large ring's turns in the store's order first, which writes each a second time
+     */
+    int advance(int entries, long joinedBefore, boolean sorts) {
         store();
-        sortAhead(Math.ceilDiv(entries, FIRST_LIMIT));
+        if (sorts) {
+            sortAhead(Math.ceilDiv(entries, FIRST_LIMIT));
+        }
         Rows own = new Rows(WIDTH);
         int left = entries;
         int count = 0;

@@ -83,6 +83,9 @@ public final class HeightKeeper {
     /** The same while a proof waits for the flood. */
     private static final int SPARE_FOR_WANTED_SLICE = 8;
 
+    /** With up to so many accounts for each entry of a whole slice, its turns share blocks of the link store in any order. */
+    private static final int UNSORTED_ACCOUNTS_PER_ENTRY = 8;
+
     /** A flood that a proof waits for reads so many entries in a pass, however little room there is. */
     private static final int LEAST_ENTRIES = 256;
 
@@ -223,7 +226,8 @@ public final class HeightKeeper {
         long queues = Flood.waiting(step) | (grows ? IS_FLOODING : 0);
         if (floods && !grows && Flood.waiting(step) != 0) {
             Flood flood = new Flood(step, context, heights, offers::add);
-            turns = flood.advance(entries, allowance.joinedBefore);
+            boolean sorts = step.table(Forest.ACCOUNTS).size() > (long) UNSORTED_ACCOUNTS_PER_ENTRY * sliceEntries;
+            turns = flood.advance(entries, allowance.joinedBefore, sorts);
             flood.store();
         }
         boolean lacksMemory = queues != 0 && lackingMemory(step) > 0;
