@@ -57,6 +57,9 @@ final class Ends {
     /** 1 once it has been part of a {@link Region}. */
     private static final int WAS_IN_REGION = 7;
 
+    /** 1 once a search of its own has got long and has been handed over to one. That happens only once. */
+    private static final int IS_FAR_REACHING = 8;
+
     /** A link in doubt may have another kind or later sightings left. One to a leaving account is lost for certain. */
     private static final long IN_DOUBT = 1;
 
@@ -89,7 +92,7 @@ final class Ends {
         partition = context.partition();
         partitions = context.partitions();
         this.rings = rings;
-        ends = context.keyedRows("ends", WAS_IN_REGION + 1);
+        ends = context.keyedRows("ends", IS_FAR_REACHING + 1);
         losses = context.keyedRows("lost-links", 2);
         unsettled = context.rows("unsettled-ends", 1);
     }
@@ -267,6 +270,16 @@ final class Ends {
     void enterRegion(int end) {
         setState(end, State.IN_REGION);
         ends.set(end, WAS_IN_REGION, 1);
+    }
+
+    /** Has it enter a region, even if it has been in one before. */
+    void handOverToRegion(int end) {
+        ends.set(end, IS_FAR_REACHING, 1);
+        ends.set(end, WAS_IN_REGION, 0);
+    }
+
+    boolean isFarReaching(int end) {
+        return ends.get(end, IS_FAR_REACHING) != 0;
     }
 
     boolean wasInRegion(int end) {

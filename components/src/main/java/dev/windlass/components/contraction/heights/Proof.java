@@ -308,7 +308,7 @@ public final class Proof {
         Heights heights = new Heights(step, partition);
         region.beginSuperstep();
         if ((stateOfAll & (HAS_REGION | REGION_IS_BUSY)) == HAS_REGION) {
-            region.goOnFromQuiet(step, heights, slot -> leavers.add(step, slot, /* withWholeRing= */ false));
+            region.goOnFromQuiet(step, heights);
         }
         long[] state = {0};
         ends.settle(end -> {
@@ -329,8 +329,11 @@ public final class Proof {
         }
     }
 
-    /** Such an end waits to hear of its ring's trees, and does not search by a guess. */
+    /** Such an end waits to hear of its ring's trees, and for a region that is closing to end. */
     private boolean prefersRegion(Heights heights, int end) {
+        if (ends.wasInRegion(end) || ends.isFarReaching(end)) {
+            return !ends.wasInRegion(end);
+        }
         return scope.isOfStaged
                 && !terms.is(Term.IS_CHECKING)
                 && ends.unsettled() >= LEAST_ENDS_FOR_REGION
@@ -347,7 +350,9 @@ public final class Proof {
             return rings.isFresh(ends.ringOf(end)) ? 0 : IS_SEARCHING;
         }
         if (prefersRegion(heights, end)
-                && (!rings.isKnown(ends.ringOf(end)) || region.add(step, heights, end, ends.treesOf(heights, end)))) {
+                && (!rings.isKnown(ends.ringOf(end))
+                        || region.isClosing()
+                        || region.add(step, heights, end, ends.treesOf(heights, end)))) {
             return IS_SEARCHING;
         }
         if (state == Ends.State.PARKED && keeper.lacksMemory() && ends.timesParked(end) >= TRIES_WITHOUT_MEMORY) {

@@ -10,7 +10,6 @@ import dev.windlass.api.Superstep;
 import dev.windlass.components.contraction.removal.Cut;
 import dev.windlass.components.contraction.stages.Variables;
 import dev.windlass.components.contraction.store.Binding;
-import java.util.function.IntConsumer;
 
 /**
  * One partition's share of the accounts that many ends without a height explore together. Their own {@link Searches} would each read the same
@@ -24,20 +23,23 @@ import java.util.function.IntConsumer;
  *
  * <p>Then the accounts that have neither a height nor a doubt are cut off, and leave. The ends that are in doubt get searches of their own.
  * As with those, no result depends on what is taken for cut off, and only the links of the stored heights have to be right.
+ *
+ * <p>It also carries on the search of a <em>far-reaching</em> end, which may be in a piece that is too large for one partition's heap. If that
+ * end has a height, the accounts that are not lower count as having none.
  */
 final class Region {
-    /** An account, a neighbour in the region, the first sighting of their link, and the account's {@link #DEPTH} and {@link #WEAKEST_TREE}. */
+    /** An account, a neighbour in the region, the first sighting of their link, and the account's {@link #DEPTH} above its {@link #BOUND_LEVEL}, and its {@link #BOUND_TREE}. */
     static final Channel LINKS = Channel.byAddress("region-links", 5);
 
     /** An account, a neighbour, the first sighting of their link, and that neighbour's tree and level. With {@link Tree#NONE} it is in doubt. */
     static final Channel WAYS = Channel.byAddress("region-ways", 5);
 
     // The fields of an account, after its slot.
-    /** The number of links from the nearest end. */
+    /** The number of links from the nearest end. A far-reaching one begins at {@link #FAR_DEPTH}. */
     private static final int DEPTH = 1;
 
-    /** The weaker of the trees that count in that end's ring. */
-    private static final int WEAKEST_TREE = 2;
+    /** With {@link #BOUND_LEVEL}, the height below which an account is outside the region. */
+    private static final int BOUND_TREE = 2;
 
     /** The superstep from which it may be read. */
     private static final int DUE = 3;
@@ -54,6 +56,12 @@ final class Region {
     private static final int TREE = 7;
 
     private static final int LEVEL = 8;
+    private static final int BOUND_LEVEL = 9;
+
+    /** Enough for any level, and for the bound above all of them. */
+    private static final int BOUND_BITS = Heights.LEVEL_BITS + 1;
+
+    private static final long FAR_DEPTH = Integer.MIN_VALUE;
 
     private static final long OWN_END = -1;
     private static final long IN_DOUBT = -1;
@@ -109,24 +117,24 @@ final class Region {
         this.reach = reach;
         this.keeper = keeper;
         this.ends = ends;
-        accounts = context.keyedRows("region", LEVEL + 1);
+        accounts = context.keyedRows("region", BOUND_LEVEL + 1);
         links = context.rows("region-links", EARLIER_LINK + 1);
         counts = new Variables<>(context, "region-counts");
     }
 
-    /** Takes an end on if it can, and tells whether it has. {@code trees} are those of its ring. */
+    /** Takes an end on if it can, and tells whether it has. It must not be closing. {@code trees} are those of its ring. */
     boolean add(Superstep step, Heights heights, int end, Trees trees) {
-        long weakest = trees.previous() == Tree.NONE ? trees.current() : trees.previous();
         int slot = ends.slotOf(end);
-        if (counts.is(Count.IS_CLOSING)
-                || ends.wasInRegion(end)
-                || trees.current() == Tree.NONE
-                || heights.treeOf(slot) >= weakest) {
+        boolean isRanked = heights.heightIn(trees, slot) != Trees.UNRANKED;
+        long weakest = trees.previous() == Tree.NONE ? trees.current() : trees.previous();
+        long boundTree = isRanked ? heights.treeOf(slot) : weakest;
+        long boundLevel = isRanked ? heights.levelOf(slot) : Heights.LEVELS;
+        if (trees.current() == Tree.NONE || isBelow(heights, slot, boundTree, boundLevel)) {
             return false;
         }
         int account = accounts.find(slot);
         if (account == KeyedRows.ABSENT) {
-            account = insert(slot, 0, weakest, step.number());
+            account = insert(step, slot, ends.isFarReaching(end) ? FAR_DEPTH : 0, boundTree, boundLevel);
         }
         accounts.set(account, FROM, OWN_END);
         ends.enterRegion(end);
@@ -138,9 +146,9 @@ final class Region {
     }
 
     /** Comes first in each superstep after one in which some partition had a region and none was {@linkplain #isBusy busy}. */
-    void goOnFromQuiet(Superstep step, Heights heights, IntConsumer leave) {
+    void goOnFromQuiet(Superstep step, Heights heights) {
         if (counts.is(Count.IS_CLOSING)) {
-            close(leave);
+            close(step);
             return;
         }
         counts.set(Count.IS_CLOSING, true);
@@ -173,6 +181,11 @@ final class Region {
     void beginSuperstep() {
         hasSent = false;
         isHeldBack = false;
+    }
+
+    /** Tells whether it takes no more ends. It is the same in all partitions. */
+    boolean isClosing() {
+        return counts.is(Count.IS_CLOSING);
     }
 
     boolean exists() {
@@ -239,7 +252,8 @@ final class Region {
             return;
         }
         int account = accounts.find(slot);
-        long weakest = arrived.get(row, 4);
+        long boundTree = arrived.get(row, 4);
+        long boundLevel = arrived.get(row, 3) & (1L << BOUND_BITS) - 1;
         if (account != KeyedRows.ABSENT && !isUndecided(account)) {
             send(
                     step,
@@ -248,12 +262,11 @@ final class Region {
                     ADMITTED,
                     Math.max(Tree.NONE, accounts.get(account, TREE)),
                     accounts.get(account, LEVEL));
-        } else if (account == KeyedRows.ABSENT && heights.treeOf(slot) >= weakest) {
+        } else if (account == KeyedRows.ABSENT && isBelow(heights, slot, boundTree, boundLevel)) {
             send(step, from, address, ADMITTED, heights.treeOf(slot), heights.levelOf(slot));
         } else {
             if (account == KeyedRows.ABSENT) {
-                long depth = arrived.get(row, 3);
-                account = insert(slot, depth, weakest, step.number() + Math.min(depth - 1, MOST_DELAY));
+                account = insert(step, slot, arrived.get(row, 3) >> BOUND_BITS, boundTree, boundLevel);
                 accounts.set(account, FROM, from);
             }
             addLink(account, from, ADMITTED);
@@ -271,7 +284,7 @@ final class Region {
             }
             if (room > 0
                     && isUndecided(next)
-                    && accounts.get(next, DEPTH) <= MOST_DEPTH
+                    && isWithinReach(next)
                     && !ends.isLeaving(slotOf(next))
                     && !spreadOwnHeight(step, heights, next)) {
                 pages.request(addressOf(next), Pages.FIRST, MOST_LINKS, next);
@@ -297,8 +310,8 @@ final class Region {
                         neighbour,
                         address,
                         page.timeOf(entry),
-                        accounts.get(account, DEPTH) + 1,
-                        accounts.get(account, WEAKEST_TREE));
+                        (accounts.get(account, DEPTH) + 1) << BOUND_BITS | accounts.get(account, BOUND_LEVEL),
+                        accounts.get(account, BOUND_TREE));
                 hasSent = true;
             }
         }
@@ -308,7 +321,9 @@ final class Region {
     /** Tells whether a flood or a search has given an account a height since it came in. */
     private boolean spreadOwnHeight(Superstep step, Heights heights, int account) {
         int slot = slotOf(account);
-        boolean hasHeight = heights.treeOf(slot) >= accounts.get(account, WEAKEST_TREE) && !ends.isLeaving(slot);
+        boolean hasHeight =
+                isBelow(heights, slot, accounts.get(account, BOUND_TREE), accounts.get(account, BOUND_LEVEL))
+                        && !ends.isLeaving(slot);
         if (hasHeight) {
             spread(step, account, heights.treeOf(slot), heights.levelOf(slot));
         }
@@ -332,10 +347,10 @@ final class Region {
         hasSent = true;
     }
 
-    private void close(IntConsumer leave) {
+    private void close(Superstep step) {
         for (int account = 0; account < accounts.size(); account++) {
             if (isUndecided(account)) {
-                leave.accept(slotOf(account));
+                step.outbox(Leavers.ORDERS).send(addressOf(account));
             } else if (accounts.get(account, FROM) == OWN_END) {
                 int end = ends.find(slotOf(account));
                 ends.setState(end, Ends.State.IDLE);
@@ -349,12 +364,23 @@ final class Region {
         counts.set(Count.STRONGEST_TREE, Tree.NONE);
     }
 
-    private int insert(int slot, long depth, long weakestTree, long due) {
+    private int insert(Superstep step, int slot, long depth, long boundTree, long boundLevel) {
         int account = accounts.insert(slot);
         accounts.set(account, DEPTH, depth);
-        accounts.set(account, WEAKEST_TREE, weakestTree);
-        accounts.set(account, DUE, due);
+        accounts.set(account, BOUND_TREE, boundTree);
+        accounts.set(account, BOUND_LEVEL, boundLevel);
+        accounts.set(account, DUE, step.number() + (depth < 0 ? 1L : Math.clamp(depth - 1, 0, MOST_DELAY)));
         return account;
+    }
+
+    private boolean isWithinReach(int account) {
+        long depth = accounts.get(account, DEPTH);
+        return depth < 0 ? account < reach.mostOfPiece() : depth <= MOST_DEPTH;
+    }
+
+    /** All of a stronger tree is below a weaker one. */
+    private static boolean isBelow(Heights heights, int slot, long tree, long level) {
+        return heights.treeOf(slot) > tree || (heights.treeOf(slot) == tree && heights.levelOf(slot) < level);
     }
 
     private void addLink(int account, long neighbour, long time) {

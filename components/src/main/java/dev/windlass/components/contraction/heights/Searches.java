@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
  *   <li>It reaches an account that is lower than its start, with room for the way between. That way is stored, which makes the start firm.
  *   <li>It runs out of links. All that it has reached is cut off, and is told to leave.
  *   <li>It has seen too much. Its start is then probably on the ring's larger side, which gets the anchor of a new tree.
+ *   <li>It gets long, and a {@link Region} carries it on.
  *   <li>It is parked, since another search or a flood is doing its work.
  * </ul>
  *
@@ -82,6 +83,9 @@ final class Searches {
 
     /** A search that has seen one part in so many of a ring is hardly in a piece that is cut off, so it may choose the first anchor. */
     private static final int SHARE_BEFORE_ANCHOR = 32;
+
+    /** A search is long once it has seen this part of the most that it may. */
+    private static final int SHARE_BEFORE_REGION = 8;
 
     /** A first cohort assumes that each search will see so many. */
     private static final int USUAL_VISITS = 16;
@@ -318,6 +322,9 @@ final class Searches {
             stop(search, Ends.State.IDLE);
         } else if (searches.get(search, HAS_MET_SENIOR) != 0 && seen > yieldsFrom && !choosesAnchor) {
             stop(search, Ends.State.PARKED);
+        } else if (isLong(search) && !hasNoTree && !isMostOfRing && (isRanked || !awaitsFlood)) {
+            ends.handOverToRegion(end);
+            stop(search, Ends.State.IDLE);
         } else if (isPreviousAnchor && seen > reach.mostVisits()) {
             counts.set(Count.IS_STUCK, true);
             stop(search, Ends.State.PARKED);
@@ -347,6 +354,15 @@ final class Searches {
             counts.set(Count.PIONEER, search + 1L);
         }
         return pioneer == search;
+    }
+
+    /** Tells whether a {@link Region} should carry a search on. That has the heap of all partitions, and so finds far larger pieces. */
+    private boolean isLong(int search) {
+        int end = endOf(search);
+        return visits.count(search) > reach.mostVisits() / SHARE_BEFORE_REGION
+                && reach.mostOfPiece() > 0
+                && rings.isKnown(ends.ringOf(end))
+                && !ends.isFarReaching(end);
     }
 
     private void awaitFlood(int search, Coverage coverage) {

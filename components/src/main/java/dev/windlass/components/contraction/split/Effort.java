@@ -58,6 +58,9 @@ public record Effort(
     /** A removed link's search, with the accounts that it cuts off, costs as much as rebuilding so many accounts. */
     private static final int REBUILT_ACCOUNTS_PER_NOTE = 16;
 
+    /** A piece may turn out to be too large. Looking through one in so many accounts then adds little to the rebuild. */
+    private static final int REBUILT_ACCOUNTS_PER_EXPLORED = 8;
+
     /** A rebuild's fixed cost is that of so many accounts in each partition. */
     private static final int FIXED_ACCOUNTS_OF_REBUILD = 1 << 16;
 
@@ -107,6 +110,12 @@ public record Effort(
 
     long forMove(Superstep step, LoopContext context) {
         return mostMoved * shortWindowsIn(context) / step.headroom().partitionsPerThread();
+    }
+
+    /** Returns how many accounts of a partition are worth going through to find all of one piece. Without room for a rebuild, any number is. */
+    int forPiece(Superstep step, LoopContext context) {
+        long ofRebuild = step.table(Forest.ACCOUNTS).size() / REBUILT_ACCOUNTS_PER_EXPLORED;
+        return Rebuild.wouldFit(step) ? (int) Math.min(ofRebuild, forMove(step, context)) : Integer.MAX_VALUE;
     }
 
     /** Returns how many accounts or links a part of a {@link Move} takes. A pass may have up to twice that. */

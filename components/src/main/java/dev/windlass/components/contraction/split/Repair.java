@@ -195,6 +195,7 @@ public final class Repair {
         ENTRIES_ALLOWED,
         ENTRIES_FOR_BUSIEST,
         MOST_FOR_SLICE,
+        MOST_OF_PIECE,
         ENTRIES_SPENT,
         WORK,
         IS_GIVEN_UP,
@@ -285,6 +286,7 @@ public final class Repair {
                         MAX_SUPERSTEPS));
         terms.set(Term.ENTRIES_FOR_BUSIEST, Effort.forBusiest(step, terms.get(Term.ENTRIES_ALLOWED)));
         terms.set(Term.MOST_FOR_SLICE, task == Task.SEARCHING ? effort.forSearching(step) : effort.mostForSlice());
+        terms.set(Term.MOST_OF_PIECE, isLive ? effort.forPiece(step, context) : 0);
         log.begin(step);
         if (losses().get(step) >= MOST_LOSSES && (!isLive || Rebuild.wouldFit(step))) {
             giveUp(Obstacle.TOO_MANY_FAILURES);
@@ -420,6 +422,11 @@ public final class Repair {
         return isLive && task() == Task.WHOLE ? effort.leavingAtOnce(context) : Integer.MAX_VALUE;
     }
 
+    /** Returns how many accounts of each partition one piece may have, before it is left to a rebuild. */
+    int mostOfPiece() {
+        return (int) terms.get(Term.MOST_OF_PIECE);
+    }
+
     /** Returns how many entries a slice should take in the busiest partition. */
     long entriesOfSlice() {
         return Math.ceilDiv(Math.min(entriesAllowed(), terms.get(Term.MOST_FOR_SLICE)), SHARE_OF_SLICE);
@@ -484,10 +491,11 @@ public final class Repair {
         }
     }
 
-    /** Only the supersteps that long thin rings cost are counted, since a rebuild would do those faster. */
+    /** Only the supersteps that long thin rings cost are counted, since a rebuild would do those faster. Without room for that there is no limit. */
     void countSuperstep(Superstep step, boolean isSlowedByWork, long longestSearch) {
         terms.add(Term.SUPERSTEPS_SPENT, isSlowedByWork || (Stages.signalsIn(step) & LACKS_ROOM) != 0 ? 0 : 1);
-        if (Math.max(terms.get(Term.SUPERSTEPS_SPENT), longestSearch) > terms.get(Term.SUPERSTEPS_ALLOWED)) {
+        if (Math.max(terms.get(Term.SUPERSTEPS_SPENT), longestSearch) > terms.get(Term.SUPERSTEPS_ALLOWED)
+                && (!isLive || Rebuild.wouldFit(step))) {
             giveUp(Obstacle.TOO_MANY_SUPERSTEPS);
         }
     }

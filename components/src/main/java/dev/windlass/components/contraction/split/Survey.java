@@ -49,7 +49,13 @@ final class Survey {
         this.repair = repair;
         int held = Math.toIntExact(Math.ceilDiv(repair.entriesAllowed(), SHARE_OF_SEARCHES));
         int mostVisits = Math.min(MOST_VISITS, held);
-        Reach reach = new Reach(repair.effort.smallRing(), Math.min(FIRST_VISITS, mostVisits / 4), mostVisits, held);
+        int mostOfPiece = Math.min(held, repair.mostOfPiece());
+        Reach reach = new Reach(
+                repair.effort.smallRing(),
+                Math.min(FIRST_VISITS, mostVisits / 4),
+                mostVisits,
+                held,
+                (long) mostOfPiece * context.partitions() > mostVisits ? mostOfPiece : 0);
         proof = new Proof(context, keeper, reach, repair.scope(), repair.links());
         slice = new Slice(context, repair, proof);
         losses = new Losses(context, repair);
