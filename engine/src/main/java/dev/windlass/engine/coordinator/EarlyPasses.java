@@ -47,6 +47,9 @@ final class EarlyPasses {
     /** Passes that the job has asked for stop at this many in a window, and leave the rest to its input. */
     private static final int MAX_SPARE_PASSES = LoopContext.MAX_PASSES / 4;
 
+    /** Such a pass ends with its spare time, so it may be far shorter than the last. But its input takes about so many supersteps. */
+    private static final int SUPERSTEPS_OF_SHORT_PASS = 8;
+
     /** A pass has a fixed cost, so while input pours in the next one waits as long as the last one took, up to this. */
     private static final long MAX_REST_MILLIS = 500;
 
@@ -216,9 +219,10 @@ final class EarlyPasses {
     /** Tells whether the open window has time for a pass that the job has asked for, and if so counts that. */
     boolean takeSpare(Control control, long clusterTime) {
         long window = control.published() + 1;
+        long leastMillis = Math.min(lastPassMillis, SUPERSTEPS_OF_SHORT_PASS * superstepMillis);
         // A window that is long overdue waits for somebody, which may take any time.
         boolean wouldDelayClose =
-                control.watermark().clock() == ClockMode.WALL && Math.abs(dueAt(window) - clusterTime) < lastPassMillis;
+                control.watermark().clock() == ClockMode.WALL && Math.abs(dueAt(window) - clusterTime) < leastMillis;
         if (!node.catalog().job().isIncremental()
                 || window < control.watermark().firstOpen()
                 || control.passes().count() >= MAX_SPARE_PASSES
