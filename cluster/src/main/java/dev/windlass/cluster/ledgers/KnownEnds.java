@@ -30,7 +30,10 @@ final class KnownEnds {
     private static final String SUFFIX = ".ends";
     private static final int PAIR_BYTES = 2 * Long.BYTES;
 
-    /** A question is followed by its seal at once, so only the latest ones can matter. */
+    /**
+     * How many {@linkplain #fence fenced} ledgers are remembered. A ledger is sealed right after it is fenced, so only the latest
+     * fences can matter.
+     */
     private static final int MAX_FENCES = 1 << 14;
 
     private final Path directory;
@@ -75,7 +78,7 @@ final class KnownEnds {
         }
     }
 
-    /** Takes {@linkplain #encode encoded} receipts, and tells whether all of them have come before any seal had asked. */
+    /** Takes {@linkplain #encode encoded} receipts, and returns false if any is for a ledger that has already been {@linkplain #fence fenced}. */
     synchronized boolean take(ByteBuffer pairs) {
         boolean isInTime = true;
         while (pairs.remaining() >= PAIR_BYTES) {
@@ -98,7 +101,10 @@ final class KnownEnds {
         return lastEntries.getOrDefault(ledgerId, -1L);
     }
 
-    /** Like {@link #lastEntryOf}, for a seal. No later receipt is in time, so the writer confirms nothing beyond the result. */
+    /**
+     * Returns {@link #lastEntryOf} to a node that is sealing the ledger. Later receipts for it count as too late, so its writer
+     * confirms no entry beyond the result.
+     */
     synchronized long fence(long ledgerId) {
         fenced.add(ledgerId);
         return lastEntryOf(ledgerId);

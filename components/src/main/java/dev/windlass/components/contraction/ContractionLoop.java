@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * <ol>
  *   <li>The {@link Intake} turns links into edges between accounts at or near the roots that earlier passes left.
  *       The {@link LinkKeeper} stores each on the way. The {@link Screen} drops those that do not bind, and those with a cap wait at the {@link Gate}.
- *   <li>The {@link Course} mostly finds them few enough for a {@link WholePass}, which later windows may share. That is all then.
+ *   <li>The {@link Course} mostly finds them few enough for a {@link WholePass}, which later windows may share. The pass then ends here.
  *   <li>Otherwise, while many edges are open, the {@link EdgeRouter} sends each to its lower end. That {@linkplain Hooks hooks}
  *       itself by the earliest. Any other edge goes on from above that end, until its ends meet.
  *   <li>Once few are left, they are the {@link Remainder}, and one partition is their {@link Solver}.
@@ -219,7 +219,7 @@ final class ContractionLoop implements Loop {
         endWindow(later, finish);
     }
 
-    /** Tells after the finish whether it is known of all links so far if they bind, and those that do are joined. */
+    /** Tells, after the finish, whether every link so far has either been joined or is known not to bind. */
     boolean isSettled() {
         return gate == null || gate.isSettled();
     }
@@ -303,7 +303,7 @@ final class ContractionLoop implements Loop {
         whole.advance(step, edges);
     }
 
-    /** Counts the edges, so that the way can be decided. */
+    /** Counts the edges, so that the {@link Course} can decide how they are joined. */
     private void hold(Superstep step) {
         Climbs.answer(step);
         Rows held = climbs.edges();
@@ -341,7 +341,7 @@ final class ContractionLoop implements Loop {
         return new Screen(step, context.partition(), course, gate, links);
     }
 
-    /** Adds the edges that no longer wait at the gate to some others, and returns how many still do. */
+    /** Adds the edges that the {@link Gate} releases to {@code out}, and returns how many more it may release in a later superstep of this pass. */
     private int passGate(Superstep step, int linksSent, Rows out) {
         return gate == null ? 0 : gate.release(step, linksSent, out);
     }

@@ -23,8 +23,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Joins links anew that are stored already, and so name their accounts by address. Each visits both owners, which brings back an account that
- * was gone. It is then an edge if it {@linkplain Binding binds}, and the verdict on that must be final.
+ * Joins links into a forest again, after a removal or in a rebuild. They are stored already, and so name their accounts by address. Each is sent
+ * to the owners of both its accounts, which brings back an account that was gone. It then becomes an edge if it {@linkplain Binding binds}.
+ * Whether it binds must be settled by then.
  */
 final class Rejoining implements Loop {
     private static final int OTHER = 1;
@@ -156,7 +157,10 @@ final class Rejoining implements Loop {
             unlinked = binding.isRestricted() && ((ForestPhase) step).isBuilding() ? new Unlinked(step) : null;
         }
 
-        /** Returns the handle at which a link starts from one of them, or {@link #UNBOUND}. */
+        /**
+         * Returns where a link's edge starts at one of these accounts: the {@link Handle} of its parent, or its own if it is a root.
+         * Returns {@link #UNBOUND} if the link does not bind.
+         */
         long of(long account, Rows links, int row) {
             int slot = Keys.addressIndex(account);
             int node = nodes.enter(slot);

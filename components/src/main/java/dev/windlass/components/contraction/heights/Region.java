@@ -12,17 +12,21 @@ import dev.windlass.components.contraction.stages.Variables;
 import dev.windlass.components.contraction.store.Binding;
 
 /**
- * One partition's share of the accounts that many ends without a height explore together. Their own {@link Searches} would each read the same
- * accounts again, and would need much of a {@link Flood} to find a tree. Here each account is read once, and its links stay in the heap.
+ * One search that is shared by many {@link Ends}, the accounts that have lost a link, if they have no {@linkplain Heights height} yet. This
+ * class is one partition's share of the accounts that it explores. It looks for a way to the ring's tree of heights, which shows that
+ * an account is still connected. Separate {@link Searches} would each read the same accounts again, and would need much of a {@link Flood} to
+ * find a tree. Here each account is read once, and its links stay in the heap.
  *
  * <pre>
  * GROWING   Accounts are read in the order of their distance from the ends. Where one meets the ring's tree, heights spread back over the
  *           links in the heap, and an account that has one is not read any more. So the tree grows by all that has been explored.
- * CLOSING   Nothing is left that may be read. Each account with unread links tells all that are connected to it that they are in doubt.
+ * CLOSING   The limits allow no more reads. An account with unread links may still lead to the tree, so it and all that are connected
+ *           to it are marked as in doubt.
  * </pre>
  *
- * <p>Then the accounts that have neither a height nor a doubt are cut off, and leave. The ends that are in doubt get searches of their own.
- * As with those, no result depends on what is taken for cut off, and only the links of the stored heights have to be right.
+ * <p>Then the accounts that have no height and are not in doubt are taken to be cut off, and leave the ring. The ends that are in doubt get
+ * searches of their own. It does no harm if an account leaves by mistake, since the {@link Proof} has it joined anew by its remaining links.
+ * Only the heights that are stored must be right: each must rest on a link that exists.
  *
  * <p>It also carries on the search of a <em>far-reaching</em> end, which may be in a piece that is too large for one partition's heap. If that
  * end has a height, the accounts that are not lower count as having none.
@@ -31,7 +35,10 @@ final class Region {
     /** An account, a neighbour in the region, the first sighting of their link, and the account's {@link #DEPTH} above its {@link #BOUND_LEVEL}, and its {@link #BOUND_TREE}. */
     static final Channel LINKS = Channel.byAddress("region-links", 5);
 
-    /** An account, a neighbour, the first sighting of their link, and that neighbour's tree and level. With {@link Tree#NONE} it is in doubt. */
+    /**
+     * Offers an account a way down. A row has that account, a neighbour, the first sighting of their link, and that neighbour's
+     * tree and level. {@link Tree#NONE} means that the neighbour is in doubt.
+     */
     static final Channel WAYS = Channel.byAddress("region-ways", 5);
 
     // The fields of an account, after its slot.
@@ -49,7 +56,7 @@ final class Region {
 
     private static final int HAS_ALL_LINKS = 5;
 
-    /** One more than its newest row of the {@link #links}. */
+    /** One more than its newest row of the {@link #links}, or 0 if it has none. */
     private static final int LAST_LINK = 6;
 
     /** The tree that it has been offered, or {@link #IN_DOUBT}, or 0. */
@@ -66,7 +73,7 @@ final class Region {
     private static final long OWN_END = -1;
     private static final long IN_DOUBT = -1;
 
-    /** In place of the first sighting of a link that both owners have admitted. */
+    /** Stands in place of a link's first sighting once the owners of both accounts have checked that the link binds. */
     private static final long ADMITTED = -1;
 
     // The fields of a link.
@@ -79,7 +86,10 @@ final class Region {
 
     private static final int MOST_LINKS = 32;
 
-    /** A new account waits up to so many supersteps. Heights take one for each link, and so overtake the growth that they make needless. */
+    /**
+     * A new account waits up to this many supersteps before it is read. Heights cross one link in each superstep, so they can reach
+     * it first and spare that read.
+     */
     private static final int MOST_DELAY = 3;
 
     /** One thread reads up to so many accounts in a superstep, which takes some tens of milliseconds. */
@@ -122,7 +132,7 @@ final class Region {
         counts = new Variables<>(context, "region-counts");
     }
 
-    /** Takes an end on if it can, and tells whether it has. It must not be closing. {@code trees} are those of its ring. */
+    /** Adds an end to the region if it can, and tells whether it has. It must not be closing. {@code trees} are those of its ring. */
     boolean add(Superstep step, Heights heights, int end, Trees trees) {
         int slot = ends.slotOf(end);
         boolean isRanked = heights.heightIn(trees, slot) != Trees.UNRANKED;
@@ -145,7 +155,10 @@ final class Region {
         return true;
     }
 
-    /** Comes first in each superstep after one in which some partition had a region and none was {@linkplain #isBusy busy}. */
+    /**
+     * Moves from growing to closing, or from closing to the region's end. Call it first in a superstep, if in the one before some
+     * partition had a region and none was {@linkplain #isBusy busy}.
+     */
     void goOnFromQuiet(Superstep step, Heights heights) {
         if (counts.is(Count.IS_CLOSING)) {
             close(step);
@@ -159,7 +172,10 @@ final class Region {
         }
     }
 
-    /** Only the links that a cut leaves and that are from before {@code joinedBefore} are followed. */
+    /**
+     * Handles this superstep's messages, and reads the accounts that are due. It follows only links that {@code cut} does not
+     * remove, and that are from before {@code joinedBefore}.
+     */
     void advance(Superstep step, Heights heights, Cut cut, long joinedBefore) {
         Binding binding = Binding.of(step);
         for (Rows ways : step.inbox(WAYS)) {
@@ -177,7 +193,7 @@ final class Region {
         }
     }
 
-    /** Comes before all else in a superstep. */
+    /** Resets the flags of a superstep. Call it before all else in one. */
     void beginSuperstep() {
         hasSent = false;
         isHeldBack = false;
@@ -201,7 +217,10 @@ final class Region {
         return isHeldBack;
     }
 
-    /** The ends' surroundings grow together, so the flood only has to get as far as a few ends would need it. */
+    /**
+     * Tells whether the flood should spread further for this region. The ends' surroundings grow together, so it only has to get as
+     * far as a few ends would need it.
+     */
     boolean wantsFlood(Heights heights) {
         long tree = counts.get(Count.STRONGEST_TREE);
         return tree != Tree.NONE
@@ -387,7 +406,7 @@ final class Region {
         accounts.set(account, LAST_LINK, links.add(neighbour, time, accounts.get(account, LAST_LINK)) + 1L);
     }
 
-    /** Tells whether it has heard of neither a height nor a doubt. */
+    /** Tells whether an account has no height yet, and is not in doubt either. */
     private boolean isUndecided(int account) {
         return !is(account, TREE);
     }

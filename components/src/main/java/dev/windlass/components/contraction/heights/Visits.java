@@ -9,7 +9,11 @@ import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
-/** What one partition's {@link Searches} have seen: for each, the accounts with the way that it came, and the leads that it has not followed yet. */
+/**
+ * What one partition's {@link Searches} have seen. For each search it keeps a <em>visit</em> for every account that it knows of, with the
+ * account from which it came there. It also keeps the search's <em>leads</em>: the accounts and pages of links that {@link Probes} have
+ * reported, and that it has yet to read.
+ */
 final class Visits {
     static final int NONE = -1;
 
@@ -22,7 +26,7 @@ final class Visits {
     /** One more than the number of links from the start, or 0 if no probe has reached the account yet. */
     private static final int REACHED = 2;
 
-    /** 1 once its links have been read, or a lead is on its way to that. */
+    /** 1 once the account's links have been read, or there is a lead that will read them. */
     private static final int IS_COVERED = 3;
 
     private static final int EARLIER_VISIT = 4;
@@ -66,7 +70,7 @@ final class Visits {
         }
     }
 
-    /** Notes that an account's links are read or about to be, and tells whether that is news. */
+    /** Notes that an account's links are read or about to be, and returns false if that was already noted. */
     boolean cover(int search, long account) {
         int visit = visit(search, account);
         boolean isNew = visits.get(visit, IS_COVERED) == 0;
@@ -80,7 +84,7 @@ final class Visits {
         return pages.insert(Keys.mix(Keys.mix(keyOf(search, account)) + place) + cursor) == next;
     }
 
-    /** For a probe that was turned away. Another link may yet lead to the account. */
+    /** Undoes {@link #cover} after the account has turned a probe away, unless another probe has reached it. Another link may yet lead there. */
     void uncoverUnlessReached(int search, long account) {
         int visit = visit(search, account);
         if (visits.get(visit, REACHED) == 0) {
@@ -102,7 +106,10 @@ final class Visits {
         return lead;
     }
 
-    /** Returns the row of the newest lead, which is valid until the next is pushed, or {@link #NONE}. So a wide search dives. */
+    /**
+     * Returns the row of the newest lead, which is valid until the next is pushed, or {@link #NONE}. Taking the newest first makes
+     * a search with many leads go deep before it goes wide.
+     */
     int popLead(int search) {
         int lead = (int) searches.get(search, LAST_LEAD);
         if (lead != NONE) {

@@ -27,26 +27,29 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds a path where the one along the hooks has lost links. It gathers links into a small graph until that joins the path's two ends:
+ * Finds a path between two accounts when retractions have broken the usual one, which follows the hooks, the links that joined the ring.
+ * It gathers links into a small graph until that joins the path's two ends:
  *
  * <ol>
  *   <li>It keeps the hooks' links that are left.
  *   <li>From each account of that path it follows the {@linkplain dev.windlass.components.contraction.heights heights} down. A removal has
- *       proved that all accounts next to a lost link, or to an account that left the ring, lead down to one. So they meet there at the latest.
+ *       proved that all accounts next to a lost link, or to an account that left the ring, lead down to the same account, the anchor.
+ *       So the ways down meet there at the latest.
  *   <li>They may not meet if their ring has since been absorbed, and another tree is still taking it over. It then searches the link store.
  * </ol>
  *
- * <p>A link down is only a hint, since rows of old trees stay in the table. The store is asked for those that the path takes. So it does not
- * matter here which trees count. All addresses are those of accounts, and not of nodes.
+ * <p>An account's link down is only a hint, since the table also keeps the heights of outdated trees. So each such link that the path takes
+ * is checked in the link store, and this class need not know which trees are current. All addresses here are those of accounts, and not of
+ * the forest's nodes.
  */
 final class PathMender implements AutoCloseable {
     /** From an account to (the account that is down from it, the account), unless it has none. */
     static final Query DOWNS = new Query("downs", Routing.BY_ADDRESS, PathMender::downs);
 
-    /** The time of a link down until the store has told it. No sighting is so early. */
+    /** Stands for the time of a link down that has not been checked in the store yet. No real link is so early. */
     private static final long UNCHECKED = Long.MIN_VALUE;
 
-    /** With its entries at both ends, and those of a search through the graph. */
+    /** The heap that one link takes, with its entries at both ends and those of a search through the graph. */
     private static final int BYTES_PER_LINK = 700;
 
     private static final ShortestPath.Reach REACH = new ShortestPath.Reach(
@@ -202,7 +205,7 @@ final class PathMender implements AutoCloseable {
         neighboursOf(link.dst()).remove(link.src());
     }
 
-    /** An account has at most one link down, and two of the hooks. */
+    /** Reserves memory for the graph by its number of accounts, since each has at most one link down, and two links of hooks. */
     private void account() {
         long bytes = (long) BYTES_PER_LINK * graph.size();
         window.hold(bytes - heldBytes);

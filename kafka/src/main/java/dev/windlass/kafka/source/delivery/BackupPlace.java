@@ -7,20 +7,23 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The part of a {@link Bookmark} that a backup keeps: {@code 7/POSITION/[MARK_FROM:CHECKSUM]/BEGINNING[,TIME@POSITION]...[,TIME!POSITION]...}. */
+/**
+ * How far a partition had been read, which is the part of a {@link Bookmark} that a backup keeps. As text it is
+ * {@code 7/POSITION/[MARK_FROM:CHECKSUM]/BEGINNING[,TIME@POSITION]...[,TIME!POSITION]...}.
+ */
 public record BackupPlace(Position position, @Nullable RecordChecksum mark, TimeBounds floors) {
     /** Stands for a place that nobody knows. */
     public static final String UNKNOWN = "?";
 
-    /** It comes before the place, which ends a memo. */
+    /** Separates the place from the rest of a memo, which is the text in which the cluster stores a {@link Bookmark}. The place comes last. */
     static final String SIGN = "#";
 
-    /** Returns the word of a memo's place. */
+    /** Returns the text of the place at the end of a bookmark's memo, or {@link #UNKNOWN} if it has none. */
     static String wordIn(String memo) {
         return memo.contains(SIGN) ? memo.substring(memo.indexOf(SIGN) + 1) : UNKNOWN;
     }
 
-    /** A place before which no link counts in a later window than this. */
+    /** A place and a window. No link before that place counts in a later window. */
     public record OfWindow(long window, BackupPlace place) {
         public TimeBounds.BackedUp asBound(Status cluster) {
             return new TimeBounds.BackedUp(place.position(), cluster.startOf(window + 1));
