@@ -47,7 +47,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Windows come first. Once they are <em>late</em>, no pass holds or begins such work for a while. So a cluster catches up after a failure or a burst
  * before it removes anything, and one that stays late serves all removals of that while with one hold. The supersteps of a preparation are
- * long, so it pauses as soon as a pass has no time left to spare. Only in a cluster that stays late does it share the supersteps of the links.
+ * long, so it pauses as soon as a pass has no time left to spare. But it always gets its {@linkplain Preparation#hasHadItsShare share} of the links' supersteps, at a low pace.
  */
 final class RetractingPass implements Loop {
     /** Has the bits below from any partition. */
@@ -89,8 +89,6 @@ final class RetractingPass implements Loop {
         LETS_REPAIR_WAIT,
         /** Windows are late, so it neither holds nor begins a repair or a round. */
         PUTS_WORK_OFF,
-        /** A preparation gets only the time that this pass has to spare. */
-        RATIONS_PREPARATION,
         /** It has no time to spare, and its window has done its share. */
         IS_BUSY,
         HAS_BEGUN_LINKS,
@@ -164,10 +162,6 @@ final class RetractingPass implements Loop {
         if (putsRoundOff() && Arrears.areLarge(step)) {
             step.contribute(ALARMS, LARGE_ARREARS);
         }
-        flags.set(
-                Flag.RATIONS_PREPARATION,
-                (step.headroom().spareSupersteps() > 0 || flags.is(Flag.PUTS_WORK_OFF))
-                        && Repair.superstepsOwed(step) == 0);
         flags.set(
                 Flag.LETS_REPAIR_WAIT,
                 RepairPlan.isAllowed(step)
@@ -296,9 +290,10 @@ final class RetractingPass implements Loop {
 
     /** After the entry, the partitions' clocks may disagree about that. */
     private boolean lacksTimeToPrepare(Superstep step) {
-        return flags.is(Flag.RATIONS_PREPARATION)
-                && Preparation.isUnderWay(step)
-                && step.headroom().spareSupersteps() == 0;
+        return Preparation.isUnderWay(step)
+                && step.headroom().spareSupersteps() == 0
+                && Preparation.hasHadItsShare(step, context.window())
+                && Repair.superstepsOwed(step) == 0;
     }
 
     /** It is the same in all partitions. Only a stage that may be suspended can pause. */
@@ -423,6 +418,9 @@ final class RetractingPass implements Loop {
 
     private void advanceAll(Superstep step) {
         removed.store(step);
+        if (Preparation.isUnderWay(step) && !flags.is(Flag.LETS_REPAIR_WAIT) && !pausesRepair(step)) {
+            Preparation.countSuperstep(step, context.window());
+        }
         if (!flags.is(Flag.LETS_REPAIR_WAIT) && !hasJustLostRepair(step)) {
             advanceRepair(step);
         }

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.IntConsumer;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -91,6 +92,29 @@ class LargeRemovalTest {
         }
     }
 
+    /** A window that has a little time now and then is no reason to let it wait in all others. */
+    @Test
+    void itGetsOnWhileMostWindowsAreLate() {
+        assertThat(windowsToRetractHub(window -> window % 4 == 0 ? 12 : 0)).isLessThan(2 * windowsToRetractHub(_ -> 8));
+    }
+
+    @Test
+    void itLeavesTheFirstLateWindowsAlone() {
+        try (RetractingRun run = newRun()) {
+            linkHub(run, 900);
+            run.retractAccount(AccountId.of(HUB));
+            run.spare(40);
+            IntStream.range(0, 3).forEach(_ -> run.close(1));
+            run.spare(0);
+
+            assertThat(IntStream.range(0, 2).mapToLong(_ -> run.close(1).messages()))
+                    .containsOnly(0L);
+            assertThat(run.close(1).messages()).isPositive();
+            run.spare(40);
+            finish(run, _ -> {});
+        }
+    }
+
     @Test
     void itsPercentageRisesWhileALaterRetractionHasNone() {
         try (RetractingRun run = newRun()) {
@@ -161,6 +185,15 @@ class LargeRemovalTest {
                     run.loseHeap(1);
                 }
             });
+            return run.window();
+        }
+    }
+
+    private int windowsToRetractHub(IntUnaryOperator spareInWindow) {
+        try (RetractingRun run = newRun()) {
+            linkHub(run, 300);
+            run.retractAccount(AccountId.of(HUB));
+            finish(run, window -> run.spare(spareInWindow.applyAsInt(window)));
             return run.window();
         }
     }

@@ -6,12 +6,15 @@ import dev.windlass.api.Headroom;
 final class Pace {
     private static final int SPARE_FOR_FULL_PACE = 16;
 
+    /** A pass with fewer to spare is taken to have so many. That adds about 10 ms to each superstep. */
+    private static final int LEAST_SPARE = 2;
+
     private Pace() {}
 
     /** Returns one partition's share of the most that a thread may do. It is never 0. */
     static int ofSlice(Headroom room, int mostForThread) {
         return Math.ceilDiv(
-                mostForThread * Math.clamp(room.spareSupersteps(), 1, SPARE_FOR_FULL_PACE),
+                mostForThread * Math.clamp(room.spareSupersteps(), LEAST_SPARE, SPARE_FOR_FULL_PACE),
                 SPARE_FOR_FULL_PACE * room.partitionsPerThread());
     }
 }

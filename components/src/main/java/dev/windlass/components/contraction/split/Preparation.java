@@ -44,6 +44,12 @@ public final class Preparation {
     /** A last repair that is given up leaves the next one less to do. After so many, a rebuild takes over. */
     private static final int MOST_LAST_REPAIRS = 16;
 
+    /** It gets so many of each window, as far as that has them. */
+    private static final int SUPERSTEPS_PER_WINDOW = 12;
+
+    /** Further ones count for up to so many later windows. So a cluster that it has made late catches up without it. */
+    private static final int MOST_WINDOWS_AHEAD = 2;
+
     private static final long NEVER = Long.MAX_VALUE;
 
     /** The order is part of the stored format. */
@@ -90,6 +96,21 @@ public final class Preparation {
             case READY -> Repair.Task.LAST;
             case MOVING -> throw new IllegalStateException("No repair may begin while accounts are being moved");
         };
+    }
+
+    /** Tells whether it may pause in a pass that has no time to spare. Without a share, it would hardly get on in a cluster that is mostly late. */
+    public static boolean hasHadItsShare(LoopPhase phase, long window) {
+        return Register.PREPARATION_SERVED.get(phase) >= (window + 1) * SUPERSTEPS_PER_WINDOW;
+    }
+
+    /** Counts one towards that share. What it has missed in earlier windows is not made up for. */
+    public static void countSuperstep(LoopPhase phase, long window) {
+        Register.PREPARATION_SERVED.set(
+                phase,
+                Math.clamp(
+                        Register.PREPARATION_SERVED.get(phase) + 1,
+                        window * SUPERSTEPS_PER_WINDOW + 1,
+                        (window + 1 + MOST_WINDOWS_AHEAD) * SUPERSTEPS_PER_WINDOW));
     }
 
     /** Forgets all that is prepared. */

@@ -138,7 +138,9 @@ public enum Register {
     REBUILT_IN,
 
     /** A guess at how much of a large removal has been prepared. Only the partition with the log of retractions has it. */
-    PREPARED_MILLIONTHS;
+    PREPARED_MILLIONTHS,
+    /** How far the supersteps that large removals have had cover their share of the windows, counted in supersteps from window 0. */
+    PREPARATION_SERVED;
 
     /** A register's number, which is also its slot, and its value. */
     static final TableSpec TABLE = new TableSpec("forest-registers", 2).startingEmpty();
