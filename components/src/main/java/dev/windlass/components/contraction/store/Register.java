@@ -8,44 +8,47 @@ import dev.windlass.api.TableView;
 
 /**
  * A number that a partition keeps about its forests. All are 0, and take no row, until the first retraction. Their order is part of
- * the stored format. Unless it says otherwise, each is the same in all partitions.
+ * the stored format. Unless its comment says otherwise, each is the same in all partitions.
+ *
+ * <p>Readers see the <em>live</em> forest, while a rebuild grows the <em>second</em> one, a slice at a time, and then switches to it. A pair of
+ * registers that end in {@code QUICK} and {@code SLOW} has one for each lane: retractions of accounts and pairs, and those of a range of time.
  */
 @SuppressWarnings("EnumOrdinal")
 public enum Register {
     /** The {@link Generation} that readers see. */
     LIVE,
-    /** How far the other one has been built, or 0 if it is not in use. */
+    /** The phase that the rebuild of the second forest has reached, or 0 if there is no rebuild. */
     BUILD_PHASE,
-    /** With the next, the retractions whose links that one lacks. */
+    /** For each lane, up to which retraction the second forest leaves removed links out. */
     BUILD_QUICK,
     BUILD_SLOW,
-    /** How many times links have been joined in it. */
+    /** How many times links have been joined in the second forest. */
     BUILD_ROUND,
-    /** This partition's place in the phase. */
+    /** How far this partition has come in the rebuild's phase. */
     BUILD_CURSOR,
-    /** 1 if its last slice got this partition any further. */
+    /** 1 if the rebuild's last slice got this partition any further. */
     HAS_ADVANCED,
     /** How many of its {@link SizeIndex#ENTRIES} this partition has compared with the live rings. */
     COMPARED,
-    /** The bytes of memory and of disk for which this partition is waiting. */
+    /** The bytes of memory and of disk that this partition lacks for the rebuild. */
     LACKS_MEMORY,
     LACKS_DISK,
-    /** 1 if a repair of the live forest has been given up, so that it gets no other before the switch. */
+    /** 1 if a repair of the live forest has been given up, so that no other is tried before the switch to the second. */
     LIVE_IS_STUCK,
     /** Only releases up to 0.6.0 use it. */
     BUILD_IS_STUCK,
     /** The ticket of the live forest's repair and of the rebuild's work, while the last pass has left that suspended. */
     SUSPENDED_REPAIR,
     SUSPENDED_BUILD,
-    /** The window in which the last such repair began. */
+    /** The window in which the live forest's last repair began. */
     REPAIR_WINDOW,
     /** 1 if that repair waits for the start of a window. */
     REPAIR_WAITS,
-    /** How often it has kept a window waiting in vain. */
+    /** How often that repair has kept a window waiting in vain. */
     VAIN_HOLDS,
     /** 1 while the second forest is being repaired. */
     BUILD_IS_IN_REPAIR,
-    /** Not 0 once such a repair has searched. From then on, the live forest waits for it. */
+    /** Not 0 once a repair of the second forest has searched. From then on, the live forest waits for that repair. */
     BUILD_HAS_SEARCHED,
     /** The window in which the last slice began. */
     SLICE_WINDOW,
@@ -76,7 +79,7 @@ public enum Register {
     REPAIR_LACKS_MEMORY,
     REPAIR_LACKS_DISK,
 
-    /** How often in a row a failure has cost a repair of that forest. */
+    /** How many repairs in a row have been lost to failures, for the live forest and for the second. */
     LIVE_REPAIRS_LOST,
     BUILD_REPAIRS_LOST,
 
@@ -99,27 +102,27 @@ public enum Register {
 
     /** How far a removal that is too large for one repair has been prepared, or 0 if there is none. */
     PREPARATION_PHASE,
-    /** With the next, its retractions. */
+    /** For each lane, up to which retraction that large removal reaches. */
     PREPARED_QUICK,
     PREPARED_SLOW,
-    /** For each lane, how many of this partition's notes of removed links its slices have gone through. */
+    /** For each lane, how many of this partition's notes of removed links the preparation's slices have gone through. */
     NOTES_SEARCHED_QUICK,
     NOTES_SEARCHED_SLOW,
-    /** How many notes or accounts its next slice takes, or 0 for the first of a phase. */
+    /** How many notes or accounts the preparation's next slice takes, or 0 for the first of a phase. */
     SLICE_SIZE,
-    /** The window from which retractions by name may overtake it, and how many slices it has had since they last did. */
+    /** The window from which retractions of accounts and pairs may overtake the preparation, and its slices since they last did. */
     OVERTAKING_FROM,
     SLICES_SINCE_OVERTAKEN,
-    /** How many last repairs have sent it back to reading. */
+    /** How often the repair that should end the preparation has sent it back to reading links. */
     LAST_REPAIRS,
-    /** This partition's {@link Staged} accounts, and how many places of their queue are done. */
+    /** How many {@link Staged} accounts this partition has, and how many entries of their queue have had their links read. */
     STAGED,
     STAGED_READ,
-    /** The step of its move, this partition's place in that, and the round in which links are joined next. */
+    /** While a prepared removal moves its accounts: the step, how far this partition has come in it, and the next round of joining links. */
     MOVE_STEP,
     MOVE_CURSOR,
     MOVE_ROUND,
-    /** This partition's first extra row that holds the new node of an account which that has moved. */
+    /** This partition's first extra row that holds the new node of an account that this removal has moved. */
     FIRST_MOVED_ROW,
 
     /** For each lane, which of its two archives takes this partition's new notes of removed links. */
