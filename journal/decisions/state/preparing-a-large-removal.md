@@ -8,6 +8,8 @@ The notes of removed links had a limit too. The aims: no window waits more than 
 unless it lacks the room. The heap, failures and expiries are solved that way. **The hub of `bench whole --giant hub` is not:** it moves three tenths of all accounts, and slices were slower there than 0.6.0. Such a hub now goes straight to a rebuild.
 **On twelve machines a hub of 3 million took 56 s,** against a goal of 20 and 34 s in 0.6.0. Searching was 48 s of that, reading 1.8 s, and the move of 5.3 million accounts 3.1 s, which is also over its 2 s.
 
+[A later entry](a-hub-costs-what-it-cuts-off.md) has the causes of that, and what replaced these searches.
+
 ## The options
 
 | | What the window waits for | Why, or why not |
