@@ -4,6 +4,7 @@ import static dev.windlass.components.contraction.RetractingRun.WINDOW_MILLIS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.windlass.api.Finish;
 import dev.windlass.api.KeyedRows;
 import dev.windlass.api.Keys;
 import dev.windlass.api.TableSpec;
@@ -106,6 +107,24 @@ class ChurnTest {
 
             assertThat(run.truth(run.window() - 1).rings()).containsKey(other).doesNotContainKey(first);
             SplitChecks.assertExact(run, run.window() - 1, new Random(1));
+        }
+    }
+
+    /** With a slice in each window, a cluster with long windows and a small heap would stay full for days. */
+    @Test
+    void aSweepThatHasBegunAsksForPassesWithoutWaitingForTheNextWindow() {
+        try (RetractingRun run = smallRun()) {
+            List<AccountId> ids =
+                    IntStream.range(0, 600).mapToObj(ChurnTest::text).toList();
+            run.link(ids.stream().map(id -> new Link(id, id, 0, "")).toList());
+            run.retractAccounts(ids);
+            do {
+                run.close(40);
+            } while (run.hasPending());
+
+            run.close(1);
+
+            assertThat(run.runner.open(run.window() - 1L).total(Finish.WAKE)).isEqualTo(run.window() - 1L);
         }
     }
 

@@ -58,10 +58,10 @@ public final class Sweep {
         Register.SWEPT_WINDOW.set(step, to < end ? 0 : window + 1);
     }
 
-    /** Asks for the next window's pass if that will have a slice, so that a cluster without input gets its room back too. */
+    /** Asks for the pass that will have the next slice, so that a cluster without input gets its room back too. */
     public static void publish(Finish finish, long window, Effort effort) {
         if (hasWork(finish, window + 1, effort)) {
-            finish.wakeAt(window + 1);
+            finish.wakeAt(Register.SWEEP_CURSOR.get(finish) == 0 ? window + 1 : window);
         }
     }
 
