@@ -148,10 +148,20 @@ final class RootWalk {
         }
     }
 
+    /** Each stage is a short loop of its own, in which the processor runs ahead and so waits for several rows' cache misses at once. */
     private Rows step(Rows request, PartitionView state) {
         Step step = new Step(state, request.size());
-        for (int row = 0; row < request.size(); row++) {
-            step.take(request, row);
+        int[] slots = new int[request.size()];
+        for (int row = 0; row < slots.length; row++) {
+            slots[row] = step.slotOf(request, row);
+        }
+        long keys = 0;
+        for (int slot : slots) {
+            keys += slot == KeyedRows.ABSENT ? 0 : step.accounts.get(slot, 0);
+        }
+        step.loadedKeys = keys;
+        for (int row = 0; row < slots.length; row++) {
+            step.take(request, row, slots[row]);
         }
         return step.answer;
     }
@@ -159,8 +169,12 @@ final class RootWalk {
     /** One partition's answer to some rows. It opens the tables that only some rows need when the first of those comes. */
     private final class Step {
         final Rows answer;
+        final TableView accounts;
+
+        /** Keeps the compiler from dropping the loads that fill the cache. */
+        long loadedKeys;
+
         private final PartitionView state;
-        private final TableView accounts;
         private @Nullable IntPredicate full;
         private @Nullable TableView labelTexts;
         private RingTags.@Nullable Appender counts;
@@ -171,12 +185,18 @@ final class RootWalk {
             this.answer = new Rows(WIDTH, rows);
         }
 
-        void take(Rows request, int row) {
+        /** Returns the slot that a row names, by its id or by its address. */
+        int slotOf(Rows request, int row) {
+            return request.get(row, ACCOUNT) == NOWHERE
+                    ? accounts.find(
+                            request.get(row, ID), request.bytes(), request.bytesOffset(row), request.bytesLength(row))
+                    : Keys.addressIndex(request.get(row, NEXT));
+        }
+
+        void take(Rows request, int row, int own) {
             long account = request.get(row, ACCOUNT);
-            int slot = Keys.addressIndex(request.get(row, NEXT));
+            int slot = own;
             if (account == NOWHERE) {
-                int own = accounts.find(
-                        request.get(row, ID), request.bytes(), request.bytesOffset(row), request.bytesLength(row));
                 slot = layout.nodeOf(accounts, own);
                 if (slot == KeyedRows.ABSENT) {
                     answer.add(PublishedWindow.END, 0, NOWHERE);
