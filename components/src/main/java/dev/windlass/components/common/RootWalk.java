@@ -172,6 +172,7 @@ final class RootWalk {
         final TableView accounts;
 
         /** Keeps the compiler from dropping the loads that fill the cache. */
+        @SuppressWarnings("unused")
         long loadedKeys;
 
         private final PartitionView state;

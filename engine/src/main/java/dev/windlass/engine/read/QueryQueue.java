@@ -61,8 +61,12 @@ public final class QueryQueue {
         return question.answer;
     }
 
-    /** Like {@link #answer}, but a {@linkplain Query.BriefHandler brief} query runs on the calling thread if it need not wait. */
-    CompletableFuture<Rows> answerSoonest(Query query, Rows request, long window) {
+    /** Like {@link #answer}, but a {@linkplain Query.BriefHandler brief} query runs on the calling thread if it need not wait.
+     * A caller that {@code isBehind} is spared that, unless other queries are waiting. */
+    CompletableFuture<Rows> answerSoonest(Query query, Rows request, long window, boolean isBehind) {
+        if (isBehind && unanswered.size() == 0) {
+            return answer(query, request, window);
+        }
         try {
             Optional<Rows> atOnce = query.handler() instanceof Query.BriefHandler
                     ? state.answerAtOnce(query, request, window)

@@ -6,6 +6,7 @@ import dev.windlass.engine.read.Laggards.Prospect;
 import dev.windlass.engine.read.WalkNotices.Route;
 import dev.windlass.engine.read.WalkNotices.Walk;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,13 +42,17 @@ final class Questions {
 
     /** Asks all holders but the one that is left out, which may be {@link Followers#NOBODY}. */
     void askAgain(WalkGroup group, int index, int leftOut, boolean evenSilentOnes) {
-        Route route = group.route;
-        List<Integer> asked = holders.of(group.partition(index), route.window(), route.epoch()).stream()
-                .filter(holder -> holder != leftOut)
-                .filter(holder -> evenSilentOnes || laggards.of(holder, now).compareTo(Prospect.SILENT) < 0)
-                .toList();
-        asked.forEach(holder -> of(route).add(holder, group, index));
-        group.noteAsked(index, asked.size() == 1 ? asked.getFirst() : Followers.NOBODY, now);
+        OfRoute questions = of(group.route);
+        int asked = 0;
+        int lastAsked = Followers.NOBODY;
+        for (int holder : questions.holdersOf(group.partition(index))) {
+            if (holder != leftOut && (evenSilentOnes || laggards.of(holder, now).compareTo(Prospect.SILENT) < 0)) {
+                questions.add(holder, group, index);
+                asked++;
+                lastAsked = holder;
+            }
+        }
+        group.noteAsked(index, asked == 1 ? lastAsked : Followers.NOBODY, now);
     }
 
     void send() {
@@ -68,6 +73,7 @@ final class Questions {
 
         Route route;
         private final int[] bestHolders = new int[node.settings().partitions()];
+        private final Map<Integer, List<Integer>> allHolders = new HashMap<>();
         private @Nullable Party[] byHolder = {};
 
         OfRoute(Route route) {
@@ -80,6 +86,11 @@ final class Questions {
                 bestHolders[partition] = holders.best(partition, route.window(), route.epoch(), this::prospectOf);
             }
             return bestHolders[partition];
+        }
+
+        /** When a node is late, so are hundreds of rows, and the thread has no time to find the holders for each. */
+        List<Integer> holdersOf(int partition) {
+            return allHolders.computeIfAbsent(partition, _ -> holders.of(partition, route.window(), route.epoch()));
         }
 
         private Prospect prospectOf(int holder) {

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * One node's part in everybody's {@link Walks}. It takes rows as far as this node's copies go, and sends each back to the node that asked. It never
  * retries: at any obstacle a row goes back as it is. The rows of all nodes take their steps together, since opening a partition costs more than a step.
  *
- * <p>It is for the thread of the {@link Ticks}.
+ * <p>It is for the thread of the {@link Ticks}. That takes the steps itself while it keeps up, and otherwise has the threads for queries take them.
  */
 final class Walker {
     /** Ends a walk that goes round in circles after its caller has gone. */
@@ -33,8 +33,15 @@ final class Walker {
     /** Nobody has reserved memory here for other nodes' rows. Beyond this they are dropped, and their nodes ask again. */
     private static final long MOST_UNREAD_BYTES = 2 << 20;
 
+    /** So many rows take about half a millisecond, and gather only while this thread is behind. Other threads then read the tables. */
+    private static final int ROWS_WHEN_BEHIND = 384;
+
+    /** Fewer rows of one partition take less time than waking a thread does. */
+    private static final int ROWS_WORTH_A_THREAD = 12;
+
     private final AtomicLong unreadBytes = new AtomicLong();
     private final NodeContext node;
+    private final boolean hasSpareCores;
     private final LocalCopies copies;
     private final Ticks thread;
     private final Consumer<Party> toOwnWalks;
@@ -47,6 +54,7 @@ final class Walker {
 
     Walker(NodeContext node, LocalCopies copies, Ticks thread, Consumer<Party> toOwnWalks) {
         this.node = node;
+        this.hasSpareCores = node.platform().scheduler().cores() > 1;
         this.copies = copies;
         this.thread = thread;
         this.toOwnWalks = toOwnWalks;
@@ -117,6 +125,7 @@ final class Walker {
         }
         Arrays.sort(order);
         int mostAtOnce = query.handler() instanceof Query.BatchHandler ? order.length : 1;
+        boolean handsOver = hasSpareCores && order.length >= ROWS_WHEN_BEHIND;
         Party moved = new Party(order.length);
         for (int from = 0, to; from < order.length; from = to) {
             int partition = (int) (order[from] >> Integer.SIZE);
@@ -134,7 +143,16 @@ final class Walker {
                             : copies.queriesOf(partition, route.window(), route.epoch());
             Step step = new Step(party, order, from, to);
             if (copy.isPresent()) {
-                take(step, copy.get().answerSoonest(query, step.request(width), route.window()), route, moved);
+                take(
+                        step,
+                        copy.get()
+                                .answerSoonest(
+                                        query,
+                                        step.request(width),
+                                        route.window(),
+                                        handsOver && step.size() >= ROWS_WORTH_A_THREAD),
+                        route,
+                        moved);
             } else {
                 sendBack(step);
             }

@@ -53,9 +53,27 @@ class QueryQueueTest {
         synchronized (stepping) {
             stepping.enter(1, 0);
             assertThat(queueOf(stepping).answer(ECHO, request, 0).join()).isSameAs(request);
-            assertThat(queueOf(stepping).answerSoonest(new Query("brief", Routing.BY_ADDRESS, brief), request, 0))
+            assertThat(queueOf(stepping)
+                            .answerSoonest(
+                                    new Query("brief", Routing.BY_ADDRESS, brief), request, 0, /* isBehind= */ false))
                     .isCompletedWithValue(request);
         }
+    }
+
+    @Test
+    void aCallerThatIsBehindLeavesABriefQueryToAnotherThreadUnlessItWouldWaitThere() {
+        Thread caller = Thread.currentThread();
+        CompletableFuture<Rows> released = new CompletableFuture<>();
+        Query.BriefHandler handler = (_, _) -> caller.equals(Thread.currentThread()) ? request : released.join();
+        Query brief = new Query("brief", Routing.BY_ADDRESS, handler);
+        QueryQueue queue = queueOf(newState());
+
+        CompletableFuture<Rows> first = queue.answerSoonest(brief, request, 0, /* isBehind= */ true);
+
+        assertThat(first).isNotDone();
+        assertThat(queue.answerSoonest(brief, request, 0, /* isBehind= */ true)).isCompletedWithValue(request);
+        released.complete(request);
+        assertThat(first.join()).isSameAs(request);
     }
 
     @Test

@@ -36,7 +36,15 @@ final class RespConnection extends ChannelInboundHandlerAdapter implements Comma
     private static final Logger LOG = LoggerFactory.getLogger(RespConnection.class);
 
     private static final int MOST_BURSTS = 64;
-    private static final int MOST_KEYS_UNDER_WAY = 4_096;
+
+    /**
+     * A connection gets so many keys answered in the time that one read takes. That must cover its rate also while a slow network makes reads take
+     * 100 ms. Within these bounds it may fill about a third of the memory for reads.
+     */
+    private static final int FEWEST_KEYS_AT_ONCE = 4_096;
+
+    private static final int MOST_KEYS_AT_ONCE = 32_768;
+    private static final int MEMORY_PER_KEY_AT_ONCE = 16 << 10;
 
     /** Many clients send a whole pipeline before they read any reply, and both sides would wait for ever if its rest were not taken. */
     private static final int MOST_BACKLOG_BYTES = 16 << 20;
@@ -57,6 +65,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter implements Comma
     private final CommandReader reader = new CommandReader();
     private final Commands commands = new Commands(reader, this);
     private final Reservation backlog;
+    private final int keysAtOnce;
 
     /** Those that have begun, in order. The one that is {@link #filling} comes after them. */
     private final Queue<Burst> bursts = new ArrayDeque<>();
@@ -79,6 +88,8 @@ final class RespConnection extends ChannelInboundHandlerAdapter implements Comma
         this.channel = channel;
         this.address = channel.remoteAddress().getAddress().getHostAddress();
         this.backlog = server.memory().openGauge(Use.READS);
+        this.keysAtOnce = Math.clamp(
+                server.memory().limitBytes(Use.READS) / MEMORY_PER_KEY_AT_ONCE, FEWEST_KEYS_AT_ONCE, MOST_KEYS_AT_ONCE);
         long millis = server.patience().toMillis();
         Future<?> checks =
                 channel.eventLoop().scheduleWithFixedDelay(this::endIfStuck, millis, millis, TimeUnit.MILLISECONDS);
@@ -216,7 +227,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter implements Comma
     /** Tells whether it has begun the burst that was filling. Without memory that waits for the earlier ones, and is refused if there are none. */
     private boolean beginBurst() {
         Burst burst = filling;
-        if (burst == null || isCheckingToken || bursts.size() >= MOST_BURSTS || keysUnderWay >= MOST_KEYS_UNDER_WAY) {
+        if (burst == null || isCheckingToken || bursts.size() >= MOST_BURSTS || keysUnderWay >= keysAtOnce) {
             return false;
         }
         boolean hasRoom = burst.room.tryResize(burst.bytes());

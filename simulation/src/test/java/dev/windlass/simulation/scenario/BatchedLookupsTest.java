@@ -117,6 +117,35 @@ class BatchedLookupsTest {
         });
     }
 
+    /** So many rows come to each node at once that it has other threads read its tables. */
+    @Test
+    void theLargestBatchesFromAllNodesAtOnceAreExact() {
+        run(() -> {
+            AccountIds ids = new AccountIds();
+            LongStream.range(0, 2L * ACCOUNTS).forEach(number -> ids.add(number % ACCOUNTS));
+            List<LabelBatch> answers = new ArrayList<>();
+            s.cluster
+                    .nodes()
+                    .forEach(node -> s.cluster.process(node).start(() -> {
+                        var _ = ComponentsJob.CONTRACTION
+                                .reader(s.cluster.engine(node).open(0))
+                                .lookupBatch(ids)
+                                .thenAccept(answers::add);
+                    }));
+            s.await("end the lookups", () -> answers.size() == s.nodes);
+
+            Labels right = lookUpAll(0);
+            for (LabelBatch answer : answers) {
+                Labels found = answer.found().labels();
+                for (int index = 0; index < ids.size(); index++) {
+                    assertThat(found.sizes()[index]).isEqualTo(right.sizes()[index % ACCOUNTS]);
+                    assertThat(found.labels().get(index))
+                            .isEqualTo(right.labels().get(index % ACCOUNTS));
+                }
+            }
+        });
+    }
+
     @Test
     void aPartitionWithoutAnyCopyFailsOnlyTheLookupsThatNeedIt() {
         s.tuning = s.tuning.withStandbys(Tuning.Standbys.NONE);
