@@ -112,3 +112,5 @@ These ran once each, with tags, before those two changes:
 3. All of a node's walks share one thread, which 31,000 lookups a second keep two thirds busy. Larger nodes need one for each group of partitions.
 4. Above 16 nodes a round goes through a relay, and waits 10 ms or more if that pauses.
 5. HTTP's 45 µs: the socket takes nearly half of the HTTP thread, and no other part has over a tenth.
+
+[The next entry](the-tail-of-lookups.md) has what came of these.
