@@ -127,7 +127,7 @@ Each cell is the median and the worst until published, and then the p99 until a 
 - **The real graphs** take 25 supersteps and 21,000 messages for 1,000 links, where races took 45 to 49 and 48,000 to 59,000. Their first batch takes 39 to 45, and up to 400,000.
 
 With both mended (`f83b8345`), the first removal among 5 million took 4.5 s and 73 supersteps in one run, against 10 s and 125. Its median was 2.54 s, and the worst 2.58 s.
-With 15 million and 30 windows it took 9.1 s and 102 supersteps, and the flood went on through the run: a median of 3.8 s, and at worst 9.9 s. So ten times the accounts probably still miss the goal on eight cores, until their first flood has ended.
+With 15 million and 30 windows it took 9.1 s and 102 supersteps, and the flood went on through the run: a median of 3.8 s, and at worst 9.9 s. So ten times the accounts probably still miss the goal on eight cores, until their first flood has ended. [Meeting a partial flood](meeting-a-partial-flood.md) has since removed that wait, and the window that every removal lost.
 
 **Ten minutes** of the random giant, just before the second of those fixes, had no rebuild, and all 796,888 answers were exact. The cores were shared with builds and tests. The median was 2.54 s, and the worst 12.6 s, at the start, behind the first flood.
 
