@@ -12,7 +12,6 @@ import java.util.random.RandomGenerator;
 
 /** One process's clocks and threads, in virtual time. */
 final class SimScheduler implements Scheduler {
-    private static final int CORES = 2;
     private static final int MAX_COMPUTE_MICROS = 400;
     private static final int MAX_LONG_COMPUTE_MICROS = 20_000;
     private static final int STANDARD_WORK_MICROS = 4_000;
@@ -117,6 +116,6 @@ final class SimScheduler implements Scheduler {
 
     @Override
     public int cores() {
-        return CORES;
+        return process.machine().cores();
     }
 }

@@ -17,6 +17,7 @@ public final class Machine {
     private long sendDelayMicros;
     private NodeProcess process;
     private long clockErrorMillis;
+    private int cores = 2;
     private int slowdown = 1;
     private int jobSlowdown = 1;
     private long computeDelayMicros;
@@ -86,6 +87,15 @@ public final class Machine {
 
     public Throttle disk() {
         return disk;
+    }
+
+    public int cores() {
+        return cores;
+    }
+
+    /** For the processes that start from now on. */
+    public void setCores(int cores) {
+        this.cores = cores;
     }
 
     public int jobSlowdown() {

@@ -46,13 +46,33 @@ class LinkStoreTest {
         readThroughFaults(s, seed);
     }
 
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void largeNodesThatMergeSideBySideKeepThemToo(long seed) {
+        Scenario s = scenario(seed);
+        s.partitions = 8;
+        readThroughFaults(s, seed, () -> {
+            s.cluster.nodes().forEach(node -> {
+                s.cluster.process(node).machine().setCores(24);
+                s.crash(s.cluster.process(node), 100);
+            });
+            s.world.sleep(200);
+            s.clients.awaitHealth();
+        });
+    }
+
     private static void readThroughFaults(Scenario s, long seed) {
+        readThroughFaults(s, seed, () -> {});
+    }
+
+    private static void readThroughFaults(Scenario s, long seed, Runnable first) {
         s.keptWindows = seed % 2 == 0 ? 4 : 1_000;
         s.tuning = s.tuning
                 .withStandbys(List.of(Tuning.Standbys.values()).get((int) (seed % 3)))
                 .withCutEverySupersteps(s.world.pick(List.of(2, 1_000)));
 
         s.run(() -> {
+            first.run();
             for (int window = 0; window < WINDOWS; window++) {
                 submit(s, window, 80);
                 if (s.world.chance(0.3)) {
