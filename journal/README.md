@@ -49,6 +49,7 @@ and names classes as they were then. One that is superseded says so at its top. 
 | [Checking 0.5.0](decisions/testing/checking-0.5.0.md) | Which check judges each promise? |
 | [Breaking 0.7.0](decisions/testing/breaking-0.7.0.md) | What did a check from outside find, and which changed tests became weaker? |
 | [Deleting what costs users nothing](decisions/project/deleting-what-costs-users-nothing.md) | What could go, and what does a start pay for ordinary flags? |
+| [The whole target on twelve machines](decisions/testing/the-whole-target-on-twelve-machines.md) | Do they hold a million links and 250,000 lookups a second through faults? |
 | [A cluster that would not stop](decisions/testing/process-ids-come-back.md) | Why did a test hang only on a slow machine? |
 | [The simulation](decisions/testing/simulation.md) | What do seeded faults find? |
 

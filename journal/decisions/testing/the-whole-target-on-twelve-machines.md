@@ -35,3 +35,45 @@ Each cell is the worst of the four clients. So on such hosts twelve machines car
 - **Windows waited at barriers.** In the first three phases a superstep took 48 ms. Of the time in passes, 16% was computing, 41% waiting for the last node and 33% messages under way. No node was last for more than a fifth of that wait, so taking work from slow machines cannot help much.
   Four machines were given fewer partitions, 57 s after the start.
 - **Removals give way to late windows,** and windows were always late.
+
+## The question for a second run
+
+That run led to three changes. A large removal now gets 12 supersteps of every window, however late. A Redis connection may have 32,768 ids under way, where 4,096 had bound once a read took 49 ms. Further threads read the tables when the first falls behind.
+None can be judged without real round trips. **Does the hub now take 20 s at the earlier load of 32,000 lookups, and what are the lookups' times at each rate?**
+
+## The second run
+
+This is one run of `fcaad8b9` on new machines, with `--phases calm@1:0.128,hub@1:0.128,calm@1:0.128,calm@1:0.5,calm,burst,pause,kill,zone,calm`. **All 210 million answers were exact,** no link was late, and every lookup was sent.
+The hosts took 15% of the median machine's time, and 38 to 46% of one's. Loading took 178 s.
+
+| Phase of 30 s | Lookups a second | From acknowledged to readable, p99 | Removals' median | Lookups: median; p99 | Bare round trip, p99 | Acknowledgements, p99 |
+|---|---|---|---|---|---|---|
+| Calm, while the giant was getting its heights | 32,000 | 4.6 s | 4.1 s | 35; 163 ms | 31 ms | 0.52 s |
+| A hub of 3 million, which took **67 s** | 32,000 | **20 s** | 65 s | 38; 115 ms | 27 ms | 0.65 s |
+| Calm, with the hub under way | 32,000 | 18 s | 35 s | 41; 222 ms | 27 ms | 0.28 s |
+| Calm, with its last 7 s | 125,000 | 11 s | 6.4 s | 46; 141 ms | 22 ms | 0.25 s |
+| Calm | 250,000 | 2.2 s | 3.5 s | 57; 144 ms | 32 ms | 0.18 s |
+| A burst | 250,000 | 4.6 s | 6.2 s | 86; 631 ms | 50 ms | 0.29 s |
+| A pause | 250,000 | 3.5 s | 3.1 s | 55; 780 ms | 37 ms | 0.92 s |
+| A kill | 250,000 | 2.8 s | 4.6 s | 56; 150 ms | 35 ms | 0.27 s |
+| A zone | 250,000 | 3.3 s | 3.3 s | 66; 700 ms | 38 ms | 0.30 s |
+| Calm | 250,000 | 3.8 s | 4.3 s | 95; 473 ms | 41 ms | 0.32 s |
+
+Lookups and round trips are the worst of the four clients. The other columns are the first client's. In the last phase the clients' own hosts took 17 to 41%.
+
+| Milliseconds after the window's end: half of the nodes; 90%; the last | Calm, with 250,000 lookups | The hub |
+|---|---|---|
+| **Until it is published: median; worst** | **921; 1,366** | **14,225; 19,144** |
+| The limit, as [counted before](../loop/where-the-time-goes.md#the-table) | 33 | 33 |
+| heard of the close | 142; 149; 150 | 145; 153; 165 |
+| began the last pass | 361; 365; 366 | 10,093; 10,099; 10,107 |
+| passed its last barrier | 815; 817; 818 | 13,750; 13,761; 13,764 |
+| synced its changes | 858; 880; 886 | 13,980; 14,098; 14,179 |
+| Of the time in passes: computing; waiting for the last node; messages under way; disks and standbys | 14; 37; 36; 12% | 34; 49; 11; 5% |
+| Supersteps in a pass; a superstep | 17; 30 ms | 55; 56 ms |
+| Why the last were last | slower machines: three shared 62% of the wait | more work, on those machines too |
+
+- **The lookups' rate now holds.** The hosts were quieter too, so the run does not say how much the two changes gained. The thread that reads lookups was 58% busy, and the further threads were hardly used. So the limit on a connection's ids was probably the cause.
+- **A lookup takes about ten typical round trips, also at an eighth of the rate.** The goal for the p99 is 10 ms more than three bare round trips, or about 106 ms here. That is missed by a third when calm, and sevenfold around a pause.
+- **Faults and the burst meet their goals for freshness,** and the calm phases miss theirs.
+- **The hub is worse again.** After 27 s a node was left out for a slow disk, and the search started again. From then it took 39 s. Windows were far behind before that fault too.
