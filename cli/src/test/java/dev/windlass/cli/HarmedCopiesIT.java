@@ -4,8 +4,11 @@ import static dev.windlass.fixtures.Caller.BINARY;
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.windlass.api.TableSpec;
+import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.fixtures.Caller;
 import dev.windlass.fixtures.RunningCluster;
+import dev.windlass.server.jobs.JobSpec;
 import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -16,6 +19,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -82,7 +86,7 @@ class HarmedCopiesIT {
                 publishWindow(cluster);
             }
             for (boolean cutShort : List.of(false, true)) {
-                RunningCluster.await("spilled pages", () -> has(directory, "part-0"));
+                RunningCluster.await("spilled pages", () -> has(directory, fileOfAccounts()));
                 assertThat(labels(cluster, 0).equals(labelsByWindow.get(0))).isTrue();
                 for (Path file : copies(directory)) {
                     try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
@@ -149,6 +153,15 @@ class HarmedCopiesIT {
         return cluster.get(window % NODES, "/v1/labels?window=" + window).rowsUnder("account,label").stream()
                 .map(row -> row.split(",", 2))
                 .collect(toMap(row -> Integer.valueOf(row[0]), row -> Integer.valueOf(row[1])));
+    }
+
+    /** A table's files are named after its place among the parts, where the tables that allow removal follow all others. */
+    private static String fileOfAccounts() {
+        List<String> tables = JobSpec.usual().load().declared(TableSpec.class).stream()
+                .sorted(Comparator.comparing(TableSpec::allowsRemoval))
+                .map(TableSpec::name)
+                .toList();
+        return "part-" + tables.indexOf(Forest.ACCOUNTS.name()) + ".";
     }
 
     private static boolean has(Path directory, String prefix) {
