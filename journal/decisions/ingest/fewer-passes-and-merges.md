@@ -32,7 +32,17 @@ The trace showed what the profile had not: a calm one-second window had four or 
 
 Each build had only one of the changes. Two clusters at a time shared eight cores of a busy machine, with batches of 10,000, for 60 s after 35 s of warm-up. These are single runs, and times compare only within a pair.
 
-ABLATION
+| Pair | Build | µs for a link | Bytes written | Kept | Acknowledgement p99, ms |
+|---|---|--:|--:|--:|--:|
+| 1 | None of the changes | 7.65 | 234 | 120 | 65 |
+| 1 | One large early pass | 6.66 | 227 | 114 | 71 |
+| 2 | Fewer merges | 7.21 | 221 | 122 | 77 |
+| 2 | Fewer images | 7.30 | 219 | 125 | 80 |
+| 3 | Shorter blocks | 8.05 | 239 | 122 | 77 |
+| 3 | All four | 6.92 | 196 | 126 | 71 |
+
+So the passes gain nearly all of the time, and the merges and images about 15 written bytes each. Shorter blocks show only in the ledgers: 124 bytes written there in place of 128.
+On the quiet machine the acknowledgements' p99 was higher than 0.6.0's in all six pairs, by 6 to 13 ms in the three calmest. We suppose that one larger pass holds the cores for longer, and did not prove it.
 
 - **One large early pass** (`3babf6dc`). It starts as long before the close as the last window's took, and one tick more. A window then has two passes. Its larger records are also written once, where small ones went into the store's journal too.
   The price is a larger last pass: on the quiet machine the median window is published after 91 to 95 ms in place of 73 to 76. The p99 until a link is readable stayed at 1.17 to 1.19 s.
@@ -41,7 +51,7 @@ ABLATION
 - **A block ends before a leap of its keys** (`6f7168a2`). The few keys of other partitions' accounts had made all steps of their block 38 bits wide. I expected a tenth of the runs' bytes, and it is 2 to 3 bytes for a link.
 - **A small image waits for 4 MiB of journal, in place of 1, while that grows fast** (`83f1ebbb`). This does nothing for partitions whose images are larger. A start after a crash replays up to 3 MiB more for each partition.
 
-RECOVERY
+Recovery after a kill was not compared. A failure now undoes a pass of four fifths of a short window, in place of half of one.
 
 ## What lost
 

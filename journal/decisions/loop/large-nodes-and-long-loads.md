@@ -50,8 +50,9 @@ Both are in `571cbd94`, and were not timed apart. Three nodes of 4 GiB and the c
 
 [The earlier history](history-in-short-windows.md) had 32 links in a window, and so never filled a partition's share.
 
-**At full size** the load stopped at 166 million links, when the cluster refused writes for lack of disk. I had not checked that 330 bytes for a link would fit. The run's limit of 6 minutes then ended it, so that is only a bound on its time. PARTIAL
+**At full size** the load stopped at 166 million links, when the cluster refused writes for lack of disk. I had not checked that 330 bytes for a link would fit. The run's limit of 6 minutes then ended it, so that is only a bound on its time. Its answers were not checked.
 
 ## The brief's case
 
-BRIEF
+One-minute windows on many nodes were not run again. The nearest trial had eight nodes of 500 MB, windows of 20 s and 20,000 links a second, beside such a cluster of 0.6.0 on the same eight cores. Every answer was exact.
+In that one run, windows were published 170 to 240 ms after their end, against 220 to 340. A link cost 50 µs against 64, and wrote 230 bytes against 462. Small nodes keep their eight partitions and their one merge at a time.
