@@ -1,7 +1,7 @@
 # Removal by heights: the stored format and the plan
 
 This entry settled what [heights](removal-by-heights.md) store, also for expiry and for freeing rows, and divided the work while they were still switched off. It is kept as it was written.
-What was built differs for [the second forest and for memory](removal-by-heights.md#switching-it-on), for [late windows](windows-before-repairs.md), for [large removals](preparing-a-large-removal.md) and for [expiry](expiry-and-freeing-rows.md). The `-v2` notes, `staged-nodes` and `due-links` were not needed.
+What was built differs for [the second forest and for memory](removal-by-heights.md#switching-it-on), for [late windows](windows-before-repairs.md), for [large removals](preparing-a-large-removal.md) and for [freeing rows](expiry-and-freeing-rows.md). The `-v2` notes, `staged-nodes` and `due-links` were not needed.
 Of the list at its end, two repairs at once, a flood in the store's order, a full id's binding neighbours and the log's double count are still open.
 
 ## What is stored
