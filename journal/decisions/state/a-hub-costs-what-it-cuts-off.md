@@ -4,7 +4,7 @@
 It was [prepared in slices](preparing-a-large-removal.md): 48 s of searching, 1.8 s of reading and 3.1 s for the move.
 
 **Outcome.** Ends without a height explore one *region* together, in which each account is read once. Slices use the time that passes have to spare, and a small share of late ones.
-On eight local cores, a hub in proportion shows after 7 s, with links readable after 1.5 s. The move is hardly faster than it was. [On a cluster](#on-a-cluster) has the runs, and says what has run on twelve machines.
+On eight local cores, a hub in proportion shows after 7 s, with links readable after 1.5 s. The move is hardly faster than it was. **On twelve machines the goals are still missed:** two runs took 101 and 67 s, both with failing or slow machines. [Those runs](#on-twelve-machines) say why, and what to do next.
 
 ## What the log said
 
@@ -70,7 +70,7 @@ The price falls on two giants that part. Each side may be explored in vain befor
 The pace follows the spare supersteps, as the flood's does.
 
 **The first rule starved the hub.** Slices were to share the links' supersteps again after 20 s of late windows, like the holds of repairs. Twelve machines then ran with hosts that took 30 to 50% of their time. Their windows were 2 to 10 s late, but every second or third batch had a little time to spare, and each such pass could begin the 20 s again.
-The first slice got 171 supersteps in 43 s. Our wrong guess was that a cluster is either on time or late for long. A preparation now always gets 12 supersteps of each window, at an eighth of its pace, and those that it had beyond that count for two further windows (`f10dedcc`).
+The first slice got 171 supersteps in 43 s. Our wrong guess was that a cluster is either on time or late for long. A preparation now always gets some supersteps of each window, at an eighth of its pace, and those that it had beyond that count for two further windows. Twelve (`f10dedcc`) were too many, as the next run showed, and it is now four.
 
 Half of each window then went unused. The coordinator refused a pass for the job's own work unless the last pass would have fitted before the close, and that had taken its whole 500 ms. It now asks only for the time of eight supersteps.
 
@@ -90,7 +90,32 @@ Each row adds to the one above, and is one run with every answer exact. Other wo
 
 The code before them took 79 s with 8 million accounts. That is no fair comparison, since the machine's load was 225 then, and windows were late before the hub came.
 
-**On twelve machines** the first row's code took 101 s, in the run with the slow hosts, beside 250,000 lookups a second, and through a pause and a kill of a node. It had neither the early anchor nor the share of late windows.
+The hard shapes of [the entry on heights](removal-by-heights.md#on-a-cluster) ran once each on the same eight cores. Their removals took a median of 6.9 s behind the hub (0.6.0: 24.5 s on those cores), 13.5 s behind the bridge and 18.5 s on the cycle. Links were readable after 2.7, 2.9 and 1.3 s, where 0.6.0 had 1.9 s beside the hub.
+The cycle's run was before the last three changes. All three end in a rebuild. With two kills and a pause among three nodes, the hub above took 40 s, and all answers were exact.
+
+## On twelve machines
+
+The first row's code took 101 s, in the run with the slow hosts, beside 250,000 lookups a second, and through a pause and a kill of a node. It had neither the early anchor nor the share of late windows.
+
+A second run had both, with a share of twelve supersteps (`fcaad8b9`). The hosts took a median of 16% of the time. **The hub took 67 s, and links were readable after 20 s,** which is worse than before any of this. Every answer was exact. The traces show where it went:
+
+| Seconds after the first slice began | What happened | Windows were late by |
+|---|---|---|
+| 0 to 10 | In ten supersteps one node computed for 280 to 730 ms, and the others for about 100. | 7 s |
+| 15 to 24 | No pass ended. That node was then taken out for its slow disk, and the slice was lost. | 19 s |
+| 24 to 55 | The search again: 443 supersteps in three slices, none with time to spare. | 12 to 17 s |
+| 55 to 62 | Reading took 2.5 s, the last check 1.2 s and the move 3.2 s. | 12 s |
+
+- **The share kept the cluster from catching up.** A superstep with 768 reads took 30 ms of computing and as much of waiting, where we had reckoned with 10 ms. Twelve of them made each window take a whole second. So the share is now four, which should leave a third of each second for catching up. **That has not run on twelve machines.**
+- **Small batches are dear.** A read cost about 37 µs there, against 15 µs or less in the slices that read 20,000 accounts at once. The slice spent all its time at the pace that is meant for late windows.
+- **We do not know why one node was slow at first.** Its disk may have been failing already, since the earlier run has no such supersteps at that point. But the search that may choose an anchor is new since then, and all of those run into the same few merchants.
+
+What to try next, in this order:
+
+1. Run it again on machines that are on time, with a profile of the first ten seconds on the node that is waited for.
+2. Give a late cluster's share as a few large supersteps, measured by the clock. The job cannot see time today, so the engine would have to grant a part of each late batch, such as a fifth, as spare time.
+3. Let a region keep the links that it has read, which saves the 2.5 s of reading them again. Store what it has found cut off as it goes, since a slice of two thirds of the hub is too much to lose in a failure.
+4. Shorten the move, as below.
 
 ## The move
 

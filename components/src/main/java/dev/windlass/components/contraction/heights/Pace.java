@@ -6,7 +6,7 @@ import dev.windlass.api.Headroom;
 final class Pace {
     private static final int SPARE_FOR_FULL_PACE = 16;
 
-    /** A pass with fewer to spare is taken to have so many. That adds about 10 ms to each superstep. */
+    /** A pass with fewer to spare is taken to have so many. That is 10 to 30 ms of work in each superstep. */
     private static final int LEAST_SPARE = 2;
 
     private Pace() {}

@@ -44,8 +44,8 @@ public final class Preparation {
     /** A last repair that is given up leaves the next one less to do. After so many, a rebuild takes over. */
     private static final int MOST_LAST_REPAIRS = 16;
 
-    /** It gets so many of each window, as far as that has them. */
-    private static final int SUPERSTEPS_PER_WINDOW = 12;
+    /** It gets so many of each window. Each may take three times as long as without it, so with many more a late cluster would not catch up. */
+    private static final int SUPERSTEPS_PER_WINDOW = 4;
 
     /** Further ones count for up to so many later windows. So a cluster that it has made late catches up without it. */
     private static final int MOST_WINDOWS_AHEAD = 2;
