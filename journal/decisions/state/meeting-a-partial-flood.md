@@ -5,7 +5,20 @@ The first removal in a ring waited for its flood, and so would the first after e
 
 **Outcome** (`f8cd6f3b`, `951bdedb` to `bc2374c9`). A removal waits only until about the square root of its work has been flooded, and the rest of the flood gives way to repairs and windows. Removals also show one window sooner.
 
-With 50 million accounts, one run on eight cores had a median of 1.53 s and a worst of 3.55 s, after a warm-up of 12 windows. The first three repairs fell into that, and took 3.3, 5.1 and 3.1 s.
+0.6.0 and `eb41aa5e` took turns on an idle machine, three runs each, with [this command](../../../docs/benchmarks.md#removals-inside-a-giant). Each cluster of three nodes shared eight cores with its client. Every answer was exact.
+The cells are the seconds until a removal was published, in each run.
+
+| | 0.6.0: median | worst | Now: median | worst |
+|---|---|---|---|---|
+| Random, 5 million, after a warm-up of 12 windows | 24.5; 23.5; 22.5 | 33.5; 32.5; 31.5 | **1.55; 1.56; 1.55** | **1.57; 1.57; 1.57** |
+| Random, 5 million, 40 windows from the first removal on | | | 1.54; 1.54; 1.54 | 2.56; 2.56; 2.54 |
+| Random, 50 million, the same | | | **1.55; 1.54; 1.54** | **5.65; 5.66; 7.06** |
+| Barely connected, 5 million, after a warm-up | 20.5; 25.5; 27.5 | 29.5; 34.5; 36.5 | 1.57; 1.58; 1.56 | 2.63; 3.55; 3.57 |
+| Bitcoin OTC, 537 links a second, from the first on | 2.53; 2.53; 2.53 | 2.58; 2.59; 2.58 | 2.54; 2.54; 2.53 | 2.59; 2.58; 2.57 |
+| CollegeMsg, 345 links a second, the same | 2.53; 2.53; 2.54 | 2.55; 2.57; 2.55 | 2.54; 2.54; 2.53 | 2.57; 2.58; 2.56 |
+
+- Ten times the accounts have the same median. **Their worst, which is among the first removals, is 2.2 to 2.8 times as long,** where the goal was 1.5. The square root predicts 3.2.
+- The two real graphs got no links meanwhile, and their removals still take a window more than the others. We have not found out why.
 
 ## What the trace showed
 
