@@ -100,7 +100,7 @@ A first run of this never rebuilt at all, and its extra nodes grew without bound
 - `ChurnTest` compares every read of every kept window with the oracle, while ids are retracted or forgotten, with caps, tags, texts, backlogs and prepared removals. It passed 150 seeds.
 - `ChurnRunTest` does so under random faults, and `ReusedRowsTest` through failovers, restarts, lost copies, new nodes and a restore. Both count the slots that reads have shown with two ids.
   Of 48 seeds of the first, **seed 38 missed the limit on progress,** at about b7a3b037. It had passes of 128 bytes, a saved loop at every superstep, no standbys, and a node that died every 2 s. Windows were still being published, but fell behind the clock.
-  We have not checked whether it does so without freeing. That run ended there, so it does not vouch for all other seeds. Seeds 1 to 24 had passed earlier.
+  It fails in the same way with sweeps turned off, so freeing is not the cause. Why a backlog with removals catches up so slowly there is open. That run ended there, so it does not vouch for all other seeds. Seeds 1 to 24 had passed earlier.
 - `RemovedKeysTest` has the engine's part, with a standby that lags.
 - A cluster of 0.6.0 had 10,000 retracted accounts and one id that was retracted unseen. After the upgrade it took 10,000 new ids, and both kinds of old id still went with their last link.
 
