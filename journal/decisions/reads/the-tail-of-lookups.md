@@ -80,6 +80,24 @@ and a bare `PING` had a median of 4 ms and a p99 of 25 to 35. Two limits were li
 | Each tick waits for helpers that read the tables | Not built. One helper without a core would stop the sockets too. |
 | **Steps go to other threads only while the thread is behind** | Chosen. A node that keeps up wakes nobody, and the way back already existed for steps that wait for a lock. |
 
+In a second run (`fcaad8b9`), with 15% of the time taken away, all 250,000 were answered, at a median of 48 to 57 ms and a p99 of 115 to 144. The threads for queries did nearly nothing, so the bound on ids was the limit that mattered, unless the calmer hosts were.
+With a paused node the p99 was 0.7 to 0.8 s and without a zone 0.6 to 0.7 s, where [it had been 8 to 11 s](../../bugs/reads/lookups-without-a-zone.md). Why those take so long has not been examined.
+
+## A client that goes to the owners
+
+This was compared only by a prototype, which has no tags, tokens, old windows or failover and takes no links. So its figures are a bound. It had twelve servers on four cores and its clients on four more, of a busy machine, for two or three steps of 3 s.
+
+| | Gathering in the nodes, on 24 cores | The prototype |
+|---|---|---|
+| 8 clients, 250,000 a second: the servers' µs | 26 to 33 | 7.4 to 8.2 |
+| p99, ms | 16 to 21 | 3.0 to 5.4 |
+| 200 clients, 100,000 a second: the servers' µs | [107 to 111](the-asker-walks.md#under-faults-and-at-the-edges) | 41 to 44 |
+| The clients' µs, and requests for a lookup | one request at most | 47 to 53, and 2.8 |
+| Answered a second | all | 67,000 to 78,000, since the clients' cores were full |
+
+The prototype is cheaper for the servers in both cases. But the tables and tags of the product alone take [about 7 µs](the-asker-walks.md#the-floor), and its tail here comes from the loop and the collectors, which the prototype does not have.
+A client that goes to the owners would still wait for the slowest of them. It would also need code of ours in each language, and could show an earlier window than another client has seen. So gathering stays, though it is not shown to be the faster.
+
 ## After a kill
 
 In the first 1.4 s after a node with a client was killed, the mean over all nodes was 5 to 8 ms, and that of the worst node 8 to 119. So the slow lookups are those of one node. I take it for the one that the client has turned to, which then has two clients or has
@@ -88,13 +106,14 @@ never compiled that code. I had suspected that rounds are spaced out while there
 ## One HTTP request for each lookup
 
 The socket's read, write and selector are 56% of the HTTP thread. Nothing else had more than 7%, so several small things were removed together: a regular expression for the host, a scan of all routes, finding metrics by their labels,
-a string for each id, and reading the tags' names at each step. A step also finds all its rows before it reads any, so that their cache misses overlap. These were not timed apart.
+a string for each id, and reading the tags' names at each step. A step also finds all its rows before it reads any, so that their cache misses overlap. **Their gain has not been measured.** The only runs had a machine with a load of 90, where the nodes answered 28,000 to 56,000 a second at 70 to 99 µs. That neither shows a gain nor rules out a loss.
 
 **There is no hand-written parser left to delete.** The quick way uses Jetty's `HttpParser`, which is 7% of that thread, and [without the quick way](the-asker-walks.md#what-was-deleted-and-what-was-not) a lookup costs twice as much.
 
 ## Next
 
-1. Allocate less. By my count a row is copied thirteen times on its way, and each step opens about ten tables anew.
-2. Give `TableView` the `prefetch` that `Table` has, for keys and for slots. Finding an id is two cache misses in a row, and an eighth of the thread's time.
-3. Let a client spread its lookups over two nodes. The survivor is then warm, and gets half as much extra.
-4. Time the tail on machines whose hosts do not take the cores away. It may be under 10 ms there already, or not.
+1. Time HTTP against `cc588eb5` on a quiet machine, and the steps with faults.
+2. Allocate less. By my count a row is copied thirteen times on its way, and each step opens about ten tables anew.
+3. Give `TableView` the `prefetch` that `Table` has, for keys and for slots. Finding an id is two cache misses in a row, and an eighth of the thread's time.
+4. Let a client spread its lookups over two nodes. The survivor is then warm, and gets half as much extra.
+5. Time the tail on machines whose hosts do not take the cores away. It may be under 10 ms there already, or not.
