@@ -29,7 +29,12 @@ and names classes as they were then. One that is superseded says so at its top. 
 | [Removal by heights](decisions/state/removal-by-heights.md) | How can a removal cost the same in a ring of any size? [The plan](decisions/state/removal-by-heights-plan.md) has its stored format. |
 | [Windows before repairs](decisions/state/windows-before-repairs.md) | How does a removal keep out of the way of windows that are behind? |
 | [Preparing a large removal](decisions/state/preparing-a-large-removal.md) | How does a hub or an expiry go without a rebuild? |
-| [Expiry and freeing rows](decisions/state/expiry-and-freeing-rows.md) | What does an expiry cost, and how could the rows of accounts be freed? |
+| [Meeting a partial flood](decisions/state/meeting-a-partial-flood.md) | Why does the first removal in a giant not wait for all heights? |
+| [A hub costs what it cuts off](decisions/state/a-hub-costs-what-it-cuts-off.md) | Why is a hub quick on one machine, and still slow on twelve? |
+| [Freeing rows](decisions/state/expiry-and-freeing-rows.md) | How does a new id get the row of an account that is gone? |
+| [Forgetting accounts](decisions/state/forgetting-accounts.md) | How does an account go with its last link? |
+| [Finding what expires](decisions/state/finding-what-expires.md) | How does an expiry read only what is due? |
+| [Thirty minutes of churn](decisions/state/thirty-minutes-of-churn.md) | Do memory, disk and lag level off while links and ids come and go? |
 | [Links that bind](decisions/state/links-that-bind.md) | How do caps keep rings apart without a read for each link? |
 | [Standbys or scattered restore](decisions/state/standbys-or-scattered-restore.md) | What does a quick failover cost? |
 | [Memory and disk as budgets](decisions/state/memory-and-disk-budgets.md) | How does a full cluster refuse instead of dying? |
@@ -41,6 +46,9 @@ and names classes as they were then. One that is superseded says so at its top. 
 | [One model of health](decisions/cluster/one-model-of-health.md) | When is a node given up? |
 | [Reads without a leader](decisions/reads/reads-without-a-leader.md) | How does a read never go back, with no clock? |
 | [Lookups in batches](decisions/reads/lookups-in-batches.md) | What does a lookup cost once many share each message? |
+| [Fewer passes and merges](decisions/ingest/fewer-passes-and-merges.md) | What does a link cost, and how far is that from its floor? |
+| [Large nodes and long loads](decisions/loop/large-nodes-and-long-loads.md) | What keeps a node from using 24 cores? |
+| [The tail of lookups](decisions/reads/the-tail-of-lookups.md) | Where do the slowest lookups come from, and what did not help? |
 | [The asker walks](decisions/reads/the-asker-walks.md) | How does a lookup get round a slow node within milliseconds? |
 | [Searching the links](decisions/reads/searching-the-links.md) | How does one search serve what is near, shortest paths and previews? |
 | [One home for progress](decisions/kafka/one-home-for-progress.md) | How does a Kafka record count once? |
@@ -49,6 +57,8 @@ and names classes as they were then. One that is superseded says so at its top. 
 | [Checking 0.5.0](decisions/testing/checking-0.5.0.md) | Which check judges each promise? |
 | [Breaking 0.7.0](decisions/testing/breaking-0.7.0.md) | What did a check from outside find, and which changed tests became weaker? |
 | [Deleting what costs users nothing](decisions/project/deleting-what-costs-users-nothing.md) | What could go, and what does a start pay for ordinary flags? |
+| [Breaking forgetting and reused rows](decisions/testing/breaking-forgetting-and-reused-rows.md) | What did a second check from outside find? |
+| [The promises of 0.7.0](decisions/testing/promises-of-0.7.0.md) | Which check judges each new promise? |
 | [The whole target on twelve machines](decisions/testing/the-whole-target-on-twelve-machines.md) | Do they hold a million links and 250,000 lookups a second through faults? |
 | [A cluster that would not stop](decisions/testing/process-ids-come-back.md) | Why did a test hang only on a slow machine? |
 | [The simulation](decisions/testing/simulation.md) | What do seeded faults find? |

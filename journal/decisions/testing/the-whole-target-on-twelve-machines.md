@@ -76,4 +76,4 @@ Lookups and round trips are the worst of the four clients. The other columns are
 - **The lookups' rate now holds.** The hosts were quieter too, so the run does not say how much the two changes gained. The thread that reads lookups was 58% busy, and the further threads were hardly used. So the limit on a connection's ids was probably the cause.
 - **A lookup takes about ten typical round trips, also at an eighth of the rate.** The goal for the p99 is 10 ms more than three bare round trips, or about 106 ms here. That is missed by a third when calm, and sevenfold around a pause.
 - **Faults and the burst meet their goals for freshness,** and the calm phases miss theirs.
-- **The hub is worse again.** After 27 s a node was left out for a slow disk, and the search started again. From then it took 39 s. Windows were far behind before that fault too.
+- **The hub is worse again.** After 27 s a node was left out for a slow disk, and the search started again. From then it took 39 s. Windows were 7 s behind before that fault too. [The hub's own page](../state/a-hub-costs-what-it-cuts-off.md) has the causes.
