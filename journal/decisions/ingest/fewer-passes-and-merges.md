@@ -51,7 +51,8 @@ On the quiet machine the acknowledgements' p99 was higher than 0.6.0's in all si
 - **A block ends before a leap of its keys** (`6f7168a2`). The few keys of other partitions' accounts had made all steps of their block 38 bits wide. I expected a tenth of the runs' bytes, and it is 2 to 3 bytes for a link.
 - **A small image waits for 4 MiB of journal, in place of 1, while that grows fast** (`83f1ebbb`). This does nothing for partitions whose images are larger. A start after a crash replays up to 3 MiB more for each partition.
 
-Recovery after a kill was not compared. A failure now undoes a pass of four fifths of a short window, in place of half of one.
+**Recovery.** A failure now undoes a pass of four fifths of a short window, in place of half of one. In one pair of runs with a node killed every 10 s, the p99 until a link was readable was 2.47 s with all four changes, and 2.42 s with none.
+The acknowledgements' p99 was 0.29 and 0.54 s. A start of all nodes was not timed.
 
 ## What lost
 

@@ -50,7 +50,7 @@ Both are in `571cbd94`, and were not timed apart. Three nodes of 4 GiB and the c
 
 [The earlier history](history-in-short-windows.md) had 32 links in a window, and so never filled a partition's share.
 
-**At full size** the load stopped at 166 million links, when the cluster refused writes for lack of disk. I had not checked that 330 bytes for a link would fit. The run's limit of 6 minutes then ended it, so that is only a bound on its time. Its answers were not checked.
+**At full size** the load stopped at 166 million links, when the cluster refused writes for lack of disk. I had not checked that 330 bytes for a link would fit. The run's limit of 6 minutes then ended it, so that is only a bound on its time. The last published window's counts of accounts and components, and the size of its largest ring, equalled SciPy's.
 
 ## The brief's case
 
