@@ -68,6 +68,49 @@ class ForgettingTest {
     }
 
     @Test
+    void aMerchantWhoseLinksDoNotBindIsNotSearchedThroughWhenOneExpires() {
+        int customers = 5_000;
+        Meter meter = new Meter();
+        meter.start();
+        BindingOracle rules = new BindingOracle(List.of("card"), Map.of(), WINDOW_MILLIS);
+        JobPlan plan = meter.around(JobPlan.of(new Contraction(), rules.parameters()));
+        try (var run =
+                new RetractingRun(plan, rules, LocalRunner.Options.defaults().withPartitions(2))) {
+            run.link(0, 1);
+            run.close(1);
+            run.link(LongStream.range(2, 2 + customers)
+                    .mapToObj(customer -> new Link(AccountId.of(0), AccountId.of(customer), WINDOW_MILLIS, ""))
+                    .toList());
+            run.expire(null, WINDOW_MILLIS, /* forgets= */ true);
+            run.close(1);
+            var _ = meter.takeCosts();
+            settle(run);
+
+            assertThat(sizes(run, 0, 1, 2)).containsExactly(1, 0, 1);
+            assertThat(meter.takeCosts().get(Meter.Cost.ENTRIES)).isLessThan(customers / 10);
+        }
+    }
+
+    /** The first expiry takes a rebuild, during which the next ones are marked. Their accounts share one row of masks. */
+    @Test
+    void expiriesThatWaitBehindARebuildForgetNobodyBeforeTheyShow() {
+        Contraction job = new Contraction().with(new Effort(Effort.LEAST_SMALL_RING, 1, 4));
+        try (var run = new RetractingRun(job, LocalRunner.Options.defaults().withPartitions(1))) {
+            for (long pair = 0; pair < 12; pair++) {
+                run.link(2 * pair, 2 * pair + 1);
+                run.close(1);
+            }
+            for (int expiry = 0; expiry < 10; expiry++) {
+                run.expire(null, 12 * WINDOW_MILLIS, /* forgets= */ true);
+                run.close(1);
+            }
+            settle(run);
+
+            IntStream.range(0, run.window()).forEach(window -> SplitChecks.assertExact(run, window, new Random(0)));
+        }
+    }
+
+    @Test
     void aRebuildForgetsItsAccountsASliceAtATime() {
         int pairs = 3_000;
         Meter meter = new Meter();

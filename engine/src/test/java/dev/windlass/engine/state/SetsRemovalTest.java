@@ -140,6 +140,32 @@ class SetsRemovalTest {
     }
 
     @Test
+    void aRemovalThatOvertakesAFenceLeavesThePastBeforeThatWhole() {
+        state.enter(0, 0);
+        Sets sets = state.sets(SETS);
+        sets.add(1, 1, 0);
+        sets.fence(1, WINDOW_MILLIS);
+        sets.fence(0, 2 * WINDOW_MILLIS);
+        var _ = state.changes();
+        state.enter(2, 0);
+        sets.remove(0, 2 * WINDOW_MILLIS, 1, 1, new byte[0], 0, 0);
+        sets.lift(0);
+        sets.enact(0, 2 * WINDOW_MILLIS);
+        var _ = state.changes();
+        state.forgetBefore(2_000);
+        merge(state, 2_001, Integer.MAX_VALUE);
+
+        for (CarriedState copy : List.of(state, restore(state, 2_001, 10))) {
+            copy.enter(2_002, 0);
+            assertThat(copy.sets(SETS)
+                            .past(WINDOW_MILLIS, WINDOW_MILLIS, 0)
+                            .read(Position.START, 1, 10)
+                            .size())
+                    .isOne();
+        }
+    }
+
+    @Test
     void aCopyRefusesAWindowWhoseValuesItsAttachmentLacks() {
         CarriedState follower = newState();
         for (int window = 0; window < 40; window++) {
