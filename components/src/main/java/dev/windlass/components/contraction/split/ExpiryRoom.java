@@ -17,8 +17,7 @@ import dev.windlass.components.contraction.store.Nodes;
 public final class ExpiryRoom {
     private static final int BYTES_PER_HEIGHT = 8;
 
-    /** With its index. */
-    private static final int BYTES_PER_EXTRA_ROW = 64;
+    private static final int BYTES_PER_EXTRA_ROW = 40;
 
     private ExpiryRoom() {}
 
