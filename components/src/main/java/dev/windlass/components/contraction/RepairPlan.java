@@ -79,7 +79,7 @@ final class RepairPlan implements Stages.Plan<Repair.Stage> {
         if (ended == null) {
             Register.REPAIR_WINDOW.set(step, pass.window());
             Repair.Task task = Preparation.nextTask(step, pass.window());
-            if (Rebuild.isUntidy(step, forest, strategy.effort()) && Rebuild.wouldFit(step)) {
+            if (Rebuild.wouldTidy(step, forest, strategy.effort())) {
                 untidy.add();
             }
             return repair.begin(
@@ -92,7 +92,7 @@ final class RepairPlan implements Stages.Plan<Repair.Stage> {
         if (next == null && repair.outcome() != Repair.Outcome.DONE) {
             leaveToRebuild(step);
         } else if (next == null && (signals & IS_UNTIDY) != 0 && !Preparation.isUnderWay(step)) {
-            startRebuild(step, "repairs have moved many accounts");
+            Rebuild.startIfIdle(step, pass, "repairs have moved many accounts");
         }
         return next;
     }
@@ -106,17 +106,7 @@ final class RepairPlan implements Stages.Plan<Repair.Stage> {
             // If the slow lane had a part in it, the quick one gets a try of its own.
             Register.LIVE_IS_STUCK.set(step, 1);
         }
-        startRebuild(step, "repairs cannot apply a removal, or would keep a window waiting for too long");
-    }
-
-    private void startRebuild(Superstep step, String reason) {
-        if (Rebuild.phase(step) != Rebuild.Phase.IDLE) {
-            return;
-        }
-        if (pass.partition() == 0) {
-            step.log("A rebuild begins in window " + pass.window() + ", since " + reason + ".");
-        }
-        Rebuild.start(step);
+        Rebuild.startIfIdle(step, pass, "repairs cannot apply a removal, or would keep a window waiting for too long");
     }
 
     @Override

@@ -110,6 +110,27 @@ class ForgettingTest {
         }
     }
 
+    /** Only a rebuild frees what moved accounts leave behind. */
+    @Test
+    void expiriesThatAreAllPreparedInSlicesStillLeadToARebuild() {
+        Meter meter = new Meter();
+        meter.start();
+        Effort effort = new Effort(Effort.LEAST_SMALL_RING, 200, 1_000).preparing(4, 10_000);
+        JobPlan plan = meter.around(JobPlan.of(new Contraction().with(effort), Map.of()));
+        try (var run = new RetractingRun(plan, LocalRunner.Options.defaults().withPartitions(1))) {
+            for (int period = 0; period < 14; period++) {
+                long first = 1 + 20L * period;
+                LongStream.range(first, first + 20).forEach(account -> run.link(0, account));
+                run.close(1);
+                run.expire(null, 2 * WINDOW_MILLIS, /* forgets= */ true);
+                settle(run);
+            }
+
+            assertThat(meter.takeLog()).anyMatch(line -> line.contains("since removals have moved many accounts"));
+            SplitChecks.assertExact(run, run.window() - 1, new Random(0));
+        }
+    }
+
     @Test
     void aRebuildForgetsItsAccountsASliceAtATime() {
         int pairs = 3_000;

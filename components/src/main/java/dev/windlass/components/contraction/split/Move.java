@@ -51,6 +51,7 @@ public final class Move {
 
     private static final long HAS_MORE = Stages.ABANDON << 1;
     private static final long HAS_FILLED_PASS = HAS_MORE << 1;
+    private static final long IS_UNTIDY = HAS_FILLED_PASS << 1;
 
     /** The changes for this many rows that are merely copied take the heap of one account or link. */
     private static final int ROWS_PER_ITEM = 4;
@@ -84,7 +85,8 @@ public final class Move {
         HAS_MORE,
         /** Accounts and links, in this pass. */
         ITEMS,
-        ITEMS_ALLOWED
+        ITEMS_ALLOWED,
+        IS_UNTIDY
     }
 
     private final LoopContext context;
@@ -143,6 +145,7 @@ public final class Move {
         terms.set(
                 Term.ITEMS_ALLOWED,
                 Math.min(Integer.MAX_VALUE / ROWS_PER_ITEM, (long) effort.forPart(step) << doublings));
+        terms.set(Term.IS_UNTIDY, Rebuild.wouldTidy(step, ForestPhase.live(step, context.window()), effort));
     }
 
     /** Returns the stage for that part. {@code rejoining} makes the loop that joins some rows of {@link LinksLeft}. */
@@ -162,7 +165,9 @@ public final class Move {
 
     public long signals() {
         boolean hasFilledPass = terms.is(Term.ITEMS) && terms.get(Term.ITEMS) >= terms.get(Term.ITEMS_ALLOWED);
-        return (terms.is(Term.HAS_MORE) ? HAS_MORE : 0) | (hasFilledPass ? HAS_FILLED_PASS : 0);
+        return (terms.is(Term.HAS_MORE) ? HAS_MORE : 0)
+                | (hasFilledPass ? HAS_FILLED_PASS : 0)
+                | (terms.is(Term.IS_UNTIDY) ? IS_UNTIDY : 0);
     }
 
     /** Comes after each part, and tells whether this pass has room for another. After the last, the retractions have taken effect. */
@@ -171,6 +176,7 @@ public final class Move {
         Step ended = step();
         links.clear();
         terms.set(Term.HAS_MORE, false);
+        terms.set(Term.IS_UNTIDY, false);
         inheritance.moveClaimsTo(endedRings(forest));
         Register.MOVE_CURSOR.set(step, terms.get(Term.NEXT));
         Register.MOVE_ROUND.add(step, ended == Step.JOINING ? 1 : 0);
@@ -187,7 +193,13 @@ public final class Move {
             case RETURNING -> enter(step, Step.PIECES, Register.FIRST_MOVED_ROW.get(step));
             case PIECES -> enter(step, Step.ROOTS, 0);
             case ROOTS -> enter(step, Step.HEIRS, 0);
-            case HEIRS -> takeEffect(step);
+            case HEIRS -> {
+                takeEffect(step);
+                // Where all removals are large, no repair ever ends without a preparation, and so none would start it.
+                if ((signals & IS_UNTIDY) != 0) {
+                    Rebuild.startIfIdle(step, context, "removals have moved many accounts");
+                }
+            }
         }
         return (signals & HAS_FILLED_PASS) == 0;
     }

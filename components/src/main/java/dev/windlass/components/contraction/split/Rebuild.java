@@ -184,6 +184,17 @@ public final class Rebuild {
         Expired.noteTakenUp(phase, cut);
     }
 
+    /** {@code pass} is of the running window. */
+    public static void startIfIdle(Superstep step, LoopContext pass, String reason) {
+        if (phase(step) != Phase.IDLE) {
+            return;
+        }
+        if (pass.partition() == 0) {
+            step.log("A rebuild begins in window " + pass.window() + ", since " + reason + ".");
+        }
+        start(step);
+    }
+
     /** Begins one, or begins it again, for all that will be marked once the second forest is clear. */
     public static void start(LoopPhase phase) {
         Arrears.clear(phase);
@@ -253,8 +264,12 @@ public final class Rebuild {
         return slice.is(Slice.IS_URGENT);
     }
 
-    /** Tells whether this partition has too many moved accounts. */
-    public static boolean isUntidy(Superstep step, ForestPhase live, Effort effort) {
+    /** Tells whether this partition has too many moved accounts, and the room for a rebuild. */
+    public static boolean wouldTidy(Superstep step, ForestPhase live, Effort effort) {
+        return isUntidy(step, live, effort) && wouldFit(step);
+    }
+
+    private static boolean isUntidy(Superstep step, ForestPhase live, Effort effort) {
         NodeTable nodes = ForestPhase.nodes(live);
         boolean isTight = step.headroom().memoryBytes() < 2 * memoryToBuild(step);
         return nodes.extraRows()
