@@ -35,7 +35,14 @@ The first expiry of each run floods the giant with heights, and is left out. The
 **In proportion to the target,** one core has 37.5 million links and 25 million accounts, and an hour's expiry is 900,000 of those links. `ExpiryCosts 37500000 900000 3` at `dc52802d` took 219 s for the first, with its flood, and then 103 and 112 s. That is 3% of the hour, at 120 µs a link.
 A flood comes again after a third of the links, and a rebuild after about as many, so those add about as much as one or two expiries in every fourteen. The rebuild was not in this run.
 
-KEEPUP
+On a cluster of three nodes with eight idle cores, 360,000 of 15 million links expired each time, which is the target's hourly share. Windows of a second were closed on the manual clock, and the last count of rings equalled SciPy's. Eight cores need 2,000 links a second.
+
+| | The first, with its flood | The next two | Their processor time | Slowest window |
+|---|---|---|---|---|
+| `dc52802d` | 16.0 s | 5.4 and 4.7 s | 36 and 30 s | 4.2 s |
+| `571cbd94` | 16.6 s | 6.2 and 6.1 s | 42 and 38 s | 5.0 s |
+
+That is 58,000 links a second or more. But there one window waited for most of each expiry. On the wall clock, in [the long run](thirty-minutes-of-churn.md), windows did not.
 
 **Not measured:** all of these stores were in the page cache. At the target a core's store is about 650 MB, and a search reads about ten blocks for each link. If none were cached, that would be 2,500 reads a second for each core, by arithmetic.
 
@@ -61,7 +68,7 @@ So we counted what rarer floods cost, with `RemovalCosts random 600000 7500 96`,
 | **as many ends as accounts** | 42 | 540,000 | 98,000 | 78,000 | 44 |
 | no wear at all | 70, when a search gave up on the tree | 620,000 | 98,000 | 63,000 | 67 |
 
-## Two things that did not level off
+## Two more things that did not level off
 
 **Notes.** The notes of removed links were dropped only when at most 32,768 later ones had to be written anew. If an expiry takes longer than its period, the next one's notes are always there by then. So the archive would have grown for good, and each repair read it from the start.
 They now take turns in two archives (`Notes`). We found that by reading.
