@@ -15,8 +15,9 @@ The definition leaves three cases open. We chose so that the answer depends on t
 | It loses one link to an expiry and another to a request, in one window | goes | Retractions that share a window take effect together. Ordering them would need a bit for every retraction, and a rebuild does not know until its switch which ones share its window. |
 | A later request overtakes the expiry, and removes the same link sooner | is alone until the expiry shows, and then goes | The scan cannot know whether it will be overtaken. |
 
-One corner differs from the first row. If a request has both `seen` and names, and shares its window with the expiry, its names are carried out beside the scan. A link that only those names and the expiry match then counts for the expiry.
-Making the scan wait for the names would not do: after a restore it could not tell their tombstones from its own. Both oracles have this rule, as `namedBeside`.
+A request with both `seen` and names is carried out in the expiry's own lane. At first its names were cut beside the scan, so a link that only they and the expiry matched counted for the expiry. We knew that, and taught it to both oracles as a corner.
+A check from outside rightly called it a wrong answer. In such a window the scan now waits until all partitions have cut the names, and then reads their tombstones. One case is left, by reading: a backup from the middle of that scan may hold
+the scan's later tombstones, which a restored cluster takes for the names'. It then keeps an account alone that it should have forgotten.
 
 ## Where the bits are
 

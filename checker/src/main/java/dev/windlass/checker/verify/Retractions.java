@@ -43,10 +43,6 @@ final class Retractions {
 
     private final Set<String> forgetting;
     private final BitSet matched = new BitSet();
-
-    /** What requests with {@code seen} have matched by name at the last {@code until}. That is removed beside an expiry of that time, and not before it. */
-    private final BitSet namedBeside = new BitSet();
-
     private int next;
 
     /** In a restored cluster, pending ones may take effect in other windows than they did in the original. */
@@ -222,28 +218,20 @@ final class Retractions {
     }
 
     private void match(Event.Retracted retraction) {
-        if (next > 0 && all.get(next - 1).untilMs() != retraction.untilMs()) {
-            namedBeside.clear();
-        }
         Predicate<Result.Hop> named = namedBy(retraction);
         Predicate<Result.Hop> inRange = retraction.seen() == null ? _ -> false : seenOnlyIn(retraction.seen());
         long window = windowOf(retraction);
         boolean forgets = forgetting.contains(retraction.id());
         for (int i = 0; i < links.size(); i++) {
             boolean isInRange = inRange.test(links.get(i));
-            if (isInRange && forgets && isOpen(i)) {
+            if (isInRange && forgets && !matched.get(i)) {
                 expiredIn.set(i, window);
             }
             if (isInRange || named.test(links.get(i))) {
-                namedBeside.set(i, !isInRange && isOpen(i) && retraction.seen() != null);
                 matched.set(i);
                 goneIn.set(i, Math.min(goneIn.getLong(i), window));
             }
         }
-    }
-
-    private boolean isOpen(int link) {
-        return !matched.get(link) || namedBeside.get(link);
     }
 
     static Predicate<Result.Hop> namedBy(Event.Retracted retraction) {
@@ -257,7 +245,7 @@ final class Retractions {
 
     private Predicate<Result.Hop> seenOnlyIn(Event.Seen seen) {
         var spared = LongOpenHashSet.toSet(IntStream.range(0, links.size())
-                .filter(this::isOpen)
+                .filter(i -> !matched.get(i))
                 .mapToObj(links::get)
                 .filter(link -> link.timeMs() < seen.fromMs() || link.timeMs() >= seen.toMs())
                 .mapToLong(link -> distinct(link, /* byKind= */ true)));

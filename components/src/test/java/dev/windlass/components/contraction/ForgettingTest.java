@@ -57,13 +57,15 @@ class ForgettingTest {
             run.close(1);
             run.link(3, 4);
             run.link(5, 6);
+            run.link(7, 8);
             run.close(1);
             run.retractSeen(0, WINDOW_MILLIS);
             run.retractPair(AccountId.of(3), AccountId.of(4), null);
+            run.retractPairWithEmptyRange(AccountId.of(7), AccountId.of(8));
             run.expire(null, WINDOW_MILLIS, /* forgets= */ true);
             settle(run);
 
-            assertThat(sizes(run, 1, 2, 3, 4, 5, 6)).containsExactly(1, 1, 1, 1, 0, 0);
+            assertThat(sizes(run, 1, 2, 3, 4, 5, 6, 7, 8)).containsExactly(1, 1, 1, 1, 0, 0, 1, 1);
         }
     }
 
@@ -293,6 +295,7 @@ class ForgettingTest {
             switch (random.nextInt(8)) {
                 case 0 -> run.retractAccount(link.src());
                 case 1 -> run.retractSeen(link.time() - oneOf(0, 10), link.time() + 1);
+                case 2, 3 -> run.retractPairWithEmptyRange(link.src(), link.dst());
                 default -> run.retractPair(link.src(), link.dst(), random.nextBoolean() ? null : link.kind());
             }
         }

@@ -144,6 +144,17 @@ final class RetractingRun implements AutoCloseable {
                         distinct(link).equals(distinct(new Link(one, other, 0, kind == null ? link.kind() : kind))));
     }
 
+    /** The range matches nothing, but takes the request into the slow lane. */
+    void retractPairWithEmptyRange(AccountId one, AccountId other) {
+        RetractionRows rows = new RetractionRows();
+        rows.addPair(one, other, null);
+        send(
+                rows,
+                rows.summary(Seen.of(0, 0, null), ""),
+                Set.of(),
+                () -> link -> distinct(link).equals(distinct(new Link(one, other, 0, link.kind()))));
+    }
+
     void retractSeen(long from, long to) {
         retractSeen(Seen.of(from, to, null), Summary.Origin.REQUEST);
     }

@@ -38,7 +38,6 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -314,9 +313,6 @@ public final class RetractedLinks implements Workload {
         /** For each sighting that an expiry which forgets has been the first to remove: that expiry. */
         private final IdentityHashMap<Sighting, RetractionId> forgetters = new IdentityHashMap<>();
 
-        /** What requests with {@code seen} have removed by name in the last one's window. That is done beside the window's expiry, and not before it. */
-        private final Set<Sighting> namedBeside = Collections.newSetFromMap(new IdentityHashMap<>());
-
         private final BindingModel binding = new BindingModel(rules);
         private long reached;
         private long bound = -1;
@@ -461,22 +457,16 @@ public final class RetractedLinks implements Workload {
 
         /** The sightings so far are just those before its {@code until}. */
         private void match(Request request) {
-            if (!requests.isEmpty() && requests.getLast().id.window() != request.id.window()) {
-                namedBeside.clear();
-            }
-            Predicate<Sighting> isOpen = each -> each.removers.isEmpty() || namedBeside.contains(each);
             Set<Distinct> spared = sightings.stream()
-                    .filter(each -> isOpen.test(each) && !request.spans(each.link))
+                    .filter(each -> each.removers.isEmpty() && !request.spans(each.link))
                     .map(Sighting::distinct)
                     .collect(Collectors.toSet());
             for (Sighting each : sightings) {
-                boolean isInRange = isOpen.test(each) && !spared.contains(each.distinct());
+                boolean isInRange = each.removers.isEmpty() && !spared.contains(each.distinct());
                 if (isInRange && request.summary.forgets()) {
                     forgetters.put(each, request.id);
                 }
                 if (isInRange || request.names(each)) {
-                    boolean staysOpen = !isInRange && isOpen.test(each) && request.summary.seen() != null;
-                    var _ = staysOpen ? namedBeside.add(each) : namedBeside.remove(each);
                     each.removers.add(request.id);
                 }
             }

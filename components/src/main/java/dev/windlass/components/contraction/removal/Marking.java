@@ -161,7 +161,13 @@ public final class Marking implements Loop {
     private static boolean cut(Cutter cutter, boolean goesOn) {
         Listings listings = new Listings(cutter);
         Names names = new Names(cutter, listings);
-        Optional<SeenScan> scan = cutter.lane == Lane.SLOW ? Optional.of(new SeenScan(cutter)) : Optional.empty();
+        boolean waits =
+                cutter.lane == Lane.SLOW && SeenScan.waitsForNames(cutter.step, cutter.firstFence, cutter.until);
+        Optional<SeenScan> scan =
+                cutter.lane == Lane.SLOW && !waits ? Optional.of(new SeenScan(cutter)) : Optional.empty();
+        if (waits && goesOn) {
+            cutter.step.voteToContinue();
+        }
         cutter.receive();
         listings.receive();
         names.receive();
@@ -190,6 +196,10 @@ public final class Marking implements Loop {
             if (phase.aggregated(stateOf(lane)) == DONE) {
                 long first = links.firstFence(lane.number).orElse(Long.MAX_VALUE);
                 long until = Progress.TAKEN_UP.get(phase, lane.number);
+                if (lane == Lane.SLOW && SeenScan.waitsForNames(phase, first, until)) {
+                    Progress.NAMES_CUT.set(phase, 0, until);
+                    continue;
+                }
                 while (links.firstFence(lane.number).orElse(Long.MAX_VALUE) <= until) {
                     links.lift(lane.number);
                 }

@@ -21,6 +21,8 @@ enum Progress {
     FORGETTING(40),
     /** For {@link DueLinks}: the last fence of the last scan that was only for expiries, and a hash of their ages. */
     LAST_EXPIRY_SCAN(41),
+    /** The last fence whose names all partitions have cut while a {@link SeenScan} waited for that. */
+    NAMES_CUT(42),
 
     // Only partition 0 has the others.
     /** 1 if the last pass had no room for tombstones. */

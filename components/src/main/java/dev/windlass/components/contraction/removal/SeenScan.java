@@ -85,12 +85,19 @@ final class SeenScan {
     private final SetsView links;
     private final SeenRules rules;
     private final int weight;
+
+    /** It then sees its own tombstones too, so the first owner to find a link has to speak for both ends. */
+    private final boolean followsNames;
+
     private final Optional<DueLinks> dueLinks;
 
     SeenScan(Cutter cutter) {
         this.cutter = cutter;
-        links = cutter.step.sets(LinkStore.LINKS).past(cutter.until, cutter.until, cutter.firstFence - 1);
         List<SeenRules.Rule> due = rulesOf(cutter.step, cutter.firstFence, cutter.until);
+        followsNames = followsNames(due, cutter.until);
+        links = cutter.step
+                .sets(LinkStore.LINKS)
+                .past(cutter.until, cutter.until, followsNames ? cutter.until : cutter.firstFence - 1);
         rules = new SeenRules(due);
         dueLinks = DueLinks.of(cutter.step, due);
         weight = Math.min(MOST_WEIGHT, 1 + due.size() / RuleTree.RULES_PER_LEAF);
@@ -104,6 +111,21 @@ final class SeenScan {
                 .findFirst()
                 .orElse(due.getLast())
                 .fence();
+    }
+
+    /** Tells whether the scan for some fences has yet to wait until all partitions have cut the links that their requests name. */
+    static boolean waitsForNames(LoopPhase phase, long firstFence, long until) {
+        return Expired.isPending(phase)
+                && Progress.NAMES_CUT.get(phase, 0) != until
+                && followsNames(rulesOf(phase, firstFence, until), until);
+    }
+
+    /** An expiry forgets nobody for a link that a request of its own window removes, so it has to see which those are. */
+    private static boolean followsNames(List<SeenRules.Rule> rules, long until) {
+        return rules.stream().anyMatch(SeenRules.Rule::hasNames)
+                && rules.stream()
+                        .anyMatch(
+                                rule -> rule.fence() == until && rule.summary().forgets());
     }
 
     static void declareIn(Dataflow flow) {
@@ -280,7 +302,7 @@ final class SeenScan {
         Set<Pair> keptHere = otherEndsKeptHere();
         for (Found cut : found) {
             Link link = cut.link;
-            if (keptHere.contains(otherEndOf(link))) {
+            if (followsNames || keptHere.contains(otherEndOf(link))) {
                 cutter.cutBothEnds(link.own, link.other, link.kind, cut.firstTime, cut.fence, cut.forgets);
             } else {
                 cutter.cutOwnEnd(link.own, link.other, link.kind, cut.firstTime, cut.fence, cut.forgets);
