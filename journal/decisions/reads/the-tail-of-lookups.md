@@ -103,6 +103,8 @@ A client that goes to the owners would still wait for the slowest of them. It wo
 In the first 1.4 s after a node with a client was killed, the mean over all nodes was 5 to 8 ms, and that of the worst node 8 to 119. So the slow lookups are those of one node. I take it for the one that the client has turned to, which then has two clients or has
 never compiled that code. I had suspected that rounds are spaced out while there is no coordinator, but that begins only after 4.5 s.
 
+Six nodes and four clients on eight cores had a p99 of 9 ms at 20,000 lookups a second, 35 with a pause, 57 with the coordinator killed and 41 with a zone killed. That is one run with steps of 10 s. None failed, and all were exact.
+
 ## One HTTP request for each lookup
 
 The socket's read, write and selector are 56% of the HTTP thread. Nothing else had more than 7%, so several small things were removed together: a regular expression for the host, a scan of all routes, finding metrics by their labels,
