@@ -50,13 +50,13 @@ In one run of 12 million links, the fifth expiry of 10,000 took 60 to 70 s in pl
 
 ## Disk
 
-A random graph of 600,000 accounts and 900,000 links on three nodes got 37,500 links an hour, with an age of 24 hours, and kept all its windows through thirteen expiries. One run each, but two at first.
+A random graph of 600,000 accounts and 900,000 links on three nodes got 37,500 links an hour, with an age of 24 hours, and kept all its windows through thirteen expiries. Each pair of figures is one run.
 
 | | Disk before; after, MB | Times |
 |---|---|---|
 | At first | 176; 438, and 165; 446 | 2.5 and 2.7 |
 | One tombstone and half a note for each end, in place of two and one | 157; 408, and with the search above 167; 386 | 2.6 and 2.3 |
-| Also a new flood after a third of the links, in place of a sixth (`0b5ff873`) | 159; 344 | 2.2 |
+| Also a new flood after a third of the links, in place of a sixth (`0b5ff873`) | 159; 344, and at `83ef0016` 156; 347 | 2.2 and 2.2 |
 
 **We had expected the first change to give most of it, and it gave little more than the runs differ by.** Listing the files showed why. Of the 220 MB of growth, about 115 were the old values and queues of three floods, and 30 were images that had just been written anew.
 
