@@ -15,7 +15,7 @@ One thread reads windows that are about to go or have just gone, and another fol
 The manual says that a link which a request and an expiry both match counts for the request, if their `until` is equal. That failed if the request has `seen` as well as names: the ends were forgotten, where they should stay alone.
 
 To see it, use one-second windows and `--expire '*=2s' --expire-every 4s --forget-unlinked`, and send `ann,bob,100`. In window 3, retract that pair with `"seen": {"from": 500, "to": 600}`. From window 4 on, `ann` was a 404. Without `seen` she stayed.
-The simulation could not find this, since its oracle copied the behaviour. **Runs with forgetting from 8007 on left such requests out.**
+The simulation could not find this, since its oracle copied the behaviour. **The runs with forgetting from 8007 to 8013 left such requests out.** On `99eff9e8`, this case passes, and so does seed 8003, over 51 windows without faults.
 
 ## Every run
 
@@ -35,7 +35,7 @@ The simulation could not find this, since its oracle copied the behaviour. **Run
 | `466fb9c8` | 8012: small limits, and an export into a new cluster | 1 | 6 rebuilds, 4 faults, about 37,000 reused rows | exact, with the tags of 151 gone ids |
 | | 8013: caps, a restore of an earlier window | 3 | 143,000 ids, 2 changes of `--keep`, an old disk. About 104,000 reuses of a row, repeated work included. | exact |
 
-Only the last two counted reused rows, by a line added to their build. In each run of the fuzzer, 2 to 20 windows got every kind of read.
+Only the last two in the table counted reused rows, by a line added to their build. In each run of the fuzzer, 2 to 20 windows got every kind of read.
 
 | Older check | Build | Result |
 |---|---|---|
