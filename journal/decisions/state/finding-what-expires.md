@@ -75,3 +75,8 @@ They now take turns in two archives (`Notes`). We found that by reading.
 
 **A full cluster could not expire anything.** The budgets let links take all memory, and then neither a repair nor a rebuild had room. In the simulation a full cluster's expiry never took effect. While links expire, the job now reserves the room for a rebuild, for heights and for some moves (`dc52802d`).
 Reserving the rebuild's 13 bytes alone would not do, since heights and moves would take them first. A cluster without `--expire` reserves nothing: it would lose almost half its capacity for integer ids, for retractions that may never come.
+
+## Too small a reserve
+
+The reserve for an extra node was once cut from 64 bytes to the 40 that one takes. `BudgetTest` then showed a small, full cluster whose expiry never took effect, for lack of room for a rebuild. With 64 again it passes.
+So the reserve holds there with little to spare, and what uses up the difference is not known. Tables grow by whole pages, which is one guess.

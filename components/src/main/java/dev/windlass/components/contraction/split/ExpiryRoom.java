@@ -17,7 +17,8 @@ import dev.windlass.components.contraction.store.Nodes;
 public final class ExpiryRoom {
     private static final int BYTES_PER_HEIGHT = 8;
 
-    private static final int BYTES_PER_EXTRA_ROW = 40;
+    /** A row takes about 40 with its index. The rest is slack, without which a small cluster that is full has no room left to expire. */
+    private static final int BYTES_PER_EXTRA_ROW = 64;
 
     private ExpiryRoom() {}
 
