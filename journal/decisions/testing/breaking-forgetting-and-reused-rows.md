@@ -49,7 +49,7 @@ Only the last two in the table counted reused rows, by a line added to their bui
 **The false alarm.** `WINDLASS_JAVA_OPTS` in the environment replaces that check's own flags, one of which turns on a log line that it waits for. It gave up after 90 s, although the partition had recovered in 0.5 s.
 It then ended a client before that had recorded its change of the deny-list, which by the record's times explains the four reads that showed an unexpected entry.
 
-**Left open.** In `kafka-paused-node-counts-twice`, no batch went to the paused node. A guess is that the client now sends each batch to the node that stores it, so that the script must pause that one.
+**Left open.** In `kafka-paused-node-counts-twice`, no batch went to the paused node. The script pauses a node that owns no partition, and the client now sends each batch to the node that stores it.
 These scripts were not run: `backlog-under-a-hold`, `change-feed-deletes-link`, `change-without-trace`, `client-queue-late-after-429`, `clone-mixed-in`, `comma-beats-space`, `config-drops-parameters`, `config-misreads-several-rules`, `console-behind-proxy`, `corrected-file-accepted-but-absent`, `cut-chunked-body-counts`, `cut-export-looks-whole`, `cut-voters-take-turns`, `data-open-to-all-users`, `deny-list-fails-after-change`, `departed-host-resumes-tls`, `digit-dates-misread`, `example-job-runs-out-of-heap`, `export-gives-up`, `far-link-pins-input`, `frames-resent-for-ever`, `go-live-before-caught-up`, `go-live-during-a-replay`, `hash-of-nothing-joins-rings`, `http-takes-reformatted-ids`, `idle-time-out-eats-body`, `idle-time-out-eats-body-forced`, `two-nodes-stop-publishing`, `undeletable-damaged-store`, `unknown-option-retracts`, `watch-after-raising-keep`, `watch-events-lack-charset`, `watch-feed-resumes-without-a-gap`, `watch-forgets-latest-removal`, `watch-readers-share-nothing`, `writer-late-after-a-restore`.
 
 **Not tried.** Forgetting on the wall clock, or reused rows in a cluster that is short of memory. Reused rows in a graph of over 170,000 ids. Retiring or replacing a node while rows are reused. No fault was aimed at a flood or a sweep.
