@@ -77,3 +77,8 @@ Lookups and round trips are the worst of the four clients. The other columns are
 - **A lookup takes about ten typical round trips, also at an eighth of the rate.** The goal for the p99 is 10 ms more than three bare round trips, or about 106 ms here. That is missed by a third when calm, and sevenfold around a pause.
 - **Faults and the burst meet their goals for freshness,** and the calm phases miss theirs.
 - **The hub is worse again.** After 27 s a node was left out for a slow disk, and the search started again. From then it took 39 s. Windows were 7 s behind before that fault too. [The hub's own page](../state/a-hub-costs-what-it-cuts-off.md) has the causes.
+
+## The question for a third run
+
+The second run left two things that one machine did not show. A late cluster now gives a large removal four supersteps of each window in place of twelve, and one node computed far longer than the others when the hub's search began.
+**Do windows now stay on time beside the hub, and what does the slowest node do in the search's first seconds?** The nodes are profiled for that, and in a calm phase too.
