@@ -82,3 +82,18 @@ Lookups and round trips are the worst of the four clients. The other columns are
 
 The second run left two things that one machine did not show. A late cluster now gives a large removal four supersteps of each window in place of twelve, and one node computed far longer than the others when the hub's search began.
 **Do windows now stay on time beside the hub, and what does the slowest node do in the search's first seconds?** The nodes are profiled for that, and in a calm phase too.
+
+## The third run
+
+This is one run of `1320e31f` on new machines, with `--phases calm@1:0.128,calm@1:0.128,hub@1:0.128,calm@1:0.128,calm@1:0.128,calm` and no faults. All 53 million answers were exact.
+The hosts took 10% of the median machine's time, and 20, 32 and 45% of three machines'. The machines were idle for 55% of the time.
+
+| Phase of 30 s | Lookups a second | From acknowledged to readable, p99 | Removals' median | Lookups: median; p99 | Bare round trip: median; p99 |
+|---|---|---|---|---|---|
+| Calm | 32,000 | 2.6 s | 4.4 s | 26; 101 ms | 2.5; 24 ms |
+| A hub of 3 million, which took **94 s**, and the minute after its request's phase | 32,000 | **8.7 to 13.7 s** | 43 to 102 s | 40; 164 ms | 3.7; 33 ms |
+| Calm, with the hub's last seconds | 250,000 | 11.4 s | 17 s | 74; 779 ms | 5.1; 40 ms |
+
+**The smaller share helped neither side enough.** The hub's first slice took 64 s for 476 supersteps, and windows were still late.
+Our wrong guess was that such a cluster has time to spare when it is calm. Passes filled 91% of the calm phase, with 27 supersteps for each window. A superstep took 30 ms, and so did most that had under a hundred messages.
+Only 5 ms of that was computing. So on these hosts supersteps are dear and computing is cheap, and a large removal should take few supersteps with much work in each.
