@@ -6,6 +6,6 @@ public sealed interface Declaration
     /** Returns a name that no other declaration of the job has. State is stored under it. */
     String name();
 
-    /** One of the kinds in {@code dev.windlass.api.unstable}. The engine passes over any other. */
+    /** A declaration of one of the types in {@code dev.windlass.api.unstable}. The engine ignores any other implementation. */
     non-sealed interface Unstable extends Declaration {}
 }

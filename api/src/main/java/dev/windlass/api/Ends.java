@@ -5,15 +5,15 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Where some rows that were {@linkplain PublishedWindow#followAll followed} have ended, in the order in which they began. Each stays in
- * the batch that it came back in, which must not be changed.
+ * The final rows of a call of {@link PublishedWindow#followAll}, in the order of its starting rows. Each is left in the batch that
+ * it arrived in, which the caller must not change.
  */
 public final class Ends {
     private final Rows[] batches;
     private final int[] rows;
     private final @Nullable RuntimeException failure;
 
-    /** Takes over the arrays. {@code failure} says why some rows have not ended, and is null if all have. */
+    /** Keeps the arrays, without a copy. {@code failure} says why some rows have no final row, and is null if all have one. */
     public Ends(Rows[] batches, int[] rows, @Nullable RuntimeException failure) {
         this.batches = batches;
         this.rows = rows;
@@ -32,7 +32,7 @@ public final class Ends {
         return batches[index];
     }
 
-    /** Returns a row's place in {@linkplain #batchOf its batch}. */
+    /** Returns the row number, within {@link #batchOf its batch}, of the final row for the starting row {@code index}. */
     public int rowOf(int index) {
         return rows[index];
     }
@@ -42,7 +42,7 @@ public final class Ends {
         return failure;
     }
 
-    /** Returns each row in a batch of its own, or throws the failure. */
+    /** Returns a copy of each final row as a batch of one row, or throws the {@link #failure} if there is one. */
     public List<Rows> eachAlone() {
         if (failure != null) {
             throw failure;

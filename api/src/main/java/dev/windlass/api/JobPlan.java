@@ -52,7 +52,10 @@ public record JobPlan(Format<?> input, List<Stage> stages, List<Declaration> dec
                         .anyMatch(each -> each.name().equals(LaterWindow.SHARING.name()));
     }
 
-    /** Tells whether a window may need a pass {@linkplain Finish#awaitClose after its close}, whatever earlier ones have taken. */
+    /**
+     * Tells whether the job may ask for a pass {@linkplain Finish#awaitClose after a window's close}, even if earlier passes have
+     * taken all its input.
+     */
     public boolean awaitsClose() {
         return declarations.contains(Finish.AWAITING_CLOSE);
     }

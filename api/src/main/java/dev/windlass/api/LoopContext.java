@@ -8,7 +8,7 @@ public interface LoopContext {
     /** A window has no more passes than this. */
     int MAX_PASSES = 1_024;
 
-    /** Only a pass with a lower number can be {@linkplain Finish#passBeforeInput before input}. */
+    /** The most passes {@linkplain Finish#passBeforeInput without input} that a job can have at the start of one window. */
     int MAX_PASSES_BEFORE_INPUT = MAX_PASSES / 4;
 
     /** The partition that gets all input whose order matters, in that order, over all passes and windows. */

@@ -13,8 +13,8 @@ public interface PartitionView {
     SetsView sets(SetsSpec spec);
 
     /**
-     * Like {@link #sets}, with every last time {@linkplain SetsView#isKnown known}. That is slower, and a read fails if later windows have
-     * replaced a time and this window's input is no longer kept.
+     * Like {@link #sets}, but each value's last time is {@linkplain SetsView#isKnown exact} as of this window. That is slower. A
+     * read fails if later windows have added the value again and this window's input is no longer kept.
      */
     SetsView setsWithLastTimes(SetsSpec spec);
 

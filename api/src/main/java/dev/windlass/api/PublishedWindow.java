@@ -41,8 +41,9 @@ public interface PublishedWindow {
     List<Rows> askAll(Query query, Rows request);
 
     /**
-     * Follows a chain of addresses, in messages that it shares with other reads. The query is routed by address and
-     * answers one small row with another, which is the next request, until its field 0 is {@link #END}. That row is returned.
+     * Follows a chain of addresses from partition to partition, sharing messages with other reads. The query must be routed by
+     * address, and answer one small row with another. That row is the next request, until its field 0 is {@link #END}, and it is
+     * returned.
      */
     default Rows follow(Query query, Rows start) {
         Rows row = start;
@@ -67,8 +68,8 @@ public interface PublishedWindow {
     }
 
     /**
-     * Like {@link #followEach}, for a batch of 1 to 16,384 rows. With a {@link Query.BatchHandler} it makes no object for each. Rows that no node
-     * answers for do not keep the others from ending. The batch must not be changed afterwards.
+     * Like {@link #followEach}, for a batch of 1 to 16,384 starting rows. With a {@link Query.BatchHandler} it creates no object for
+     * each row. If no node answers for some rows, the others still end. The batch must not be changed afterwards.
      */
     default CompletableFuture<Ends> followAll(Query query, Rows starts) {
         Rows[] ends = new Rows[starts.size()];

@@ -24,11 +24,14 @@ public record Query(String name, Routing routing, Handler handler) implements De
     @FunctionalInterface
     public interface BriefHandler extends Handler {}
 
-    /** A brief handler that is given many followed rows at once. It answers each with one row of the same width, in the same order. */
+    /**
+     * A {@link BriefHandler} that gets many {@linkplain PublishedWindow#follow followed} rows in one call. It answers each with one
+     * row of the same width, in the same order.
+     */
     @FunctionalInterface
     public interface BatchHandler extends BriefHandler {}
 
-    /** Returns the same query with a handler that wraps its own, and is of the same kind. */
+    /** Returns this query with another handler, usually one that wraps the present one. It stays a brief or batch query if it was one. */
     public Query answeredBy(Handler wrapper) {
         return new Query(
                 name,

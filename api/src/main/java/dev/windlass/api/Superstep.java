@@ -13,8 +13,8 @@ public interface Superstep extends LoopPhase {
     Headroom headroom();
 
     /**
-     * Tells whether the window has closed, and this pass has all of this partition's input that earlier ones have left. A restored loop may
-     * be told that it has not. See {@link Finish#awaitClose}.
+     * Tells whether the window has closed, and this pass has all of this partition's remaining input for it. A loop that was
+     * restored after a failure may get false even then. See {@link Finish#awaitClose}.
      */
     boolean hasLastInput();
 

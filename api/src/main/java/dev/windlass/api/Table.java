@@ -25,8 +25,9 @@ public interface Table extends TableView {
     void remove(int slot);
 
     /**
-     * Returns the slot of a key. If it had none it gets a free one, with the values that this was left with, or else the result is {@link
-     * KeyedRows#ABSENT}. Which slots are free depends on the kept windows, so no result of the job may depend on it.
+     * Returns the slot of a key. A key without one gets a {@linkplain #remove free} slot, which still has its old values. If none is
+     * free, the result is {@link KeyedRows#ABSENT}. Which slots are free depends on the kept windows, so no result of the job may
+     * depend on it.
      */
     int reuse(long key, byte[] bytes, int offset, int length);
 

@@ -58,7 +58,10 @@ public record TableSpec(
         return new TableSpec(name, width, mayStartEmpty, packing, isNumbered, allowsRemoval);
     }
 
-    /** Returns the declaration of a table whose keys are its slots, and so are inserted in order. They and their index then take no memory. */
+    /**
+     * Returns this declaration for a table in which each row's key equals its slot, so keys must be inserted as 0, 1, 2 and so on.
+     * The keys and their index then take no memory.
+     */
     public TableSpec numbered() {
         return new TableSpec(name, width, mayStartEmpty, packing, true, allowsRemoval);
     }
@@ -68,7 +71,10 @@ public record TableSpec(
         return new TableSpec(name, width, mayStartEmpty, packing, isNumbered, true);
     }
 
-    /** Returns the table in which the engine keeps which slots are vacant. Declaring a table {@link #withRemoval} declares it too. */
+    /**
+     * Returns the helper table in which the engine records this table's vacant slots. Declaring a table {@link #withRemoval}
+     * declares that too.
+     */
     public TableSpec vacancies() {
         return new TableSpec(name + "-vacancies", 2).startingEmpty();
     }

@@ -8,7 +8,7 @@ public interface TableView extends RowView {
     /** Returns the slot of a key, or {@link KeyedRows#ABSENT}. */
     int find(long key, byte[] bytes, int offset, int length);
 
-    /** Tells whether a slot's key has been {@linkplain Table#remove removed}, and it has no other yet. */
+    /** Tells whether a slot's key has been {@linkplain Table#remove removed}, and no new key has taken the slot yet. */
     default boolean isVacant(int slot) {
         return false;
     }

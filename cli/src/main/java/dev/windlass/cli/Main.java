@@ -111,7 +111,8 @@ public final class Main {
             thread.getThreadGroup().uncaughtException(thread, error);
             System.exit(CommandLine.ExitCode.SOFTWARE);
         });
-        // A pod's name is missing for a moment whenever the pod is replaced, and the JDK would remember that for 10 s.
+        // Cache a failed DNS lookup for 1 s instead of the JDK's 10 s. In Kubernetes a pod's name is missing for a
+        // moment whenever it is replaced.
         Security.setProperty(
                 "networkaddress.cache.negative.ttl", System.getProperty("sun.net.inetaddr.negative.ttl", "1"));
         System.exit(execute(arguments));

@@ -10,8 +10,9 @@ import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ParseResult;
 
 /**
- * Refuses an unknown option that the parser has taken for a value, as it takes a misspelt --dry-run behind a list of ids. The parser's own setting for this
- * also refuses {@code --add=-x}, which would leave such an id no way in.
+ * Refuses an unknown option that the parser has taken for a value, such as a misspelt {@code --dry-run} after a list of ids. The
+ * parser's own setting for this is not used, since it also refuses {@code --add=-x}, the only way to give an id that starts with a
+ * dash.
  */
 final class UnknownOptions {
     /** Word processors turn hyphens into other dashes. */

@@ -12,9 +12,10 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes a client a named writer. From the first batch on, a thread tells the cluster the mark of a {@link Progress}: whenever that
- * passes the end of a window, and once a second. Batches are plain for as long as the cluster does not register the writer.
- * In a restored cluster, the {@link ReplayProgress} has the mark until the program has caught up.
+ * Makes a client a named writer. From the first batch on, a thread tells the cluster the writer's <em>mark</em>, the time before
+ * which all its links have their verdicts. It does so whenever the mark passes the end of a window, and once a second. Until the
+ * cluster has registered the writer, batches are sent without its name. The mark comes from a {@link Progress}, or in a restored
+ * cluster from the {@link ReplayProgress} until the program has caught up.
  */
 final class AutomaticWriter implements AutoCloseable, Transport.Watcher {
     /** A client may be cut off for this long, and one that dies holds windows up for as long. */
@@ -220,7 +221,10 @@ final class AutomaticWriter implements AutoCloseable, Transport.Watcher {
         private final CountDownLatch replied = new CountDownLatch(1);
         private final CountDownLatch stopped = new CountDownLatch(1);
 
-        /** The cluster's clock has been set back, or a restore has begun. A mark cannot move back, and keeps nothing open. */
+        /**
+         * Whether the writer's mark is ahead of the cluster, because the cluster's clock has been set back or a restore has begun. A
+         * mark cannot move back, so it then keeps no window open.
+         */
         boolean isAheadOfCluster;
 
         private long toldMark;
@@ -262,7 +266,8 @@ final class AutomaticWriter implements AutoCloseable, Transport.Watcher {
                     replied.countDown();
                     awaitNews();
                 } while (goesOn(this));
-                // Windows must wait for the program's next run, so an admin ends this writer once that has started.
+                // A program that stops in the middle of a replay leaves its writer registered, so that windows wait for
+                // its next run. An admin ends it then.
                 if (isAheadOfCluster || !replay.isInterrupted()) {
                     transport.lastWord(Writers.endCall(name));
                 }
@@ -308,7 +313,10 @@ final class AutomaticWriter implements AutoCloseable, Transport.Watcher {
             hasWarned = false;
         }
 
-        /** A cluster that closes no window fills up, and only an admin can end that. */
+        /**
+         * Is called when the cluster refuses links for lack of room. If that is a restored cluster waiting for an admin, which
+         * closes no window and so stays full, it tells the program once.
+         */
         void noteOverload() {
             Writers.Receipt receipt = lastReceipt;
             if (receipt != null && receipt.awaitingSenders() && !hasNamedReplay.getAndSet(true)) {

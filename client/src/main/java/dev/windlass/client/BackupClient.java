@@ -50,12 +50,15 @@ public final class BackupClient {
         return transport.json(Call.get("/v1/keys/" + Call.escape(name)).with("of", "backup"), Turn.class);
     }
 
-    /** It is a 409 if the cluster may have the credentials of the backup's original. */
+    /** Begins a restore. The cluster refuses with a 409 if it may have the same credentials as the cluster that was backed up. */
     public void beginRestore(long backup, byte[] description) {
         transport.json(post("/v1/restore", backup, "application/json", description), Object.class);
     }
 
-    /** Takes such credentials too, with the caller's word that no first token which works here was revoked after the backup. */
+    /**
+     * Like {@link #beginRestore}, but also allows the backed-up cluster's credentials. The caller vouches that none of their tokens
+     * was revoked after the backup.
+     */
     public void beginRestoreKeepingTokens(long backup, byte[] description) {
         transport.json(
                 post("/v1/restore", backup, "application/json", description).with("tokens", "keep"), Object.class);

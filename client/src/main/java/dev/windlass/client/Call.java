@@ -84,7 +84,10 @@ record Call(String method, String target, Map<String, String> headers, byte @Nul
         return headers.get("Idempotency-Key");
     }
 
-    /** Tells whether it is a batch of links or of a job's records. Changes of tags and retractions have keys too. */
+    /**
+     * Tells whether this call sends a batch of links or of a job's records. An idempotency key does not show that, since changes of
+     * tags and retractions have one too.
+     */
     boolean isSubmission() {
         return isBatch() && (target.startsWith("/v1/links") || target.startsWith("/v1/records"));
     }

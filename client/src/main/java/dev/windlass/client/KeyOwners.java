@@ -10,8 +10,9 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Which node stores the batches of each idempotency key, as far as the nodes' replies have told. Any node takes any batch, but all others
- * have to pass it on. So wrong knowledge costs only that hop, and the reply corrects it. One thread at a time uses it.
+ * Remembers which node stores the batches of each idempotency key, as far as the nodes' replies have told. Any node takes any batch,
+ * but a node that is not the owner has to forward it. So wrong knowledge costs only that hop, and the reply corrects it. One thread
+ * at a time uses it.
  *
  * @param <N> a node
  */
@@ -24,7 +25,10 @@ final class KeyOwners<N> {
     private final Map<Integer, N> owners = new HashMap<>();
     private int partitions = 1;
 
-    /** Takes the header of a node's reply to a batch, such as {@code 3,8,13/40}. An empty or malformed one says that it owns nothing. */
+    /**
+     * Records which partitions a node owns, from a header of its reply: {@code 3,8,13/40} means partitions 3, 8 and 13 of 40. An
+     * empty or malformed header means none.
+     */
     void note(N node, String header) {
         if (header.equals(lastHeaders.get(node))) {
             return;
@@ -35,7 +39,8 @@ final class KeyOwners<N> {
             String[] numbers = header.split("[,/]", -1);
             partitions = Integer.parseInt(numbers[numbers.length - 1]);
             for (int place = 0; place < numbers.length - 1; place++) {
-                // The former owner may get it back, and then send the very header that it sent last.
+                // Forget the former owner's last header. If it gets the partition back, it sends the same header again,
+                // which must not be skipped as unchanged.
                 N former = owners.put(Integer.valueOf(numbers[place]), node);
                 if (former != null) {
                     lastHeaders.remove(former);
@@ -54,7 +59,10 @@ final class KeyOwners<N> {
         return owners.get(partitionOf(key, partitions));
     }
 
-    /** This is the nodes' own rule, which is part of their stored format and so never changes. The client shares no code with them. */
+    /**
+     * Returns the partition of an idempotency key. This copies the nodes' hash, since the client shares no code with them. It is
+     * part of their stored format, and never changes.
+     */
     static int partitionOf(String key, int partitions) {
         ByteBuffer bytes = ByteBuffer.wrap(key.getBytes(UTF_8)).order(ByteOrder.LITTLE_ENDIAN);
         long hash = mix(bytes.remaining());

@@ -4,9 +4,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What one window, which was the latest when they were asked for, says of some accounts.
+ * Some accounts as of one window, which was the latest when they were looked up.
  *
- * @param window null if it has seen none of them
+ * @param window null if none of the accounts exists
  * @param accounts in the order asked
  */
 public record LatestAccounts(@Nullable Long window, List<WindowReader.Account> accounts) {}

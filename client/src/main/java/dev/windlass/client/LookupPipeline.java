@@ -20,34 +20,42 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends all of a program's small lookups to one node, one after the other and without waiting for their replies. That costs a node far less than
- * a request for each. {@link WindlassClient#lookupAsync} uses one. Any thread may call it.
+ * Sends all of a program's small lookups to one node, one after the other and without waiting for their replies. That costs a node
+ * far less than a request for each. {@link WindlassClient#lookupAsync} uses one. Any thread may call it.
  *
- * <p>It turns to the next node when its node ends the connection, says "try again", or is silent for longer than usual. The lookups that are under way
- * are then sent there too, and the first answer counts. It keeps a connection to that next node ready. A cluster that is slow for all must not get
- * everything twice, so only a few of a silent node's lookups are sent again until another node has answered some.
+ * <p>It switches to the next node when its node ends the connection, says "try again", or is silent for longer than usual. The
+ * lookups that are under way are then sent to the new node too, and the first answer counts. A connection to that next node is kept
+ * ready. If the whole cluster is slow it must not get everything twice, so only a few of a silent node's lookups are sent again
+ * until another node has answered some.
  *
- * <p>A node that answers slowly is left too, as when failures have brought it too many clients. While it is slow, a lookup is now and then also sent
- * to the next node as a <em>trial</em>. The pipeline turns to that node once it has been far quicker several times in a row.
+ * <p>It also leaves a node that answers slowly, as when failures have brought that node too many clients. While its node is slow, a
+ * lookup is now and then also sent to the next node as a <em>trial</em>. The pipeline switches once that node has been far quicker
+ * several times in a row.
  */
 public final class LookupPipeline implements AutoCloseable {
     private static final long WATCH_MILLIS = 2;
 
-    /** A node that waits for a paused one answers from its standby after 10 to 20 ms. */
+    /**
+     * A node counts as silent only after at least this long. A healthy one may take 10 to 20 ms, if it has to ask a standby because
+     * another node is paused.
+     */
     private static final long LEAST_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
     private static final int SILENT_AFTER_USUAL_TIMES = 4;
 
-    /** The usual time is about the mean of so many replies. */
+    /** The usual time of a reply is a moving average over about this many replies. */
     private static final int USUAL_WEIGHT = 256;
 
-    /** A lookup leaves a silent node after this part of its time at the latest. */
+    /** A lookup waits for a silent node for at most a third of its deadline, before it is sent to another. */
     private static final int PARTS_OF_DEADLINE = 3;
 
-    /** A node is slow if its usual time is above this. A busy one takes about a quarter of it. */
+    /** A node counts as slow if its usual reply takes longer than this. A healthy but busy node takes about a quarter of that. */
     private static final long SLOW_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
-    /** Together the trials last longer than the work at a window's end, which slows every busy node down. */
+    /**
+     * The time between two trial lookups at the next node. A series of trials then outlasts the work at a window's end, which
+     * briefly slows every busy node.
+     */
     private static final long TRIAL_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
 
     private static final int TRIALS_TO_WIN = 5;
@@ -76,14 +84,17 @@ public final class LookupPipeline implements AutoCloseable {
     private long triedAtNanos = System.nanoTime();
     private int trialsWon;
 
-    /** When the latest lookup that has got its values was sent. */
+    /** When the most recent of the lookups that have been answered was sent. */
     private long lastAnsweredWasSentAtNanos = System.nanoTime();
 
     private String lastFailure = "no node has answered";
     private boolean isWatched;
     private boolean isClosed;
 
-    /** Takes the nodes' HTTP addresses, in the order in which they are to be tried. It connects at the first lookup. */
+    /**
+     * {@code nodes} supplies the nodes' HTTP addresses, in the order in which to try them. No connection is made until the first
+     * lookup.
+     */
     public LookupPipeline(Supplier<List<URI>> nodes, Login login) {
         this.nodes = nodes;
         this.login = login;
@@ -174,7 +185,7 @@ public final class LookupPipeline implements AutoCloseable {
         toRetry.add(lookup);
     }
 
-    /** Keeps the node that it has if no other is any better. */
+    /** Switches to the next node that is neither silent nor has just failed. If there is none, it stays with the present one. */
     private void turnToNextNode() {
         Line next = lineAfter(lastChosen);
         if (next != null) {
@@ -189,7 +200,10 @@ public final class LookupPipeline implements AutoCloseable {
         }
     }
 
-    /** Returns a connection to the first node after one that is not silent and has not just failed, and makes it if need be. */
+    /**
+     * Returns a connection to the first node after {@code node} that is not silent and has not just failed, and opens it if need be.
+     * Returns null if there is none.
+     */
     private @Nullable Line lineAfter(@Nullable URI node) {
         List<URI> all = nodes.get();
         int start = node == null ? 0 : all.indexOf(node) + 1;
@@ -211,7 +225,7 @@ public final class LookupPipeline implements AutoCloseable {
         Line line = new Line(node);
         lines.put(node, line);
         String token = login.token();
-        // Its reply also shows that the node is there.
+        // Greet with AUTH, or with PING if there is no token. The reply shows that the node is alive.
         line.connection.send(
                 token == null
                         ? RespLine.command("PING", List.of())
@@ -237,7 +251,10 @@ public final class LookupPipeline implements AutoCloseable {
         return lastFailure;
     }
 
-    /** Sends what is due again, and returns the lookups whose time is up, or null once the pipeline is closed. */
+    /**
+     * Sends the lookups that are due for a retry, and returns those whose deadline has passed. Returns null once the pipeline is
+     * closed.
+     */
     private synchronized @Nullable List<PendingLookup> awaitExpired() throws InterruptedException {
         while (byDeadline.isEmpty() && !isClosed) {
             wait();
@@ -274,7 +291,7 @@ public final class LookupPipeline implements AutoCloseable {
 
     private record Sent(PendingLookup lookup, long nanos, boolean isTrial) {}
 
-    /** One connection, and the lookups that it owes a reply. The pipeline's lock guards its fields. */
+    /** One connection to a node, and the lookups that await a reply on it. The pipeline's lock guards its fields. */
     private final class Line implements RespLine.Listener {
         final URI node;
         final RespLine connection;
@@ -284,10 +301,10 @@ public final class LookupPipeline implements AutoCloseable {
         private boolean isGreeted;
         private long heardAtNanos = System.nanoTime();
 
-        /** So many of the first lookups that it owes have been sent elsewhere too. */
+        /** How many of the oldest lookups in {@link #sent} have also been sent to another node. */
         private int handedOn;
 
-        /** Why its token was refused, which says more than the refusals of the lookups after it. */
+        /** The node's reason for refusing the token, if it has. Later lookups report this, since their own errors say less. */
         private @Nullable String refusalOfToken;
 
         Line(URI node) {
@@ -360,7 +377,7 @@ public final class LookupPipeline implements AutoCloseable {
 
         private record Reply(PendingLookup lookup, boolean isElsewhereToo) {}
 
-        /** Returns null for the reply to the greeting. */
+        /** Matches a reply that has arrived to its lookup. Returns null for the connection's first reply, which answers the greeting. */
         private @Nullable Reply takeReply(boolean hasValues) {
             synchronized (LookupPipeline.this) {
                 heardAtNanos = System.nanoTime();

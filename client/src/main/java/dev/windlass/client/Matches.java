@@ -13,7 +13,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 
-/** Finds which of {@link Retractions#matchesFrom} concern a link, by the digests that the manual defines. For any thread. */
+/**
+ * Finds which of the retractions from {@link Retractions#matchesFrom} concern a link. It compares digests of ids, as the manual
+ * defines them. Any thread may use it.
+ */
 public final class Matches {
     private final Map<Long, List<Match>> byAccount = new HashMap<>();
     private final Map<Long, List<Match>> byPair = new HashMap<>();
@@ -32,7 +35,10 @@ public final class Matches {
         }
     }
 
-    /** Returns those that name a link's ends or its kind, or that hold for all links. The link's time is not looked at. */
+    /**
+     * Returns the retractions that name one of a link's accounts, its pair or its kind, or that apply to all links. The link's time
+     * is not checked.
+     */
     public Stream<Match> concerning(Link link) {
         long src = digest(link.src());
         long dst = digest(link.dst());

@@ -54,8 +54,8 @@ final class Nodes {
     }
 
     /**
-     * Takes the nodes in turn, but passes over those that have failed or asked for a pause while there are others. A batch goes to its key's owner
-     * if that is as good as any.
+     * Chooses the node for a call. It takes the nodes in turn, but skips those that have failed or asked for a pause while there are
+     * others. A batch goes to the owner of its key, unless that node is worse by those measures.
      *
      * @param failed the node that this call has just failed on, if any
      * @param key a batch's idempotency key

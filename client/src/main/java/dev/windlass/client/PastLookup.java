@@ -5,10 +5,12 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An account as the last window that ends by some time shows it. An account that was unseen then has a null label and the size 0.
+ * An account as it was in the last window that ends by a given time. An account that did not exist then has a null label and the
+ * size 0.
  *
- * @param status 404 if that window is not published, and 410 if it is no longer kept. Only {@code account} is set then. Otherwise it is null.
- * @param full whether the id had passed its cap by then
+ * @param status null on success. It is 404 if that window is not published, and 410 if it is no longer kept, and only
+ *     {@code account} is set then.
+ * @param full whether the id had exceeded its cap by then
  */
 public record PastLookup(
         String account,

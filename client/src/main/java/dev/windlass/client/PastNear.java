@@ -6,10 +6,11 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What was {@linkplain Near near} an account in the last window that ends by some time, as counts.
+ * Counts of what was {@linkplain Near near} an account, in the last window that ends by a given time.
  *
- * @param status 404 if that window is not published, and 410 if it is no longer kept. Only {@code account} is set then. Otherwise it is null.
- * @param reached how many accounts the search took, which is 0 if the account was unseen
+ * @param status null on success. It is 404 if that window is not published, and 410 if it is no longer kept, and only
+ *     {@code account} is set then.
+ * @param reached how many accounts the search found, which is 0 if the account did not exist
  */
 public record PastNear(
         String account,

@@ -21,7 +21,7 @@ final class PendingLookup {
     private static final int MAX_IDS = 1_000;
     private static final int MAX_ID_BYTES = 128;
 
-    /** The threads of all connections would fight over Jackson's usual pool of buffers. */
+    /** A JSON factory with buffers for each thread. With Jackson's default shared pool, the threads of all connections would contend. */
     private static final JsonFactory JSON = JsonFactory.builder()
             .recyclerPool(JsonRecyclerPools.threadLocalPool())
             .build();
@@ -48,7 +48,10 @@ final class PendingLookup {
         this.deadlineNanos = System.nanoTime() + patienceNanos;
     }
 
-    /** Half a surrogate pair would be sent as a question mark, and so as another id. */
+    /**
+     * Encodes an id as UTF-8, and refuses one that is too long or not valid Unicode. Half a surrogate pair would become a question
+     * mark, and so another id.
+     */
     private static byte[] bytesOf(String id) {
         byte[] bytes = id.getBytes(UTF_8);
         if (bytes.length > MAX_ID_BYTES || !new String(bytes, UTF_8).equals(id)) {
@@ -57,7 +60,7 @@ final class PendingLookup {
         return bytes;
     }
 
-    /** Takes the values of a reply, as one JSON text after the other. */
+    /** Completes the lookup from a reply's values, which are one JSON text for each id, one after the other. */
     void take(byte[] values, int length) {
         Long window = null;
         List<WindowReader.Account> accounts = new ArrayList<>(ids.size());
@@ -75,7 +78,10 @@ final class PendingLookup {
         answer.complete(new LatestAccounts(window, accounts));
     }
 
-    /** One account's value, or null. Jackson's binding of records takes five times as long, which would be most of a lookup's cost here. */
+    /**
+     * Parses one account's JSON value, which may be null. It is written by hand, since Jackson's binding to records takes five times
+     * as long, and would be most of a lookup's cost.
+     */
     private static final class Value {
         @Nullable
         Long window;
@@ -121,7 +127,7 @@ final class PendingLookup {
         }
     }
 
-    /** Takes an error that no other node would answer differently. */
+    /** Fails the lookup with a Redis error that every node would give, translated to the matching HTTP status. */
     void fail(String error) {
         int status = error.startsWith("NOAUTH")
                 ? HttpURLConnection.HTTP_UNAUTHORIZED

@@ -14,19 +14,25 @@ import org.jspecify.annotations.Nullable;
  * and for a few seconds since no older ones. From then on {@link Progress} has the mark, as on a live cluster.
  */
 final class ReplayProgress {
-    /** Lets the threads of a program come to the end of their old links one after another. */
+    /**
+     * A program counts as caught up once it has sent only current links for this long. That gives all its threads time to finish
+     * their old links.
+     */
     static final long SETTLING_MILLIS = 5_000;
 
-    /** A program takes up to this long to hand over a fresh link, however short the grace. */
+    /**
+     * A link counts as current if it is at most this old, even with a shorter grace, since a program may take that long to hand a
+     * link over.
+     */
     private static final long LEAST_FRESH_MILLIS = 1_000;
 
     private static final long NEVER = Long.MAX_VALUE;
 
     private enum Stage {
-        /** The cluster has not answered a mark yet. */
+        /** The cluster has not yet replied to a mark, so it is not known whether it is replaying. */
         UNKNOWN,
         BEHIND,
-        /** The cluster still counts the writer as replaying. */
+        /** The program has sent all its old links, but the cluster still counts the writer as replaying. */
         CAUGHT_UP,
         NO_REPLAY
     }
@@ -38,7 +44,7 @@ final class ReplayProgress {
     private long oldBatchEndedAt = Long.MIN_VALUE;
     private boolean lacksLastVerdict;
 
-    /** When the first batch of the present came that no old one has followed. */
+    /** Since when the program has sent only batches of current links, or {@link #NEVER} if its last batch was old. */
     private long freshSince = NEVER;
 
     /** {@code millis} is a monotonic clock. */
@@ -46,7 +52,7 @@ final class ReplayProgress {
         this.millis = millis;
     }
 
-    /** Takes in what the cluster has answered to a mark. */
+    /** Updates the stage from the cluster's reply to a mark, which says whether this writer is replaying. */
     synchronized void learn(boolean isReplaying) {
         if (!isReplaying) {
             stage = Stage.NO_REPLAY;
@@ -70,14 +76,17 @@ final class ReplayProgress {
         stage = stage == Stage.BEHIND ? Stage.CAUGHT_UP : stage;
     }
 
-    /** Takes in that an admin has ended the writer. If the program is still sending old links, that was a mistake. */
+    /**
+     * Notes that an admin has ended the writer, which counts as having caught up. If the program is still sending old links, the
+     * admin was mistaken, and nothing changes.
+     */
     synchronized void noteEnded() {
         if (oldBatchesUnderWay == 0 && oldBatchEndedAt <= millis.getAsLong() - SETTLING_MILLIS) {
             noteCaughtUp();
         }
     }
 
-    /** Tells whether a program that stops now has surely not sent all its old links. */
+    /** Tells whether the program is in the middle of sending old links, so that it would surely leave some unsent if it stopped now. */
     synchronized boolean isInterrupted() {
         return stage == Stage.BEHIND && (oldBatchesUnderWay > 0 || lacksLastVerdict);
     }
@@ -91,7 +100,7 @@ final class ReplayProgress {
         return sentUntil;
     }
 
-    /** Notes that a batch is being sent, until the result is told whether it has its verdict. */
+    /** Notes that a batch is being sent. When that has ended, call the returned consumer with whether the batch got its verdict. */
     Consumer<Boolean> beginBatch(Supplier<LongStream> times, Progress.@Nullable Timing timing) {
         Stage known = stage;
         if (known == Stage.NO_REPLAY || known == Stage.CAUGHT_UP) {
@@ -117,7 +126,10 @@ final class ReplayProgress {
         freshSince = NEVER;
     }
 
-    /** A live feed may have a few late links in every batch. */
+    /**
+     * Tells whether most of the times are at or after {@code from}. A majority is enough, since a live feed may have a few late
+     * links in every batch.
+     */
     private static boolean isMostlyFrom(Supplier<LongStream> times, long from) {
         return times.get().map(time -> time >= from ? 1 : -1).sum() > 0;
     }

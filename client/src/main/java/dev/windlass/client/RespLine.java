@@ -19,31 +19,37 @@ import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
 import tools.jackson.core.io.NumberOutput;
 
-/** One connection of the Redis protocol to a node. Sending never waits: what has gathered during one write leaves with the next. */
+/**
+ * One connection to a node by the Redis protocol. Sending never blocks: commands that come during one write are sent together in the
+ * next.
+ */
 final class RespLine implements AutoCloseable {
     private static final int PORT_OFFSET = 7;
     private static final int CONNECT_MILLIS = 2_000;
     private static final int READ_BYTES = 64 << 10;
 
-    /** No reply of a node has more items, or a longer text. */
+    /** Limits on the number of items in a reply, and on the length of one. A node's replies never exceed them. */
     private static final int MAX_ITEMS = 1_000;
 
     private static final int MAX_TEXT_BYTES = 32 << 10;
 
     private static final byte[] MISSING = "null ".getBytes(UTF_8);
 
-    /** A sign, a number and the end of its line, and the end of the text's line. */
+    /** The most bytes that the protocol adds around one text: a type character, the length, and two line ends. */
     private static final int MOST_FRAMING_BYTES = 16;
 
-    /** Hears of the replies in the order of their commands, on the line's thread. */
+    /** Receives the replies in the order of their commands, on the connection's reading thread. */
     interface Listener {
-        /** Gets a reply's values as one JSON text after the other, with {@code null} for a missing one. The array is used again afterwards. */
+        /**
+         * Receives a reply's values as JSON texts, one after the other, with {@code null} for a missing one. The array is reused
+         * after the call.
+         */
         void onValues(byte[] values, int length);
 
-        /** The text begins with the error's code. */
+        /** Receives an error reply. Its text begins with a code, such as {@code TRYAGAIN}. */
         void onError(String text);
 
-        /** Comes once, also after {@link #close}. */
+        /** Is called exactly once when the connection has ended, also if {@link RespLine#close} has ended it. */
         void onEnd(String reason);
     }
 
@@ -58,7 +64,7 @@ final class RespLine implements AutoCloseable {
     private int end;
     private ByteArrayOutputStream unsent = new ByteArrayOutputStream();
 
-    /** Takes the node's HTTP address. */
+    /** {@code node} is the node's HTTP address, from which the port of the Redis protocol is derived. */
     RespLine(URI node, Login login, Listener listener) {
         this.node = node;
         this.login = login;
@@ -91,10 +97,11 @@ final class RespLine implements AutoCloseable {
     @Override
     public void close() {
         try {
-            // Closing TLS would wait for a write that a paused node never takes.
+            // Close the plain socket under any TLS. Closing TLS itself writes to the node, and would block if that is
+            // paused.
             plain.close();
         } catch (IOException _) {
-            // It is closed all the same.
+            // The socket is closed even if this throws.
         }
         synchronized (this) {
             notifyAll();
@@ -223,7 +230,7 @@ final class RespLine implements AutoCloseable {
         return buffer[position++];
     }
 
-    /** Waits until the buffer has so many unread bytes. */
+    /** Reads from the socket until the buffer has at least {@code bytes} unread bytes. */
     private void require(int bytes, InputStream in) throws IOException {
         while (end - position < bytes) {
             System.arraycopy(buffer, position, buffer, 0, end - position);

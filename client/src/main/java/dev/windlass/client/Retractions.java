@@ -53,7 +53,7 @@ public final class Retractions {
         return transport.json(Call.get("/v1/retractions/" + Call.escape(id)), Retraction.class);
     }
 
-    /** Returns the one that was made under an idempotency key. */
+    /** Returns the retraction that was made under an idempotency key, if there is one. */
     public Optional<Retraction> madeUnder(String key) {
         try {
             return Optional.of(

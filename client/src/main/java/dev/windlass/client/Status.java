@@ -74,7 +74,7 @@ public record Status(
             long limitBytes,
             @Nullable String warning) {}
 
-    /** The size of the largest ring in a window that was the latest a few seconds ago, and the part of all accounts that it holds. */
+    /** The size of the largest ring, and its fraction of all accounts, in a window that was the latest a few seconds ago. */
     public record LargestRing(long window, long size, double share) {}
 
     /** One node, with what it is busy with or what is wrong, and its release if it is running. */

@@ -9,17 +9,17 @@ public final class Tag {
     /** This many ids always fit one request. */
     private static final int ACCOUNTS_AT_ONCE = 10_000;
 
-    /** For a key that is to last, and is used for one change only. */
+    /** The turn for a call that is made only once under its key. Having a turn makes the cluster keep the key for good. */
     public static final Turn ONLY_TURN = new Turn(1, "once");
 
     /** An account, and from when it has the tag, in milliseconds since 1970. */
     public record Dated(String account, long time) {}
 
     /**
-     * What became of dated accounts.
+     * The result of {@link #addDated}.
      *
-     * @param window the first that the change could get. Accounts with earlier times have the tag from this one on.
-     * @param future the indexes of those whose times are too far ahead, and which did not get the tag
+     * @param window the earliest window that the change could get. Accounts with earlier times have the tag from this window on.
+     * @param future the indexes of the accounts whose times are too far ahead, and which did not get the tag
      */
     public record Dating(long window, List<Integer> future) {}
 
@@ -52,7 +52,8 @@ public final class Tag {
     }
 
     /**
-     * Gives up to 100,000 accounts the tag, each from the window of its time on, as in a backfill. The key lasts, so a repeat changes nothing.
+     * Gives up to 100,000 accounts the tag, each from the window of its own time on, as a backfill needs. The cluster keeps the key
+     * for good, so a repeat changes nothing.
      *
      * @param holding as for {@link Batch#holding}
      * @param until as for {@link Batch#acceptedUntil}

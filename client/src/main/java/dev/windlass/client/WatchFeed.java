@@ -37,7 +37,10 @@ public final class WatchFeed implements AutoCloseable {
             @Nullable String previousLabel,
             long previousSize) {}
 
-    /** These windows, both included, expired unread, or may have been read from another cluster. Rings may have changed in them. */
+    /**
+     * The feed cannot vouch for the windows from {@code from} to {@code to}, both included: they expired unread, or were perhaps
+     * read from another cluster. Rings may have changed in them.
+     */
     public record Gap(long from, long to) implements Event {}
 
     private static final Pattern BOOKMARK = Pattern.compile("([0-9]{1,18})@([0-9a-f-]*)");
@@ -50,7 +53,10 @@ public final class WatchFeed implements AutoCloseable {
 
     private String cluster = "";
 
-    /** The cluster that the first position is from, until a node has judged that. It is empty if nobody knows. */
+    /**
+     * The id of the cluster that the starting position came from, or empty if that is unknown. It is null once a node has compared
+     * it with its own.
+     */
     private @Nullable String unjudgedOrigin;
 
     WatchFeed(Transport transport, Call call, @Nullable Long fromWindow, String origin) {
@@ -59,7 +65,8 @@ public final class WatchFeed implements AutoCloseable {
         this.position = fromWindow;
         this.unjudgedOrigin = fromWindow != null && fromWindow > 0 ? origin : null;
         if (fromWindow == null) {
-            // A node's first block names the start and has no data. From here on, nothing can be missed.
+            // Wait for the stream's first block, which has no event but names the starting window. No event after this
+            // point can be missed.
             var _ = take();
         } else {
             stream = open();
@@ -91,7 +98,7 @@ public final class WatchFeed implements AutoCloseable {
         return Objects.requireNonNull(position);
     }
 
-    /** Returns the position together with its cluster, for {@link Watchlist#resume}. */
+    /** Returns the position together with its cluster's id, as a text to store and later pass to {@link Watchlist#resume}. */
     public String bookmark() {
         return position() + "@" + Objects.requireNonNullElse(unjudgedOrigin, cluster);
     }

@@ -65,8 +65,8 @@ public final class Watchlist {
     /**
      * Starts to follow the list's events.
      *
-     * @param fromWindow the first window to report on, or null for the next to be published. A number does not tell which cluster
-     *     it is from, so the feed begins with a gap for the windows before it. {@link #resume} avoids that.
+     * @param fromWindow the first window to report on, or null for the next to be published. A bare number may come from another
+     *     cluster, so the feed then begins with a {@link WatchFeed.Gap} for the windows before it. {@link #resume} avoids that.
      */
     public WatchFeed follow(@Nullable Long fromWindow) {
         return new WatchFeed(transport, events(), fromWindow, "");

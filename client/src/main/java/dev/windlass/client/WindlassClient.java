@@ -51,7 +51,7 @@ public final class WindlassClient implements AutoCloseable {
     /** Each window of a request takes a few rounds of questions, and its old values come from disks. */
     private static final Duration PAST_LOOKUPS_TIME = Duration.ofMinutes(1);
 
-    /** These two are half of what a node takes in one call. */
+    /** The most queries, and the most accounts to find, in one call of {@link #nearEach}. Both are half of what a node accepts. */
     private static final int NEAR_QUERIES_AT_ONCE = 5_000;
 
     private static final int NEAR_ACCOUNTS_AT_ONCE = 5_000_000;
@@ -73,7 +73,7 @@ public final class WindlassClient implements AutoCloseable {
         nodes = new Nodes(urls);
         transport = new Transport(nodes, options);
         automaticWriter = new AutomaticWriter(transport, options, this::recentStatus, AutomaticWriter.IDLE_LIMIT);
-        // Each client has an order of its own, so that many spread over the nodes.
+        // Each client shuffles the nodes in its own fixed order, so that many clients spread over all nodes.
         long order = new SplittableRandom().nextLong();
         lookups = new LookupPipeline(
                 () -> nodes.urls().stream()
@@ -141,10 +141,12 @@ public final class WindlassClient implements AutoCloseable {
     }
 
     /**
-     * Looks up 1 to 1,000 accounts in the latest window, and returns at once. The future fails with a {@link WindlassException} when the deadline has
-     * passed, and a node that fails is left well before that. It completes on a thread of the client's, so what depends on it must not wait.
+     * Looks up 1 to 1,000 accounts in the latest window, and returns at once. If a node fails, another is asked well before the
+     * deadline. Once the deadline has passed, the future fails with a {@link WindlassException}. It completes on one of the client's
+     * threads, so dependent actions must not block.
      *
-     * <p>It uses the nodes' port for the Redis protocol, which is their HTTP port plus 7, and so must reach them without a proxy for HTTP.
+     * <p>It uses the nodes' port for the Redis protocol, which is their HTTP port plus 7, and so must reach them without an HTTP
+     * proxy.
      */
     public CompletableFuture<LatestAccounts> lookupAsync(List<String> ids, Duration deadline) {
         if (!hasLookedUp.get() && hasLookedUp.compareAndSet(false, true)) {
@@ -157,7 +159,7 @@ public final class WindlassClient implements AutoCloseable {
         try {
             var _ = recentStatus();
         } catch (WindlassException _) {
-            // The lookups say what is wrong, and use the nodes that were given.
+            // Without a status, lookups use just the nodes that were given, and report any error themselves.
         }
     }
 
@@ -171,7 +173,10 @@ public final class WindlassClient implements AutoCloseable {
         return transport.json(Call.get("/v1/keys/" + Call.escape(key)), KeyState.class);
     }
 
-    /** Returns what decided the verdict that a key holds, unless it has no turn. */
+    /**
+     * Returns the terms under which the batch with an idempotency key was judged. The cluster keeps them only for a key that was
+     * sent with a turn.
+     */
     public Optional<VerdictTerms> termsOf(String key) {
         try {
             return Optional.of(
@@ -230,8 +235,9 @@ public final class WindlassClient implements AutoCloseable {
     }
 
     /**
-     * Closes every window that ends at or before a time. This needs the manual clock, and never moves it back. In a restored cluster it
-     * needs the role admin, says that all senders are there, and is a 409 if it would pass the mark of another writer.
+     * Closes every window that ends at or before a time. This needs the manual clock, and never moves it back. In a restored cluster
+     * it needs the role admin, and also confirms that all senders have registered. There it gets a 409 if the time is after another
+     * writer's mark.
      */
     public void advanceWatermark(long time) {
         replayedUntil(time);
@@ -239,8 +245,8 @@ public final class WindlassClient implements AutoCloseable {
     }
 
     /**
-     * Ends a backfill or a replay: from now on the wall clock closes the windows. In a restored cluster it says that all senders are there,
-     * and is a 409 while another writer is over a minute behind.
+     * Ends a backfill or a replay: from now on the wall clock closes the windows. In a restored cluster it also confirms that all
+     * senders have registered, and gets a 409 while another writer is over a minute behind.
      */
     public void useWallClock() {
         automaticWriter.noteCaughtUp();

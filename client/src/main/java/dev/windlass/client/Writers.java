@@ -54,16 +54,16 @@ public final class Writers {
     }
 
     /**
-     * Does the same for a sole writer that has just sent all that it had. A restored cluster can then go live, even if long windows or a long
-     * grace keep the mark over a minute behind the present.
+     * Sends a mark for a sole writer, and also says that it has just sent all that it had. A restored cluster can then go live, even
+     * if long windows or a long grace keep the mark over a minute behind the present.
      */
     public Receipt markAsCaughtUp(String name, long time, Duration timeout) {
         return transport.json(caughtUpCall(name, time, timeout, /* sole= */ true), Receipt.class);
     }
 
     /**
-     * Tells a restored cluster that all its senders have registered, and returns those. From then on their marks close its windows. It
-     * needs the role admin.
+     * Tells a restored cluster that all its senders have registered, and returns the registered writers. From then on their marks
+     * close its windows. It needs the role admin.
      */
     public List<Writer> confirmAll() {
         return transport.json(Call.post("/v1/replay"), Listing.class).writers();

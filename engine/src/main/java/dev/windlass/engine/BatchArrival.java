@@ -12,7 +12,7 @@ public interface BatchArrival extends AutoCloseable {
     /** Notes all that the batch holds, if its submission leaves some out. Their times tell whether its sender has a queue. */
     default void noteRead(Rows records) {}
 
-    /** Returns the partitions whose batches this node stores itself, as far as it knows. It does not block. */
+    /** Returns the partitions that this node owns, as far as it knows. A batch for one of them needs no forwarding. It does not block. */
     default int[] ownPartitions() {
         return new int[0];
     }

@@ -10,7 +10,7 @@ public final class EngineException extends RuntimeException {
         OVERLOADED,
         /** The idempotency key was used for another request. */
         KEY_REUSED,
-        /** The state of the clock rules the call out, as the wall clock does a watermark. */
+        /** The call is not possible with the cluster's present clock. For example, a watermark cannot be set on the wall clock. */
         WRONG_CLOCK,
         /** The time is too far in the future to be meant. */
         TOO_FAR_AHEAD,

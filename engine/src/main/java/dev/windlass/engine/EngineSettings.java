@@ -116,8 +116,8 @@ public record EngineSettings(
     }
 
     /**
-     * Returns enough partitions that a dead node's go to many survivors and that each of a node's cores has one, since one thread runs a
-     * partition's turn. They are few enough to keep metadata small.
+     * Returns the default number of partitions. It is large enough that a dead node's partitions spread over many survivors, and
+     * that each core has one, since a partition runs on one thread. It is small enough to keep the metadata small.
      */
     public static int defaultPartitions(int nodes, int coresOfEach) {
         return Math.max(Math.min(Math.max(8, coresOfEach) * nodes, 2_000), 3 * nodes);

@@ -60,7 +60,7 @@ public enum Limit {
     /** How many journals all nodes together take over at once. Five voters of one core serve these within the coordinator's lease. */
     JOURNALS_OPENED_AT_ONCE(6_144, 2),
 
-    /** The windows that one batch holds at most. */
+    /** The most windows that are run and committed together as one batch. */
     BATCH_WINDOWS(256, 4),
 
     /** Windows share one round of syncing and one commit until they have this many records. */

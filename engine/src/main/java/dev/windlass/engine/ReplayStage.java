@@ -1,11 +1,11 @@
 package dev.windlass.engine;
 
-/** How far a restored cluster has come with the input that its backup lacks. */
+/** How far a restored cluster has come with its <em>replay</em>, in which senders send again the input that came after the backup. */
 public enum ReplayStage {
-    /** The cluster was not restored, or has gone live. */
+    /** No replay is under way: the cluster was not restored, or has since switched to the wall clock. */
     NONE,
-    /** No window closes until an admin has said that all senders are there. */
+    /** No window closes until an admin has confirmed that all senders have registered. */
     AWAITING_SENDERS,
-    /** Windows close as the writers' marks pass them. */
+    /** A window closes once all named writers have said, by their marks, that they have sent its links. */
     FOLLOWING_MARKS
 }

@@ -41,8 +41,8 @@ public record Submission(
     public static final int MAX_BYTES = 80 << 20;
 
     /**
-     * The {@code untilTime} of a named writer that gives none. In a replay another writer may hold windows back, so this one's records
-     * are in the future only if the wall clock would say so.
+     * The {@code untilTime} for a named writer's submission that gives none. During a replay another writer may hold the windows
+     * back, so records are judged to be too far in the future by the wall clock, and not by the open window.
      */
     public static final long UNTIL_PRESENT_IN_A_REPLAY = Long.MIN_VALUE + 1;
 
@@ -88,8 +88,9 @@ public record Submission(
     }
 
     /**
-     * Like {@link #ordered}, for records that may have times of their own. One that is later than that window keeps its time, and holds
-     * back no other submission. Those at or after the verdict's {@code untilTime} are not accepted.
+     * Like {@link #ordered}, for records that may have times of their own. A record whose time is after the window that the
+     * submission gets keeps that time, and delays no other submission. Records at or after the verdict's {@code untilTime} are not
+     * accepted.
      */
     public static Submission ordered(String key, long fingerprint, Rows records, byte[] note, long untilTime) {
         return new Submission(
@@ -99,7 +100,8 @@ public record Submission(
                 note,
                 untilTime,
                 Verdict.NO_READING,
-                // They get the room of their own window. That of the next one would not come back before it has closed.
+                // No heldTime, so the records count against their own window's room. Room taken from the next window
+                // would stay taken until that closed.
                 /* heldTime= */ null,
                 null,
                 /* restamps= */ true);

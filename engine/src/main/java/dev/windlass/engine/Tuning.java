@@ -58,7 +58,10 @@ public record Tuning(
         return limits.getOrDefault(limit, limit.standard());
     }
 
-    /** Returns how many waiting windows a node tells the coordinator of. The next batch is chosen while it still lists the last one's. */
+    /**
+     * Returns how many waiting windows a node lists in its report to the coordinator. That is two batches' worth, since the next
+     * batch is chosen while the previous one's windows are still listed.
+     */
     public int listedWindows() {
         return 2 * limit(Limit.BATCH_WINDOWS);
     }

@@ -19,10 +19,10 @@ public record WriterSummary(
     }
 
     /**
-     * The writer or hold with the earliest mark.
+     * The writer or hold with the earliest mark, for which windows are waiting.
      *
-     * @param leftMillis until its time-out, unless it calls
-     * @param replays whether it takes part in a replay, and so has no time-out
+     * @param leftMillis the time until it lapses, unless it calls again
+     * @param replays whether it takes part in a replay, and so cannot lapse
      */
     public record Awaited(String name, boolean hold, boolean sole, long mark, long leftMillis, boolean replays) {}
 }

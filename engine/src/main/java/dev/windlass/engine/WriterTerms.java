@@ -4,12 +4,13 @@ import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
- * When a named writer lapses. What is null stays as it is, or has its default for a new writer.
+ * The terms on which the cluster forgets a named writer. A null field leaves the setting as it is, or at its default for a new
+ * writer.
  *
- * @param timeoutMillis how long it may go without a call
- * @param sole whether it stays beyond that, until another sender's batch has been accepted since its last call
- * @param caughtUp whether it has just sent all that it had, which ends its part in a replay even if long windows or a long grace
- *     keep its mark far behind the present
+ * @param timeoutMillis how long the writer may go without a call
+ * @param sole whether it is kept beyond that time-out, for as long as no other sender's batch has been accepted since its last call
+ * @param caughtUp whether it has just sent all that it had. That ends its part in a replay, even if long windows or a long grace
+ *     keep its mark far behind the present.
  */
 public record WriterTerms(
         @Nullable Long timeoutMillis, @Nullable Boolean sole, boolean caughtUp) {

@@ -27,7 +27,7 @@ public final class GrowingComponents implements Job {
         State<Long> label = loop.state(LABELS);
         SetState<Long> neighbours = loop.state(NEIGHBOURS);
 
-        // Old neighbours have the same label already, so a vertex offers it only to new ones.
+        // Old neighbours already have the same label, so a vertex offers its label only to new ones.
         loop.entry(vertex -> {
             long own = vertex.getOrDefault(label, vertex.id());
             vertex.set(label, own);

@@ -29,7 +29,10 @@ final class Columns {
 
     private final List<String> names;
 
-    /** The columns that the file's folders give. The file's own come first for any role. */
+    /**
+     * The names of the columns that come from folder names such as {@code day=3}. A column in the file itself is preferred for any
+     * role.
+     */
     private final List<String> folderNames;
 
     private final boolean isInAFolder;
@@ -41,7 +44,7 @@ final class Columns {
 
     private final Set<Role> byOption = EnumSet.noneOf(Role.class);
 
-    /** The columns of accounts that are chosen apart from {@link Role#SRC} and {@link Role#DST}, as {@code --link} does. */
+    /** The columns of accounts that an option such as {@code --link} has listed, in place of {@link Role#SRC} and {@link Role#DST}. */
     private final List<Integer> listed = new ArrayList<>();
 
     private @Nullable LinkRules rules;
@@ -76,7 +79,10 @@ final class Columns {
         return columns;
     }
 
-    /** Finds the time, and one column of accounts as {@link Role#SRC}, or several as the {@link #ends}. */
+    /**
+     * Finds the columns of a file that has accounts and a time, but no links. One column of accounts becomes {@link Role#SRC}, and
+     * several become the {@link #ends}.
+     */
     static Columns ofAccountAndTime(Layout layout) {
         Columns columns = new Columns(layout, Timing.REQUIRED);
         List<String> names = layout.names();
@@ -181,7 +187,10 @@ final class Columns {
         listed.add(column);
     }
 
-    /** A table is often partitioned by the day of its times, so a folder gives the time only if the file has none. */
+    /**
+     * Takes the time from a column that a folder's name gives. That is tried only if the file has no time, since tables are often
+     * partitioned by just the day.
+     */
     private void takeTimeOfFolders() {
         List<Integer> dates = inFolders(_ -> true).stream()
                 .filter(column -> !isNeverTheTime(column)
@@ -203,7 +212,7 @@ final class Columns {
                 .toList();
     }
 
-    /** Returns the links of each row, or null if it has one. */
+    /** Returns the {@code --link} rules that make several links from each row, or null if a row has just one link. */
     @Nullable
     LinkRules rules() {
         return rules;
@@ -350,7 +359,10 @@ final class Columns {
         return column;
     }
 
-    /** Like {@link #require}, but a file of a folder may be from before its table got the column. That is then {@link #NONE}. */
+    /**
+     * Like {@link #require}, but returns {@link #NONE} if a file in a folder lacks the column, since it may be from before its table
+     * got that column.
+     */
     int findOptional(String option, String given) {
         return isInAFolder
                         && !names.isEmpty()

@@ -7,15 +7,18 @@ import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
 /**
- * One {@code --where}.
+ * One {@code --where} condition.
  *
- * @param isQuoted whether the value stood in quotes, which make a text of a number
+ * @param isQuoted whether the value stood in quotes, so that it is compared as text even if it looks like a number
  */
 record Condition(String column, String operator, String value, boolean isQuoted) {
     private static final Pattern FORM = Pattern.compile("(?s)\\s*(.+?)\\s*(==|!=|<>|<=|>=|=|<|>)\\s*(.*?)\\s*");
     private static final Pattern QUOTED = Pattern.compile("(?s)'[^']*'|\"[^\"]*\"");
 
-    /** Each would be compared as a text that no row has, and every row or none would pass. */
+    /**
+     * Matches a value that is probably a mistyped operator, or several conditions in one. It would be compared as a text that no row
+     * has, so every row or none would pass.
+     */
     private static final Pattern NO_PLAIN_VALUE =
             Pattern.compile("(?is)[=<>!~].*|.*(\\s(and|or)\\s|&&|\\|\\|).*[=<>].*");
 
@@ -47,7 +50,7 @@ record Condition(String column, String operator, String value, boolean isQuoted)
         }
     }
 
-    /** Takes the sign of a row's value less this one's. */
+    /** Tells whether the condition holds, given how a row's value compares with the condition's: negative, zero or positive. */
     boolean isMetAt(int order) {
         return switch (operator) {
             case "=" -> order == 0;

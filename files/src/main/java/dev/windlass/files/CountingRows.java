@@ -40,8 +40,10 @@ final class CountingRows {
     }
 
     /**
-     * @param rows the file's rows that hold values
-     * @param lastLine that of the last link
+     * Stops the command if the file's first or last link is really a count of its rows.
+     *
+     * @param rows how many of the file's rows hold values
+     * @param lastLine the line number of the last link
      */
     synchronized void check(long rows, long lastLine) {
         long others = rows - 1;

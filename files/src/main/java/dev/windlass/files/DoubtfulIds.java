@@ -40,7 +40,7 @@ final class DoubtfulIds {
         throw new IllegalArgumentException(doubt.refusalOf(id));
     }
 
-    /** Like {@link #check}, for a cell that may hold an integer, or no valid id at all. */
+    /** Like {@link #check}, but the cell may also hold an integer, which passes, or an invalid id, which throws. */
     static void checkAny(Row row, int column, FileOptions options) {
         if (!AccountId.parse(row.text(column)).isInteger()) {
             row.requireDecoded(column);

@@ -10,7 +10,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 
-/** Reads an export's sightings as links. A cluster has taken its ids and times before, so nothing is guessed or doubted. */
+/** Reads an export's sightings as links. A cluster has already accepted its ids and times, so none is guessed at or refused as doubtful. */
 public final class ExportedLinks {
     private final ExportFolder folder;
     private final SortedRows sorted;

@@ -139,13 +139,13 @@ public final class FileOptions {
             description = "The name of a binary column of Parquet, to read as hexadecimal.")
     List<String> hexColumns = new ArrayList<>();
 
-    /** The columns of accounts that {@code lookup} was given. */
+    /** The names of the columns of accounts that the command {@code lookup} was given. */
     List<String> accounts = List.of();
 
-    /** Whether they were given for other files, which must have a use for them. */
+    /** Whether these options were copied from other files', as for a file of tags. They then need not suit this file's format. */
     private boolean areBorrowed;
 
-    /** Returns the links that each row has, or null if it has the one of {@code --src} and {@code --dst}. */
+    /** Returns the rules of {@code --link}, or null if each row has just the one link of {@code --src} and {@code --dst}. */
     @Nullable
     LinkRules linkRules() {
         if (links.isEmpty()) {
@@ -184,7 +184,7 @@ public final class FileOptions {
         }
     }
 
-    /** Returns the options for a file of tags that comes beside files with these. */
+    /** Returns the options for reading a file of tags that is sent together with link files that have these options. */
     FileOptions forTags() {
         FileOptions tags = new FileOptions();
         tags.accounts = List.of("account");

@@ -9,15 +9,18 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import org.apache.commons.lang3.StringUtils;
 
-/** Stops a file whose column of accounts has something else in its cells than one id as text: a list of ids, or raw bytes. */
+/** Stops the command if a column of accounts holds something other than one id as text: a list of ids, or raw bytes. */
 final class IdCells {
-    /** As JSON, Python, NumPy, Spark and PostgreSQL print them. An IPv6 address, a GUID and a JSON object are none. */
+    /**
+     * Matches a list as JSON, Python, NumPy, Spark and PostgreSQL print one. It does not match an IPv6 address, a GUID or a JSON
+     * object.
+     */
     private static final Pattern IN_BRACKETS = Pattern.compile(
             "(?s)\\[\\s*(['\"].*|[-0-9\\s]+|[^\\]]*,.*)\\]|\\{(?!\\s*(\"[^\"]*\"|'[^']*')\\s*:)([^}]*,.*|'.*')\\}");
 
     private static final Pattern BETWEEN_ITEMS = Pattern.compile("\\s*[,;|]\\s*");
 
-    /** Names of people and of firms have commas too. */
+    /** What an item of a list without brackets looks like. It needs a digit or an @, since names of people and of firms have commas too. */
     private static final Pattern ITEM = Pattern.compile("(?=.*[0-9@])\\S{2,}");
 
     private static final Pattern NAME_OF_A_LIST =
@@ -26,7 +29,7 @@ final class IdCells {
 
     private IdCells() {}
 
-    /** Looks at an id of any row. */
+    /** Stops the command if a cell holds a list in brackets. It is cheap enough to call for every row. */
     static void refuseList(Row row, int column, FileOptions options) {
         byte first = row.bytes()[row.offset(column)];
         if ((first == '[' || first == '{')
@@ -55,7 +58,10 @@ final class IdCells {
         }
     }
 
-    /** A key of several parts, such as eu7|4711, looks the same. But none of its parts is a whole value of its column. */
+    /**
+     * Tells whether a value is a list of ids without brackets. A key of several parts, such as eu7|4711, looks the same, but none of
+     * its parts is a whole value elsewhere in the column.
+     */
     private static boolean isBareList(String value, boolean isNamedAsList, Set<String> column) {
         if (StringUtils.containsNone(value, ",;|")) {
             return false;

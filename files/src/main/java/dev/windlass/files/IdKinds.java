@@ -76,9 +76,9 @@ final class IdKinds {
     }
 
     /**
-     * Returns one for each of a file's {@link Columns#ends}.
+     * Returns the kind of id for each of a file's columns of accounts, its {@link Columns#ends}.
      *
-     * @param taken those of its first rows that are read
+     * @param taken those of the file's first rows that pass the conditions
      */
     List<End> endsOf(String file, Layout layout, Sample taken, Columns columns) {
         LinkRules rules = columns.rules();
@@ -119,7 +119,10 @@ final class IdKinds {
                 .toList();
     }
 
-    /** A column may be in several links, and has one kind in all: payer is of the kind of payee, also beside a card. */
+    /**
+     * Works out the kind of id in one column that {@code --link} names. A column has one kind in all its links: payer has the same
+     * kind as payee, even in a link with a card.
+     */
     private End endOf(int field, LinkRules rules, Layout layout, Sample taken, Columns columns) {
         Part part = layout.part();
         int column = columns.ends().get(field);
@@ -133,7 +136,7 @@ final class IdKinds {
                 .filter(other ->
                         other != column && other != Columns.NONE && Role.areOneKind(name, columns.nameOf(other)))
                 .findFirst();
-        // As with --src and --dst, naming columns says that they are one kind, unless their names say otherwise.
+        // As with --src and --dst, columns that the user has named count as one kind, unless their names say otherwise.
         String named = AccountNames.kindUnder(name, twin.isPresent());
         Kind kind = new Kind(prefix.orElse(""), prefix.isEmpty() && AccountNames.isOfThings(named) ? named : "");
         Found known = found.computeIfAbsent(kind, _ -> new Found(kind, columns.describe(column), new SeenIds()));

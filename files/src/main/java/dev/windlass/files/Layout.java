@@ -208,7 +208,7 @@ record Layout(
         return named && cells.size() == sample.usualWidth() ? cells : List.of();
     }
 
-    /** Tells whether a column is a key of JSON lines that none of the first rows has. */
+    /** Tells whether a column is a key of JSON lines that none of the first rows has, so that it may not exist at all. */
     boolean mayLack(int column) {
         return format.equals(JSON_LINES) && body.rows().stream().noneMatch(row -> column < row.length());
     }

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns rows into links: one each, or those of {@code --link}. For any thread. */
 final class LinkReader {
-    /** Writes one of a row's links. {@code kind} is the cell that holds its kind. */
+    /** Writes one of a row's links to {@code out}. {@code kind} is the number of the cell that holds its kind. */
     private interface Writer {
         void write(Row row, End src, End dst, int kind, long millis, Rows out);
     }
@@ -29,7 +29,7 @@ final class LinkReader {
     private final Columns columns;
     private final TimeColumn time;
 
-    /** The src and the dst, or one for each field of the rules. */
+    /** The columns of accounts: the src and the dst, or with {@code --link} one for each field that its rules name. */
     private final List<End> ends;
 
     private final Set<Integer> ids;
@@ -57,7 +57,8 @@ final class LinkReader {
         if (rules == null) {
             DoubtfulIds.checkSample(taken, columns.ends(), options);
         } else {
-            // Each is of its own kind, so a 0 among cards is no less odd for a customer 1.
+            // Check each column by itself, since each has its own kind of id: a 0 among card numbers is odd even if
+            // there is a customer 1.
             ids.forEach(column -> DoubtfulIds.checkSample(taken, List.of(column), options));
         }
         ids.forEach(column -> IdCells.checkSample(layout, taken, columns, column));
@@ -141,7 +142,7 @@ final class LinkReader {
                 : columns.describe(column);
     }
 
-    /** A row that gives no link and no refusal counts as skipped. */
+    /** Adds a row's links to {@code out}. A row that gives no link and is not refused counts as skipped. */
     private void add(Row row, Rows out, Writer writer) {
         width.require(row);
         lateKeys.check(row);

@@ -17,7 +17,7 @@ import java.util.function.IntPredicate;
 public record LinkRules(List<String> fields, List<Rule> rules) {
     private static final int MOST = 64;
 
-    /** The ends are places among the fields. The kind may be empty. */
+    /** One link to make. {@code src} and {@code dst} are indices into the {@code fields}. The kind may be empty. */
     public record Rule(int src, int dst, String kind) {
         private boolean isIn(IntPredicate hasValue) {
             return hasValue.test(src) && hasValue.test(dst);
@@ -54,7 +54,7 @@ public record LinkRules(List<String> fields, List<Rule> rules) {
         return fields.indexOf(field);
     }
 
-    /** Tells whether a record has both ends of any link. */
+    /** Tells whether a record has values for both ends of at least one rule. {@code hasValue} tests a field by its index. */
     boolean giveAny(IntPredicate hasValue) {
         for (Rule rule : rules) {
             if (rule.isIn(hasValue)) {
@@ -65,12 +65,12 @@ public record LinkRules(List<String> fields, List<Rule> rules) {
     }
 
     /**
-     * Makes a record's links. A payment may have no device, so a link that lacks an end is left out. A link that is refused costs the
-     * record no other.
+     * Makes a record's links. A payment may have no device, so a link that lacks an end is left out. If one link is refused, the
+     * record's others are still made.
      *
-     * @param hasValue tells whether the record has a value for the field at a place
-     * @param maker refuses a link with an {@link IllegalArgumentException}
-     * @return why links were refused, once for each
+     * @param hasValue tells whether the record has a value for the field with an index
+     * @param maker makes one link, or refuses it with an {@link IllegalArgumentException}
+     * @return the reason for each refused link
      */
     public List<String> make(IntPredicate hasValue, Consumer<Rule> maker) {
         List<String> refusals = new ArrayList<>();

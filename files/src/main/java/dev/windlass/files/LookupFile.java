@@ -30,8 +30,8 @@ public final class LookupFile implements AutoCloseable {
     /**
      * One row.
      *
-     * @param line that of a text, or the number of a row of Parquet. The files of a folder are counted through.
-     * @param accounts one for each column. Any may be empty, if the file was read so.
+     * @param line its line number in a text file, or its row number in Parquet. The numbers run on through all files of a folder.
+     * @param accounts one for each column of accounts. Some may be empty, if the file was read with {@code takesEmptyIds}.
      */
     public record Entry(long line, List<String> accounts, long time) {}
 
@@ -73,7 +73,7 @@ public final class LookupFile implements AutoCloseable {
                 .toList();
     }
 
-    /** Each id follows a byte with its length. */
+    /** Unpacks ids, each of which is preceded by one byte with its length. */
     private static List<String> idsIn(byte[] bytes) {
         List<String> ids = new ArrayList<>();
         for (int at = 0; at < bytes.length; at += 1 + Byte.toUnsignedInt(bytes[at])) {
@@ -134,7 +134,7 @@ public final class LookupFile implements AutoCloseable {
         Map<Integer, String> stated = new HashMap<>();
         options.idPrefixes.forEach((name, prefix) -> {
             int column = columns.findOptional("--id-prefix", name);
-            // A part of a table may lack a column. Its name must then be that of the option.
+            // One file of a table may lack the column. The option must then name it exactly as --account does.
             if (column == Columns.NONE ? !options.accounts.contains(name) : !accounts.contains(column)) {
                 throw new CommandFailure("--id-prefix " + Excerpts.quote(name) + " names no column of accounts");
             }

@@ -10,8 +10,8 @@ import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
 /**
- * Stops a table of compared pairs at a row that says its two are not the same. Such a row would join them. Where to draw the line is for
- * the user to say, with {@code --where}. For any thread.
+ * Stops the command at a row of a table of compared pairs that says that its two records are not the same. As a link, that row would
+ * join them. The user must choose the rows that count, with {@code --where}. Any thread may use it.
  */
 final class NonMatches {
     private static final String JUDGE =
@@ -22,14 +22,20 @@ final class NonMatches {
     private static final String RULING =
             "(label|flag|status|result|decision|verdict|outcome|class|type|prediction|judgement|judgment)";
 
-    /** Names that are about the pair in any table. One such as cvv_match is about something else. */
+    /**
+     * Matches column names that say, in any table, whether the pair is the same. A name such as cvv_match is about something else,
+     * and does not match.
+     */
     private static final Pattern ABOUT_SAMENESS =
             Pattern.compile(JUDGE + SAMENESS + "(" + RULING + "|" + MEASURE + "|weight)?|groundtruth");
 
-    /** A link's own type, weight or score says nothing about whether it is one. */
+    /** Matches names such as link_type or link_score. They describe a link, and do not say whether the row is one. */
     private static final Pattern ABOUT_A_LINK = Pattern.compile("link(type|weight|score|class|label)?");
 
-    /** Names that are about the pair if its ends are two records. A payment's label says whether it was fraud. */
+    /**
+     * Matches names that judge the pair only if its two ends are records being compared. In a table of payments, a label says
+     * whether it was fraud.
+     */
     private static final Pattern ABOUT_RECORDS = Pattern.compile(JUDGE + "((dup|dupe|duplicate|duplicated|equal)"
             + RULING + "?|" + MEASURE + "|label|class|prediction|decision|verdict|y|target)|gold|truth");
 
@@ -43,7 +49,11 @@ final class NonMatches {
             "(l|r|left|right)(table)?_?id|.*(_[lr]|_?(left|right))|(left|right)_.*|(\\w*id|record|rec)_?[12ab]",
             Pattern.CASE_INSENSITIVE);
 
-    /** @param remedy the condition that takes the matches, after the column's name */
+    /**
+     * How to tell from a column's value that a pair is no match.
+     *
+     * @param remedy the rest of the {@code --where} condition, after the column's name, that selects the matches
+     */
     private record Verdict(Predicate<String> saysNo, boolean onlyByWords, String remedy) {}
 
     private final Map<Integer, Verdict> verdicts = new TreeMap<>();
@@ -74,14 +84,20 @@ final class NonMatches {
         verdicts.keySet().removeAll(filtered);
     }
 
-    /** A condition on a status may be about anything. One on a score or a verdict has drawn the line for all such columns. */
+    /**
+     * Tells whether a column's name is a general one, such as status. A condition on such a column may be about anything, while one
+     * on a score or a verdict shows that the user has chosen the matches.
+     */
     private boolean isPlainRuling(int column) {
         String name = Role.plain(columns.nameOf(column));
         return ANY_RULING.matcher(name).matches()
                 && !ABOUT_RECORDS.matcher(name).matches();
     }
 
-    /** A weight is the logarithm of the odds. Any other number is a flag, a share or a percentage, and says no below its half. */
+    /**
+     * Works out from a column's name and first values which values mean "no match". A weight is the logarithm of the odds, so below
+     * 0. Any other number is a flag, a fraction or a percentage, so below half.
+     */
     private static Verdict verdictIn(String name, List<String> first) {
         boolean isPercentage = name.matches(".*" + MEASURE) && first.stream().anyMatch(value -> numberIn(value) > 1);
         double half = name.endsWith("weight") ? 0 : isPercentage ? 50 : 0.5;
@@ -97,7 +113,7 @@ final class NonMatches {
                 remedy);
     }
 
-    /** Returns NaN for any other text. */
+    /** Parses a number with a decimal point or comma, or returns NaN if the text is not a number. */
     private static double numberIn(String value) {
         return Sample.isNumber(value) ? Double.parseDouble(value.replace(',', '.')) : Double.NaN;
     }
@@ -106,7 +122,10 @@ final class NonMatches {
         return NEGATED.matcher(value).matches();
     }
 
-    /** Most files have a kind or a status, and a pattern for each row would cost more than reading it. */
+    /**
+     * A quick test of whether a cell could be a word such as "no match". Most files have a kind or a status, and a regular
+     * expression for each row would cost more than reading it.
+     */
     private static boolean mayBeNegated(Row row, int column) {
         if (row.length(column) < 2) {
             return false;

@@ -100,7 +100,7 @@ final class ParquetTable implements Table {
             Set<Integer> plain = new HashSet<>(reader.columns());
             plain.removeAll(layout.nested());
             plain.removeIf(Row::isExtra);
-            // Some column must count the rows.
+            // If no column of the file itself is needed, read the first one anyway, to learn the number of rows.
             scan = file.scan(plain.isEmpty() ? Set.of(0) : plain, BATCH_ROWS);
         }
         for (ParquetFile.Batch batch; pending.size() < TextTable.AHEAD && (batch = scan.next()) != null; ) {

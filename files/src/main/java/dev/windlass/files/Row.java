@@ -130,10 +130,11 @@ final class Row {
     }
 
     /**
-     * Adds a value that the line does not have, once all cells are in: some bytes, followed by those of a cell if that is not
-     * {@link Columns#NONE}. It changes neither the number of cells nor the width.
+     * Adds an <em>extra</em> value that the line itself lacks, such as one from a folder's name. It is {@code start}, followed by a
+     * cell's bytes unless {@code cell} is {@link Columns#NONE}. Call it after all cells are in. It changes neither the number of
+     * cells nor the width.
      *
-     * @return its number as a cell, which is {@link #extra} of the number of those before it
+     * @return its number as a cell, which is {@link #extra} of how many extras came before it
      */
     int addExtra(byte[] start, int cell) {
         int last = cells + extras;
@@ -150,7 +151,10 @@ final class Row {
         return extra(extras++);
     }
 
-    /** Extra values count down from below {@link Columns#NONE}, so no line of any length has their numbers. It is its own inverse. */
+    /**
+     * Converts between an extra value's index and its number as a cell, in either direction. Those numbers count down from below
+     * {@link Columns#NONE}, so they never clash with a real cell's.
+     */
     static int extra(int index) {
         return Columns.NONE - 1 - index;
     }

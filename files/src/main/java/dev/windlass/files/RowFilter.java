@@ -20,13 +20,13 @@ final class RowFilter {
     private static final Pattern NUMBER =
             Pattern.compile("[-+]?([0-9]{1,100}\\.?[0-9]{0,100}|\\.[0-9]{1,100})([eE][-+]?[0-9]{1,4})?");
 
-    /** A comma before three digits may also set thousands apart. */
+    /** Matches a number with a decimal comma. It excludes forms such as 1,234, where the comma may separate thousands. */
     private static final Pattern WITH_DECIMAL_COMMA =
             Pattern.compile("[-+]?(?![1-9][0-9]{0,2},[0-9]{3}$)[0-9]{1,100},[0-9]{1,100}");
 
     private static final Set<String> TRUTHS = Set.of("true", "false");
 
-    /** What a comparison gives in place of a sign. */
+    /** What a comparison returns if the two values cannot be compared, such as a text and a number. */
     private static final int INCOMPARABLE = Integer.MIN_VALUE;
 
     private record Test(int column, Condition condition, ToIntFunction<Row> order, Selection.Misses misses) {
@@ -64,7 +64,7 @@ final class RowFilter {
         }
         String truth = value.toLowerCase(Locale.ROOT);
         byte[] text = value.getBytes(UTF_8);
-        // One table's true is True in a data frame's CSV, and TRUE in a spreadsheet's.
+        // Compare true and false ignoring case: a data frame's CSV has True, and a spreadsheet's TRUE.
         boolean ignoresCase = !condition.isQuoted() && TRUTHS.contains(truth);
         return row -> ignoresCase && truth.equalsIgnoreCase(row.text(column))
                 ? 0
@@ -72,7 +72,10 @@ final class RowFilter {
                         row.bytes(), row.offset(column), row.offset(column) + row.length(column), text, 0, text.length);
     }
 
-    /** The result now depends on the times, even where it otherwise would not. */
+    /**
+     * Returns a comparison of a row's time with the condition's. The times must then be readable, even for a command that would
+     * otherwise ignore them.
+     */
     private ToIntFunction<Row> byTime(Condition condition, Columns columns) {
         TimeColumn times = new TimeColumn(columns, layout, LinkFile.Timing.REQUIRED, Duration.ZERO);
         long limit;

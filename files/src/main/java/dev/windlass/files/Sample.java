@@ -17,10 +17,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * A file's first rows, from which its layout is worked out.
  *
- * @param rows those that hold values
+ * @param rows the rows that hold values
  * @param comments the text of the comments above the first row
  * @param failure what cut the sample short, if anything did
- * @param extras the values that all rows have by the names of their folders
+ * @param extras the values that all rows get from the names of the file's folders
  */
 record Sample(
         List<Line> rows, List<String> comments, @Nullable CommandFailure failure, List<String> extras) {

@@ -44,7 +44,7 @@ final class Section {
     final List<Refusal> refusals = new ArrayList<>();
     long rows;
 
-    /** The rows that are not blank, a comment or a header. */
+    /** How many rows were not blank, a comment or a header. */
     long valueRows;
 
     long skipped;

@@ -10,11 +10,11 @@ import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Follows {@code --where} and {@code --link} through all files of a command. Both leave rows out without refusing them, so a mistyped
- * column or value would lose links in silence. For any thread.
+ * Checks that {@code --where} and {@code --link} match something in a command's files. Both leave rows out without refusing them, so
+ * a mistyped column or value would otherwise lose links in silence. Any thread may use it.
  */
 final class Selection {
-    /** What one condition has met. */
+    /** What one {@code --where} condition has seen: whether any row met it, and sample values for the error message if none did. */
     static final class Misses {
         private final LongAdder incomparable = new LongAdder();
         private volatile @Nullable String oddValue;
@@ -37,7 +37,10 @@ final class Selection {
 
     private final Map<Condition, Misses> misses = new LinkedHashMap<>();
 
-    /** The option of each column that no file has had yet. Old parts of a table may lack one, and JSON lines leave out nulls. */
+    /**
+     * The named columns that no file has had yet, each with the option that names it. That is an error only at the end, since old
+     * files of a table may lack a column, and JSON lines leave out nulls.
+     */
     private final Map<String, String> awaited = new ConcurrentHashMap<>();
 
     Selection(FileOptions options) {
@@ -49,11 +52,11 @@ final class Selection {
         return misses.computeIfAbsent(condition, _ -> new Misses());
     }
 
-    /** The rows of one file. */
+    /** Selects the rows of one file. */
     final class OfFile {
         final RowFilter filter;
 
-        /** The keys of JSON lines that the first rows lack. */
+        /** The named keys of JSON lines that the file's first rows lack, with their column numbers. Later rows may still have them. */
         private final Map<String, Integer> lateKeys = new HashMap<>();
 
         OfFile(Layout layout, Columns columns) {
@@ -84,7 +87,7 @@ final class Selection {
         return new OfFile(layout, columns);
     }
 
-    /** Comes after the last file. */
+    /** Stops the command if a named column or a condition has matched nothing. Call it after the last file. */
     void finish(Tally tally) {
         awaited.forEach((name, option) -> {
             if (tally.hasReadValues()) {

@@ -184,7 +184,10 @@ final class Tables {
         }
     }
 
-    /** A folder may have thousands of files, so one is named only if it is read in a new way. */
+    /**
+     * Tells the user how a file is read. A folder may have thousands of files, so one of those is mentioned only if it is read in a
+     * new way.
+     */
     private void announce(Part part, String how) {
         if (part.folder() == null || announced.add(part.folder() + ": " + how)) {
             tally.say(

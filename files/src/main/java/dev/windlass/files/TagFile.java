@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the columns {@code account} and {@code time} of a file that says from when accounts have a tag. */
 public final class TagFile {
-    /** A row has its time, its {@linkplain Tally#startOfFile place}, and its account as text. */
+    /** The width of a row: its time, and its {@linkplain Tally#startOfFile place} in the file. The account's id is the row's bytes. */
     public static final int WIDTH = 2;
 
     private static final int TIME = 0;
@@ -38,8 +38,9 @@ public final class TagFile {
     }
 
     /**
-     * {@code --time-unit} may be meant for the links alone, so Unix times beside real dates go by their own size. Without the option,
-     * small numbers are milliseconds, as under {@code src,dst,time}.
+     * Chooses the unit of a tag file's numeric times. {@code --time-unit} may be meant for the links alone, so if the links have
+     * real dates, a Unix time's unit is told from its size. Without the option, small numbers are milliseconds, as under the header
+     * {@code src,dst,time}.
      */
     private static @Nullable TimeScale unitOf(
             Sample body, int column, @Nullable TimeScale given, boolean linksHaveDates) {

@@ -90,7 +90,7 @@ public final class Tally {
         progress(() -> "Read " + rows + " rows" + shareRead);
     }
 
-    /** Counts rows of the file being read, none of which is skipped or invalid. */
+    /** Counts rows of the present file that were all valid, and the records that they gave. */
     void count(long fileRows, long records) {
         files.getLast().records += records;
         rows += fileRows;
@@ -180,7 +180,10 @@ public final class Tally {
         return refusedByReason.getOrDefault(reason, 0L);
     }
 
-    /** Returns the totals, which add up once every link has its verdict, unless a row has several. */
+    /**
+     * Returns the totals as a line of text. Accepted and refused add up to the rows once every link has its verdict, unless a row
+     * has several links.
+     */
     public String summary() {
         flushRange();
         String reasons = refusedByReason.entrySet().stream()

@@ -164,8 +164,8 @@ final class TimeColumn {
     }
 
     /**
-     * Reads a time that rows are compared with: a date, or a number. That is in the column's unit if it can be, and otherwise a
-     * date in digits or a Unix time.
+     * Parses the time in a condition, which is a date or a number. A number is read in the column's unit if that is plausible, and
+     * otherwise as a date in digits or a Unix time.
      *
      * @throws IllegalArgumentException if it is neither
      */

@@ -79,7 +79,10 @@ final class TimeParts {
         }
     }
 
-    /** Folders such as hour=13 only repeat a time that has its own clock. */
+    /**
+     * Returns the unused columns that pass a test. Columns from folders such as hour=13 count only if the time lacks a time of day,
+     * since otherwise they just repeat it.
+     */
     private List<Integer> free(IntPredicate test) {
         boolean lacksClock = body.mostly(
                 time,

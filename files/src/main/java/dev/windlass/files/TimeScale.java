@@ -71,7 +71,7 @@ public enum TimeScale {
                 .findFirst();
     }
 
-    /** Returns what to do about a number that is given as milliseconds, if a file's reader would take it for something else. */
+    /** Returns advice for the user if a time that was given in milliseconds looks like one in another unit. */
     public static Optional<String> adviceOnUnlikelyMillis(long number) {
         Optional<TimeScale> unit = ofLikelyTime(number);
         if (unit.isPresent()) {

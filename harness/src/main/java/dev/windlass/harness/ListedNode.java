@@ -14,7 +14,7 @@ import tools.jackson.databind.json.JsonMapper;
  * @param command starts the node again
  */
 public record ListedNode(URI url, long pid, Path data, List<String> command) {
-    /** Appears in a cluster's folder once all nodes run. */
+    /** The file that {@code windlass cluster} writes into its folder once all nodes are running. */
     static final String FILE = "cluster.json";
 
     /** Returns the nodes of the cluster in a folder, in the order of their ids. */

@@ -19,7 +19,8 @@ import org.apache.commons.io.FileUtils;
 /**
  * A {@code windlass cluster} that this object started. Closing it, or ending the JVM, ends all its processes.
  *
- * <p>A node goes by its number among the {@link #processes}. For the first nodes that is also their id.
+ * <p>A node is identified here by its number among the {@link #processes}. For the nodes that the cluster began with, that is also
+ * their id.
  */
 public final class LocalCluster implements AutoCloseable {
     /** The value of {@code --zones} for a cluster that is to lose a zone. */
@@ -92,7 +93,7 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
-    /** Lets the commands that are started later call a secured cluster. */
+    /** Passes the cluster's token and certificate on to the commands that are started later, so that they can call a secured cluster. */
     private void handOnCredentials() throws IOException {
         Path credentials = folder().resolve("credentials");
         if (Files.exists(credentials)) {
@@ -114,12 +115,12 @@ public final class LocalCluster implements AutoCloseable {
         return Login.toLocalCluster(folder());
     }
 
-    /** The processes that are meant to be running nodes. */
+    /** Returns the numbers of the processes that are meant to be running as nodes. */
     public List<Integer> members() {
         return List.copyOf(members);
     }
 
-    /** Returns the members that {@code --zones} with {@link #ZONES} puts in one node's zone. */
+    /** Returns the members that are in the same zone as a node, if the cluster was started with {@code --zones} set to {@link #ZONES}. */
     public List<Integer> zoneOf(int node) {
         return members.stream()
                 .filter(other -> id(other) % ZONES == id(node) % ZONES)
@@ -147,7 +148,7 @@ public final class LocalCluster implements AutoCloseable {
         return urls().stream().map(URI::toString).collect(Collectors.joining(",", "--url=", ""));
     }
 
-    /** Returns the first of enough ports for some more nodes, after all that are taken. */
+    /** Reserves ports for {@code nodeCount} more nodes, after all that are in use, and returns the first of them. */
     public int takePorts(int nodeCount) {
         portsTaken = Math.max(portsTaken, nodes.size() * PORTS_PER_NODE);
         int first = url(0).getPort() + portsTaken;
@@ -177,7 +178,7 @@ public final class LocalCluster implements AutoCloseable {
         members.remove(Integer.valueOf(node));
     }
 
-    /** Ends {@code windlass cluster}, which would itself start the nodes that are announced. No node may be running. */
+    /** Kills the {@code windlass cluster} process, which would otherwise start any newly announced nodes itself. No node may be running. */
     public void endLauncher() {
         Processes.awaitEnd(launcher.destroyForcibly().toHandle());
     }
@@ -190,7 +191,7 @@ public final class LocalCluster implements AutoCloseable {
 
     private synchronized void end() {
         if (isTemporary) {
-            // Asked to stop, the launcher ends its nodes without reporting each of them as lost.
+            // Ask the launcher to stop first. It then ends its nodes itself, without reporting each of them as lost.
             launcher.destroy();
             Processes.awaitEnd(launcher.toHandle());
         }

@@ -27,7 +27,7 @@ public final class Processes {
     private static final Duration EXIT_LIMIT = Duration.ofMinutes(1);
     private static final Duration POLL = Duration.ofMillis(50);
 
-    /** Long enough for the launcher to build first. */
+    /** How long a program may take to start. It is long enough for the {@code windlass} script to build the project first. */
     static final Duration START_LIMIT = Duration.ofMinutes(5);
 
     private record Program(List<String> command, String name) {}
@@ -42,7 +42,7 @@ public final class Processes {
     private final List<Program> programs = new CopyOnWriteArrayList<>();
     private final List<ProcessHandle> latest = new CopyOnWriteArrayList<>();
 
-    /** Those that this JVM started, and whose exit status it can therefore learn. */
+    /** The processes that this JVM started itself. Only their exit status can be learned. */
     private final Map<Integer, Process> children = new ConcurrentHashMap<>();
 
     private volatile List<String> wrapper = List.of();
@@ -51,12 +51,12 @@ public final class Processes {
         this.logs = logs;
     }
 
-    /** Sets a variable for all processes that are started from now on. */
+    /** Sets an environment variable for all processes that are started from now on. */
     void setVariable(String name, String value) {
         environment.put(name, value);
     }
 
-    /** Has all programs that are started from now on run by another, such as {@code taskset}. */
+    /** Puts a command, such as {@code taskset}, in front of all programs that are started from now on. */
     public void startThrough(List<String> wrapper) {
         this.wrapper = List.copyOf(wrapper);
     }
@@ -78,7 +78,7 @@ public final class Processes {
         latest.set(number, launch(number, programs.get(number)));
     }
 
-    /** Runs a program that gets no number, and fails unless it ends well. */
+    /** Runs a program to its end without registering it, and throws unless its exit status is 0. */
     public void runToEnd(List<String> command, String name) throws IOException, InterruptedException {
         if (builder(command, name).start().waitFor() != 0) {
             throw new IOException(name + " failed: see " + logs);
@@ -93,7 +93,7 @@ public final class Processes {
         return latest.get(number).isAlive();
     }
 
-    /** Sends SIGKILL to all of them first, and then waits, so that none outlives the others to react. */
+    /** Kills some processes. It sends SIGKILL to all before waiting for any, so that none has time to react to the others' deaths. */
     public void kill(List<Integer> victims) throws IOException, InterruptedException {
         victims.forEach(number -> latest.get(number).destroyForcibly());
         if (!await(EXIT_LIMIT, () -> victims.stream().noneMatch(this::isAlive))) {
@@ -109,7 +109,7 @@ public final class Processes {
         signal(number, "CONT");
     }
 
-    /** Waits for a process that was not adopted, and returns its exit status, or none if it runs on. */
+    /** Waits for a process that this JVM started, and returns its exit status, or nothing if it is still running after {@code limit}. */
     public OptionalInt awaitExit(int number, Duration limit) throws InterruptedException {
         Process child = Objects.requireNonNull(children.get(number));
         return child.waitFor(limit) ? OptionalInt.of(child.exitValue()) : OptionalInt.empty();
@@ -146,7 +146,10 @@ public final class Processes {
         return true;
     }
 
-    /** For a process that has ended already, {@code onExit} alone would wait for whichever has its id by now. */
+    /**
+     * Waits for a process to end. It checks first that it is alive, since {@code onExit} could otherwise wait for another process
+     * that has got the same id.
+     */
     static void awaitEnd(ProcessHandle process) {
         if (process.isAlive()) {
             process.onExit().join();
@@ -171,7 +174,7 @@ public final class Processes {
         return process.toHandle();
     }
 
-    /** The exit status is all that a process leaves behind if it is killed from outside. */
+    /** Appends a program's exit status to its log, since that is the only trace of a process that was killed from outside. */
     private void logExit(Program program, int status) {
         try {
             Files.writeString(logOf(program.name()), "Exit status " + status + "\n", StandardOpenOption.APPEND);

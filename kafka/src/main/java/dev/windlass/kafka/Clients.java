@@ -24,7 +24,7 @@ public final class Clients {
     /** How long a source waits for a broker's answer. */
     public static final Duration ANSWER_PATIENCE = Duration.ofSeconds(15);
 
-    /** This bounds how long a new partition goes unread, while windows wait for it. */
+    /** How often a consumer refreshes the topic's metadata. That bounds how long a new partition goes unread, while windows wait for it. */
     public static final int METADATA_AGE_MILLIS = 2_000;
 
     /** No broker's name resolves. That is an outage too, since a container that is down has no name. */

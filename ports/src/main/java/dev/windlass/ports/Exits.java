@@ -5,8 +5,8 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 
 /**
- * Waits for processes that may have ended long ago. The JDK's {@code onExit} cannot: it goes by the process id alone,
- * and waits for whichever process or thread has that id by now.
+ * Waits for processes that may have ended long ago. The JDK's {@code onExit} cannot do that: it goes by the process id alone, and so
+ * waits for whichever process or thread has that id by now.
  */
 public final class Exits {
     private static final Duration PATIENCE = Duration.ofMinutes(5);
@@ -14,7 +14,7 @@ public final class Exits {
 
     private Exits() {}
 
-    /** Returns the exit status. */
+    /** Waits for a process to end, and returns its exit status. */
     public static int await(Process process) {
         awaitEnd(process.pid(), process::isAlive);
         return process.exitValue();

@@ -12,7 +12,7 @@ import java.util.SequencedMap;
 
 /** Gives every node the components job and its calls. */
 public final class Installer implements BuiltInJobs, JobService.Provider {
-    /** Each call asks for its cluster's job. */
+    /** The built-in jobs by name. The map is built once, since every call looks its cluster's job up. */
     private static final SequencedMap<String, Job> JOBS = Collections.unmodifiableSequencedMap(listJobs());
 
     @Override

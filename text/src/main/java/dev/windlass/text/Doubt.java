@@ -6,9 +6,9 @@ import java.util.Optional;
 import java.util.regex.Pattern;
 
 /**
- * Why an id is almost surely an accident. One NULL on many links would join all their accounts, and 7.0 would split account 7 in two.
- * Files, arguments, Kafka records and links over HTTP are all judged here. No id is ever mended, since a cluster that takes the text
- * has it as an account of its own.
+ * Why an id is almost surely an accident. One NULL on many links would join all their accounts, and 7.0 would split account 7 in
+ * two. Ids from files, arguments, Kafka records and HTTP are all judged here. No id is ever corrected, since a cluster that accepts
+ * such a text has it as an account of its own.
  */
 public enum Doubt {
     PLACEHOLDER("is a placeholder"),
@@ -46,7 +46,10 @@ public enum Doubt {
         return about(utf8, 0, utf8.length);
     }
 
-    /** Like {@link #about(String)}. It clears most ids by their bytes, since a pattern would cost more than all else that a link does. */
+    /**
+     * Like {@link #about(String)}, for UTF-8 bytes. It clears most ids without a regular expression, which would cost more than all
+     * other work on a link.
+     */
     public static Optional<Doubt> about(byte[] utf8, int offset, int length) {
         if (Placeholders.include(utf8, offset, length)) {
             return Optional.of(PLACEHOLDER);
@@ -78,7 +81,10 @@ public enum Doubt {
         return true;
     }
 
-    /** In printable ASCII, each ends in a dollar sign, a group of three digits, zeros after a point, or an exponent. */
+    /**
+     * A quick test of whether a printable ASCII id could be a number that a spreadsheet has reformatted. Every such id ends in a
+     * dollar sign, a group of three digits, zeros after a point, or an exponent.
+     */
     private static boolean endsLikeAReformattedNumber(byte[] ascii, int offset, int length) {
         int end = offset + length;
         int digits = startOfDigits(ascii, offset, end);

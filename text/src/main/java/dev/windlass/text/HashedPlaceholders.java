@@ -15,11 +15,11 @@ import java.util.UUID;
 import java.util.stream.Stream;
 
 /**
- * The hashes of a missing value. Where ids are hashed, everybody without an e-mail address gets the same one, and it looks like any
- * other id. Each spelling has at least 64 bits of a hash, so no real id is among them.
+ * Recognises the hashes of a missing value. Where ids are hashed, everybody without an e-mail address gets the same hash, which
+ * looks like any other id. Each form that is recognised has at least 64 bits of a hash, so no real id matches by chance.
  */
 final class HashedPlaceholders {
-    /** The fewest characters of any spelling. */
+    /** The length of the shortest form of a hash that is recognised. */
     static final int SHORTEST = 16;
 
     /** What a program hashes when it has no value. The last is what dbt puts in a key for a null. */
@@ -29,7 +29,10 @@ final class HashedPlaceholders {
     private static final List<String> ALGORITHMS =
             List.of("MD5", "SHA-1", "SHA-224", "SHA-256", "SHA-384", "SHA-512", "SHA3-256", "SHA3-512");
 
-    /** The empty text by algorithms that the JDK lacks: RIPEMD-160, Keccak-256, BLAKE2s, BLAKE2b of both sizes, and BLAKE3. */
+    /**
+     * The hashes of the empty text by algorithms that the JDK lacks: RIPEMD-160, Keccak-256, BLAKE2s, BLAKE2b of both sizes, and
+     * BLAKE3.
+     */
     private static final List<String> OTHER_DIGESTS = List.of(
             "9c1185a5c5e9fc54612808977ee8f548b2258d31",
             "c5d2460186f7233c927e7db2dcc703c0e500b653ca82273b7bfad8045d85a470",
@@ -44,12 +47,12 @@ final class HashedPlaceholders {
 
     private static final int SLOT_BITS = 13;
 
-    /** Each spelling is in the slot of its last eight bytes. Most slots are empty. */
+    /** A hash table of all recognised texts, indexed by a hash of their last eight bytes. Most slots are empty. */
     private static final byte[][][] SLOTS = slots();
 
     private HashedPlaceholders() {}
 
-    /** Tells whether an id ends in such a hash, so that no prefix hides one. */
+    /** Tells whether an id ends in the hash of a missing value. Looking only at the end finds it behind any prefix too. */
     static boolean include(byte[] utf8, int offset, int length) {
         int end = offset + length;
         for (byte[] spelling : SLOTS[slotOf(utf8, end)]) {

@@ -32,7 +32,10 @@ final class LinkedSets<V> {
 
     private static final int FIRST = 2;
 
-    /** Is added to both slots of a member's links, so that not even those of a set's only member are {@link #REMOVED}. */
+    /**
+     * Is added to the two slots in a member's links before they are packed, so that the result is never 0, which means
+     * {@link #REMOVED}.
+     */
     private static final int LINK_OFFSET = 2;
 
     private final KeyCodec<V> codec;
@@ -56,7 +59,7 @@ final class LinkedSets<V> {
         return Keys.address(previous + LINK_OFFSET, next + LINK_OFFSET);
     }
 
-    /** Returns the slot of the key that a row has, or ABSENT. The other methods take either. */
+    /** Returns the slot of the given row's key, or ABSENT if it has no set. The other methods accept ABSENT as an empty set. */
     int findKey(Rows rows, int row) {
         return keys.find(rows.get(row, 0), rows.bytes(), rows.bytesOffset(row), rows.bytesLength(row));
     }
@@ -77,7 +80,7 @@ final class LinkedSets<V> {
         return Keys.addressIndex(members.get(member, LINKS)) - LINK_OFFSET;
     }
 
-    /** Returns the member that puts a value in a key's set, or ABSENT if the set lacks the value. */
+    /** Returns the slot of the member row that puts a value in a key's set, or ABSENT if the set lacks the value. */
     int findMember(int key, V value) {
         if (key == ABSENT) {
             return ABSENT;
@@ -98,12 +101,12 @@ final class LinkedSets<V> {
         return codec.read(scratch, 0);
     }
 
-    /** Adds a row that has a member's value as its key. */
+    /** Appends a row to {@code out} whose key is the value that a member row stands for. */
     void copyValue(int member, Rows out) {
         out.addCopy(values, Keys.addressIndex(members.get(member, 0)));
     }
 
-    /** Returns a value as the key of one row, which is valid until the next call. */
+    /** Encodes a value as the key of a scratch row, which is valid until the next call. */
     Rows encode(V value) {
         scratch.truncate(0);
         codec.add(value, scratch);

@@ -12,7 +12,7 @@ import java.util.NoSuchElementException;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Changes one partition's {@link LinkedSets} during one call of the engine, and shows each key's as a {@link Set}. */
+/** Changes one partition's {@link LinkedSets} during one call of the engine, and presents each key's set as a {@link Set}. */
 final class SetEditor<V> {
     private final LinkedSets<V> sets;
     private final Table keys;
@@ -20,7 +20,7 @@ final class SetEditor<V> {
     private final Table members;
     private final int fieldBytes;
 
-    /** Lets an iterator notice a change that it did not make itself. */
+    /** Counts the changes to the sets, so that an iterator can notice one that it did not make itself. */
     private int changes;
 
     SetEditor(SetStore<?, V> store, LoopPhase phase) {
@@ -31,7 +31,7 @@ final class SetEditor<V> {
         this.fieldBytes = store.values().width() * Long.BYTES;
     }
 
-    /** Returns the set of the key that a row has. */
+    /** Returns a modifiable view of the set of the key in the given row. */
     Set<V> setOf(Rows loopKeys, int row) {
         return new KeySet(loopKeys, row);
     }
@@ -119,7 +119,10 @@ final class SetEditor<V> {
             return value == null ? ABSENT : sets.findMember(key(), (V) value);
         }
 
-        /** A key gets its row with its first value, perhaps through another view of this set. */
+        /**
+         * Returns the key's slot, or ABSENT. It looks again while that is ABSENT, since another view of this set may have added the
+         * first value.
+         */
         private int key() {
             if (knownKey == ABSENT) {
                 knownKey = sets.findKey(loopKeys, row);

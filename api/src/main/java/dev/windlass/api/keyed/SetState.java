@@ -1,7 +1,8 @@
 package dev.windlass.api.keyed;
 
 /**
- * The set that each key of one {@link KeyedLoop} has {@linkplain KeyedLoop#state(SetStore) in a set store}.
+ * A handle by which the functions of one {@link KeyedLoop} get each key's set in a {@link SetStore}.
+ * {@link KeyedLoop#state(SetStore)} makes it.
  *
  * @param <S> the type of the values in a set
  */

@@ -27,7 +27,7 @@ public final class Audit {
         this.plan = plan;
     }
 
-    /** Takes the indexes of the accounts that have a tag in all windows of any {@link Claim.Accounts}. */
+    /** Tells the audit which accounts have the tag, by their indexes. They must have it in the window of every {@link Claim.Accounts}. */
     public synchronized void noteTagged(long[] indexes) {
         taggedIndexes = indexes.clone();
     }
@@ -102,7 +102,8 @@ public final class Audit {
         for (int at = 0; at < answers.limit(); at += Claim.Accounts.FIELDS) {
             long id = answers.get(at);
             long size = answers.get(at + 2);
-            // Spelling each of millions would take longer than the run.
+            // Compare numbers, and turn ids into text only on a mismatch. Doing that for millions of answers would take
+            // longer than the run.
             if (size != oracle.size(id) || (size != 0 && answers.get(at + 1) != oracle.label(id))) {
                 String label = size == 0 ? null : plan.spelling().spell(answers.get(at + 1));
                 judgeAccount(claim, new Lookup(claim.window(), plan.spelling().spell(id), label, size), oracle);

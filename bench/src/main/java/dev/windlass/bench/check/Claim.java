@@ -26,7 +26,10 @@ public sealed interface Claim {
         }
     }
 
-    /** Many accounts, as an id, a label, a size and the count of tagged accounts each. One that is not seen has size 0, and no label. */
+    /**
+     * The answers of many lookups, each as four numbers: the id, the label, the size and the count of tagged accounts. An account
+     * that does not exist has the size 0, and no label.
+     */
     record Accounts(String source, long window, LongBuffer answers) implements Claim {
         static final int FIELDS = 4;
     }

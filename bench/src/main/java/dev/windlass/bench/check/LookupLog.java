@@ -15,7 +15,7 @@ public final class LookupLog {
 
     private static final int BLOCK_BYTES = 8_192 * Claim.Accounts.FIELDS * Long.BYTES;
 
-    /** So many answers that follow each other are of one window. */
+    /** Consecutive answers in one block that are all of the same window. */
     private static final class Run {
         final long window;
         final LongBuffer block;

@@ -65,7 +65,7 @@ public record Witness(ClusterClient cluster, Plan plan, int exportEvery) {
         return chosen;
     }
 
-    /** Digests a window's labels, in parts from all nodes. */
+    /** Exports all of a window's labels, in parts from all nodes, and returns a digest of them. */
     private Digest export(Plan.Window window) throws InterruptedException {
         int parts = Math.max(MIN_PARTS, cluster.nodes().count());
         Queue<Digest> digests = new ConcurrentLinkedQueue<>();

@@ -15,7 +15,7 @@ import picocli.CommandLine.Option;
 
 /** The cluster that a benchmark starts when it is not given one. */
 final class NewClusterOptions {
-    // Below the ports that systems hand out to outgoing connections.
+    // The range of ports to choose from. It lies below those that operating systems give to outgoing connections.
     private static final int LOWEST_PORT = 10_000;
     private static final int HIGHEST_PORT = 20_000;
 

@@ -176,7 +176,7 @@ public record ClusterClient(Nodes nodes) implements WriterCalls {
         return nodes.untilAnswered(path, node -> ok(get(node, path, TIMEOUT)));
     }
 
-    /** Makes a read whose question is a body. */
+    /** Posts a JSON object to a read call, and returns the parsed reply. */
     public JsonNode ask(String path, Map<String, ?> fields) throws InterruptedException {
         return JSON.readTree(postJson(path, fields));
     }

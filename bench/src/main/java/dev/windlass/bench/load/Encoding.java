@@ -41,7 +41,7 @@ public enum Encoding {
         return this == BINARY ? Batch.ofIntegers(key, triples) : Batch.ofCsv(key, CSV.encode(triples, spelling));
     }
 
-    /** Returns such triples as a batch of links that all have one kind. */
+    /** Returns a CSV batch of links that all have one kind. {@code triples} has each link's src, dst and time. */
     public static Batch ofKind(String key, long[] triples, Spelling spelling, String kind) {
         return Batch.ofCsv(key, lines(triples, spelling, "", ",", ",", "," + kind + "\n"));
     }

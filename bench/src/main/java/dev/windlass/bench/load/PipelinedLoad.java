@@ -28,7 +28,7 @@ public final class PipelinedLoad implements Asker {
 
     private static final int CLIENTS_PER_THREAD = 4;
 
-    /** A client that has so many under way sends no more, so that an overloaded run ends. */
+    /** A client that has this many lookups under way sends no more, so that an overloaded run still ends. */
     private static final int MOST_UNDER_WAY = 20_000;
 
     private record Client(LookupPipeline pipeline, Consumer<Lookup> answers, AtomicLong underWay) {}
@@ -40,8 +40,8 @@ public final class PipelinedLoad implements Asker {
     private final CompletableFuture<Void> failure = new CompletableFuture<>();
 
     /**
-     * {@code accounts} gives the accounts for each lookup's number, on any thread. Each client gets its own consumer of answers. The clients of all
-     * shares begin at one node after another.
+     * {@code accounts} gives the accounts to look up for each lookup's number, and is called on any thread. Each client gets its own
+     * consumer of answers. The clients of all processes start at the nodes in turn.
      */
     public PipelinedLoad(
             List<URI> nodes,
@@ -54,7 +54,8 @@ public final class PipelinedLoad implements Asker {
         for (int number = share.index() * count; clients.size() < count; number++) {
             List<URI> order = new ArrayList<>(nodes);
             Collections.rotate(order, -number);
-            // With one order for all, clients that had once met at a node would stay together.
+            // Give each client its own order of fallbacks. With one order for all, clients that had once met at a node
+            // would stay together.
             Collections.shuffle(order.subList(1, order.size()), new Random(number));
             clients.add(new Client(new LookupPipeline(() -> order, login), answers.get(), new AtomicLong()));
         }
@@ -92,7 +93,7 @@ public final class PipelinedLoad implements Asker {
         return clients.stream().mapToLong(client -> client.pipeline.repeats()).sum();
     }
 
-    /** Returns how many lookups were due and could not be sent. Each is timed from when it was due. */
+    /** Sends lookups on schedule, and times each from when it was due. Returns how many were due but could not be sent. */
     private long send(List<Client> own, double rateOfEach, Duration length, Latencies latencies) {
         long start = System.nanoTime();
         double nanosApart = 1e9 / rateOfEach;
@@ -133,7 +134,10 @@ public final class PipelinedLoad implements Asker {
                 });
     }
 
-    /** A reply in which all are unseen names no window. They must then have been unseen in the last that was shown too, since no benchmark retracts all accounts of a lookup. */
+    /**
+     * Checks and records one reply. A reply in which no account exists names no window. It is then judged by the last window that
+     * was shown, which is safe since no benchmark retracts all accounts of a lookup.
+     */
     private void note(Client client, List<String> ids, LatestAccounts found, long shownBefore) {
         long window = found.window() == null ? shownBefore : found.window();
         if (window < shownBefore) {

@@ -20,7 +20,7 @@ public final class RoundTrips implements AutoCloseable {
     private static final int PORT_OFFSET = 7;
     private static final int GAP_MILLIS = 10;
 
-    /** A node that is silent for so long has failed, and that try is not counted. */
+    /** A node that does not answer within this time counts as failed, and that ping is not recorded. */
     private static final int SILENT_MILLIS = 1_000;
 
     private static final byte[] PING = "*1\r\n$4\r\nPING\r\n".getBytes(US_ASCII);
@@ -37,7 +37,7 @@ public final class RoundTrips implements AutoCloseable {
         }
     }
 
-    /** Returns the times since the last call. */
+    /** Returns the round-trip times that were measured since the last call. */
     public Latencies take() {
         pingers.throwAnyFailure();
         Latencies taken = latencies;
@@ -55,7 +55,7 @@ public final class RoundTrips implements AutoCloseable {
             try (Socket socket = socketsFor(node).createSocket(node.getHost(), node.getPort() + PORT_OFFSET)) {
                 pingUntilClosed(socket);
             } catch (IOException _) {
-                // The benchmark kills nodes and starts them again.
+                // The benchmark may have killed this node. Connect again after a pause.
             }
             Thread.sleep(SILENT_MILLIS);
         }
@@ -72,7 +72,7 @@ public final class RoundTrips implements AutoCloseable {
         socket.setTcpNoDelay(true);
         socket.setSoTimeout(SILENT_MILLIS);
         BufferedReader replies = new BufferedReader(new InputStreamReader(socket.getInputStream(), US_ASCII));
-        // The first includes the handshake of TLS.
+        // The first ping is not recorded, since it includes the TLS handshake.
         for (boolean isFirst = true; ; isFirst = false) {
             long start = System.nanoTime();
             socket.getOutputStream().write(PING);

@@ -24,7 +24,7 @@ import tools.jackson.databind.JsonNode;
 
 /** Loads a {@link PaymentHistory}'s past, sends the rest at a window a second, and meanwhile times searches from the customers who pay. */
 public final class NearBenchmark {
-    /** Beyond those that the steps take. */
+    /** How many windows of payments are generated beyond those that the timed steps should need. */
     private static final int SPARE_WINDOWS = 120;
 
     private static final int PAST_BATCH_PAYMENTS = 4_000;
@@ -51,9 +51,9 @@ public final class NearBenchmark {
     /**
      * What is timed.
      *
-     * @param rates of {@code near}, each in a step
-     * @param queries how many each call of {@code near-each} has
-     * @param stacks a folder for each step's samples of the nodes' stacks
+     * @param rates the calls of {@code /near} a second, one rate for each step
+     * @param queries how many queries each call of {@code /near-each} has
+     * @param stacks a folder for each step's samples of the nodes' stacks, or null
      */
     public record Steps(
             Duration warmUp,
@@ -62,7 +62,7 @@ public final class NearBenchmark {
             int queries,
             @Nullable Path stacks) {
         int windows() {
-            // A step that overloads the cluster takes longer.
+            // Allow twice each step's length, since a step that overloads the cluster takes longer.
             return (int) warmUp.plus(length.multipliedBy(2L * (rates.size() + 3)))
                             .toSeconds()
                     + SPARE_WINDOWS;
@@ -179,7 +179,7 @@ public final class NearBenchmark {
         });
     }
 
-    /** Returns how many cores the nodes kept busy. */
+    /** Runs and reports one step, with the profiler if stacks are wanted. Returns how many cores the nodes kept busy. */
     private double time(String name, Tasks.Task load) throws IOException, InterruptedException {
         Path stacks = steps.stacks;
         if (stacks == null) {
@@ -216,7 +216,7 @@ public final class NearBenchmark {
         return cores;
     }
 
-    /** Calls are timed from when they are due. */
+    /** Calls {@code /near} at a fixed rate. Each call is timed from when it was due, and not from when it was sent. */
     private void near(int rate, Duration length) throws InterruptedException {
         String query = "/near?hops=%d&max_degree=%d&limit=%d".formatted(search.hops, search.maxDegree, search.limit)
                 + search.kinds.stream().map(kind -> "&kind=" + kind).collect(Collectors.joining());
@@ -236,7 +236,10 @@ public final class NearBenchmark {
         }
     }
 
-    /** Keeps a call under way for each node. In all windows, each query is of a payment's own. */
+    /**
+     * Calls {@code /near-each} for a while, with one call under way for each node. With {@code inAllWindows}, each query is for the
+     * window of its own payment.
+     */
     private void nearEach(Duration length, boolean inAllWindows) throws InterruptedException {
         long endNanos = System.nanoTime() + length.toNanos();
         try (Tasks callers = new Tasks(cluster.nodes().count())) {

@@ -19,12 +19,15 @@ final class NearJudge {
     private final NearBenchmark.Search search;
     private final int[] kinds;
 
-    /** Each account's payments, in order, begin at its start. */
+    /** For each account, the index in {@link #payments} at which its payments begin. They are in the order of time. */
     private final int[] starts;
 
     private final int[] payments;
 
-    /** {@code neighbours} has the first payment with each, and stops at one too many. The search's last accounts have none. */
+    /**
+     * An account that the search has reached. {@code neighbours} maps each neighbour to the first payment with it, and stops at one
+     * more than the maximum degree. It is empty for the furthest accounts.
+     */
     private record Reached(int hops, Map<Integer, Integer> neighbours) {}
 
     NearJudge(PaymentHistory history, NearBenchmark.Search search) {
@@ -90,7 +93,10 @@ final class NearJudge {
                 && via.required("kind").asString().equals(PaymentHistory.KINDS.get(history.kindOf(Math.max(src, dst))));
     }
 
-    /** Past the limit any accounts of the last distance may be taken, so its count of tags is only bounded. */
+    /**
+     * Checks a reply's counts of accounts and tags. A search that hits its limit may take any accounts of the last distance, so that
+     * distance's count of tags is only checked against a bound.
+     */
     private void checkCounts(Map<Integer, Reached> truth, int reached, JsonNode reply) {
         boolean isComplete = truth.size() <= search.limit();
         require(reply.required("complete").asBoolean() == isComplete, "'complete' is wrong", reply);
@@ -110,7 +116,7 @@ final class NearJudge {
         }
     }
 
-    /** Returns the accounts in reach, the nearest first, through the distance that passes the limit. */
+    /** Returns the accounts in reach, the nearest first. It stops after the distance at which they exceed the search's limit. */
     private Map<Integer, Reached> search(int start, long window) {
         int end = history.firstPaymentOf(window + 1);
         Map<Integer, Reached> reached = new LinkedHashMap<>();

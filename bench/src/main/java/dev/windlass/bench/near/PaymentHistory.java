@@ -50,7 +50,7 @@ public final class PaymentHistory {
                 + Math.max(0, window - pastWindows) * liveWindowPayments);
     }
 
-    /** Later payments never have earlier times. */
+    /** Returns a payment's time. Later payments never have earlier times. */
     long timeOf(int payment) {
         int live = payment - firstPaymentOf(pastWindows);
         return live < 0
@@ -114,12 +114,15 @@ public final class PaymentHistory {
         }
     }
 
-    /** Each customer has two ids of a kind, and sometimes uses one of the household's head. */
+    /**
+     * Draws a customer's id of some kind. Each customer has two, and uses those of the household's head with the probability
+     * {@code ofHead}.
+     */
     private int own(int payer, int head, double ofHead, double second) {
         return 2 * (chance(ofHead) ? head : payer) + (chance(second) ? 1 : 0);
     }
 
-    /** Draws a public id by Zipf's law. */
+    /** Draws an id that many customers share, by Zipf's law. */
     private int shared(int customersPerId) {
         return 2 * customers + (int) Math.pow(2.0 + (double) customers / customersPerId, random.nextDouble()) - 1;
     }

@@ -13,11 +13,11 @@ import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Says what a link costs the nodes on this machine under a steady load. With a {@code stacksFile} it also says how many cores each stage
- * keeps busy, and keeps the samples there, as for a flame graph.
+ * Prints how much processor time a link costs the nodes on this machine under a steady load. With a {@code stacksFile} it also
+ * prints how many cores each stage keeps busy, and saves the stack samples there, for a flame graph.
  */
 public record CostMeter(Target target, @Nullable Path stacksFile, PrintWriter out) {
-    /** {@code links} is how many are sent between the two times. */
+    /** Measures the nodes between two wall-clock times, during which {@code links} links are sent. */
     public void measure(long fromMs, long untilMs, long links) throws InterruptedException {
         try (Profiler profiler = stacksFile == null ? null : new Profiler(target.pids())) {
             var _ = WallClock.sleepUntil(fromMs);

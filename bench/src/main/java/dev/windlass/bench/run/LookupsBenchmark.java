@@ -29,10 +29,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Times small lookups at one rate after another, while ingest runs. */
 public final class LookupsBenchmark {
-    /** The rate doubles with each, since cold nodes would fall far behind the full one. */
+    /** The stages of the warm-up. The rate doubles with each, since cold nodes would fall far behind at the full rate. */
     private static final int WARM_UP_STAGES = 4;
 
-    /** One in so many of the preload's accounts gets a tag. */
+    /** One in this many of the preloaded accounts gets a tag. */
     private static final int ACCOUNTS_PER_TAGGED = 100;
 
     private static final int TAGGED_PER_CALL = 100_000;
@@ -46,7 +46,7 @@ public final class LookupsBenchmark {
     /** How many accounts the lookups have just now. */
     private volatile List<Integer> sizes = List.of();
 
-    /** Without {@code faults}, no step may have one. */
+    /** If {@code faults} is null, no step may ask for a fault. */
     public LookupsBenchmark(Run run, long preloaded, @Nullable Drumbeat faults) {
         this.faults = faults;
         this.run = run;
@@ -54,13 +54,19 @@ public final class LookupsBenchmark {
         this.preloaded = preloaded;
     }
 
-    /** How the lookups are sent: over so many connections of HTTP, or else by so many pipelining clients. */
+    /**
+     * How the lookups are sent: by {@code pipelines} clients of the Redis protocol, or if that is 0, over {@code connections} HTTP
+     * connections.
+     */
     public record Clients(int connections, int pipelines) {}
 
-    /** So many lookups a second, of so many ids each. */
+    /** One timed step: {@code rate} lookups a second, of {@code ids} ids each, while nodes suffer one kind of fault or none. */
     public record Step(int rate, int ids, Drumbeat.Kind fault) {}
 
-    /** The warm-up rises to the last rate. The step after it has no lookups, and shows what ingest alone costs. */
+    /**
+     * Runs the benchmark. The warm-up rises to the last step's rate. Then comes a step without lookups, which shows what ingest
+     * alone costs.
+     */
     public void run(List<Step> steps, Duration warmUp, Duration length, Clients clients, boolean plain)
             throws InterruptedException {
         sizes = steps.stream().map(Step::ids).distinct().toList();
@@ -95,7 +101,7 @@ public final class LookupsBenchmark {
         figures.forEach(run.out()::println);
     }
 
-    /** Returns the first window that shows all tags. */
+    /** Tags some preloaded accounts, and returns the first window that shows all of those tags. */
     private long tag() throws InterruptedException {
         long window = 0;
         for (List<String> some : tagged().mapToObj(plan::account)
@@ -109,7 +115,7 @@ public final class LookupsBenchmark {
         return window;
     }
 
-    /** Returns their indexes. */
+    /** Returns the indexes of the preloaded accounts that get the tag. */
     private LongStream tagged() {
         return LongStream.range(0, preloaded / ACCOUNTS_PER_TAGGED).map(number -> number * ACCOUNTS_PER_TAGGED);
     }
@@ -121,7 +127,7 @@ public final class LookupsBenchmark {
         Usage start = Usage.soFar(run.target());
         var _ = load.run(0, length);
         Usage ofIngest = Usage.soFar(run.target()).minus(start);
-        // The time of a node that has been killed is unknown.
+        // The nodes' processor time can be read only for local nodes, and only until one has been killed.
         boolean knowsNodesTime = !run.target().pids().isEmpty();
         for (Step step : steps) {
             sizes = List.of(step.ids);

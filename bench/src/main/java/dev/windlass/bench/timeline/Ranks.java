@@ -6,7 +6,7 @@ import java.util.stream.LongStream;
 final class Ranks {
     private Ranks() {}
 
-    /** Returns the least value that so many percent of the values do not exceed. There must be one or more. */
+    /** Returns the least value that at least {@code percent} percent of the values do not exceed. There must be at least one value. */
     static long percentile(LongStream values, int percent) {
         long[] sorted = values.sorted().toArray();
         return sorted[Math.ceilDiv(sorted.length * percent, 100) - 1];

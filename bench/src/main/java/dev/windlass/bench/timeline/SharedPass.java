@@ -8,7 +8,10 @@ import java.util.Map;
 
 /** All nodes' parts in one pass. Comparing their waits at a barrier needs no common clock: the node that came last has waited least. */
 record SharedPass(Map<NodeTrace, Pass> parts) {
-    /** Leaves out each pass that a failure has broken off or repeated, since its parts cannot be compared. */
+    /**
+     * Groups the nodes' passes by name. A pass that a failure has broken off or repeated is left out, since its parts cannot be
+     * compared.
+     */
     static List<SharedPass> allOf(List<NodeTrace> nodes) {
         Map<Pass.Name, Map<NodeTrace, Pass>> byName = new LinkedHashMap<>();
         for (NodeTrace node : nodes) {
@@ -38,12 +41,12 @@ record SharedPass(Map<NodeTrace, Pass> parts) {
         return parts.getOrDefault(node, anyPart()).supersteps().get(superstep).waiting();
     }
 
-    /** Returns the least wait at a barrier, which is what its messages took to travel. */
+    /** Returns the shortest wait of any node at a superstep's barrier, which is the time that its messages took to travel. */
     long transitAt(int superstep) {
         return waitOf(lastAt(superstep), superstep);
     }
 
-    /** Returns for how long the median node waited for the last. */
+    /** Returns how long the median node waited for the slowest one at a superstep's barrier. */
     long tailAt(int superstep) {
         return Ranks.percentile(parts.keySet().stream().mapToLong(node -> waitOf(node, superstep)), 50)
                 - transitAt(superstep);

@@ -76,7 +76,10 @@ public final class Timeline {
         printStragglers(out);
     }
 
-    /** All nodes pass a barrier at nearly the same moment, so a steady difference there is that of their clocks. */
+    /**
+     * Estimates how far a node's clock is ahead of the median node's. All nodes pass a barrier at nearly the same moment, so a
+     * steady difference there is that of their clocks.
+     */
     private long clockLeadOf(NodeTrace node) {
         return Ranks.percentile(
                 passes.stream()

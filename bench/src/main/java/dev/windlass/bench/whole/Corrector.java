@@ -111,7 +111,7 @@ final class Corrector {
         return true;
     }
 
-    /** Adds to the {@link #effects} the expiries that have taken effect by now, and returns how long each took after it was due. */
+    /** Adds the expiries that have taken effect by now to the {@link #effects}, and returns how long each took after it was due. */
     List<Long> noteExpiries() throws InterruptedException {
         List<Long> millis = new ArrayList<>();
         for (var listed : cluster.retractions()) {

@@ -4,13 +4,13 @@ import dev.windlass.traffic.Giant;
 import java.util.stream.IntStream;
 
 /**
- * Says when the links of a {@link Giant} come and go. Each step retracts one group of its links, and sends as many spare ones. The keystone
- * is retracted at the start of the first phase.
+ * Says when the links of a {@link Giant}, one huge test ring, are sent and retracted. Each step retracts one group of its links, and
+ * sends as many spare ones. The giant's <em>keystone</em> links are retracted at the start of the first phase.
  *
  * @param perStep how many links a group has
  */
 record Cuts(Giant giant, int perStep, int steps) {
-    /** Stands for the keystone where the number of a group is expected. */
+    /** A group number that stands for the giant's keystone links. */
     static final int KEYSTONE = -2;
 
     Cuts {
@@ -34,7 +34,7 @@ record Cuts(Giant giant, int perStep, int steps) {
         return giant.loaded() > giant.ordinary();
     }
 
-    /** Counts the links that have been sent by the end of any step, also one before the first or after the last. */
+    /** Counts the giant's links that have been sent by the end of a step. The step may also be before the first or after the last. */
     int sent(long step) {
         return (int) Math.min(giant.links(), giant.loaded() + perStep * Math.clamp(step + 1, 0, (long) steps));
     }

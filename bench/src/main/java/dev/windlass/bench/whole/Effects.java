@@ -24,7 +24,7 @@ final class Effects {
         cutFrom.put(group, window);
     }
 
-    /** For a group of the giant's {@link Cuts}. */
+    /** Notes the first window that shows the retraction of one group of the giant's {@link Cuts}. */
     void noteRemoved(int group, long window) {
         removedFrom.put(group, window);
     }
@@ -33,7 +33,7 @@ final class Effects {
         devicesExpiredToMs.merge(window, toMs, Math::max);
     }
 
-    /** Returns the time before which a window has no links of the {@link Logins}' devices. */
+    /** Returns the time before which the {@link Logins}' links to devices have expired in a window. */
     long devicesExpiredToMs(long window) {
         return devicesExpiredToMs.entrySet().stream()
                 .filter(expiry -> expiry.getKey() <= window)

@@ -13,9 +13,10 @@ import java.util.Objects;
 /**
  * Prints what one process measured, phase by phase.
  *
- * @param shownNanosByStep when a lookup first answered from each window. A window that none answered from was shown by the next.
- * @param lookups one for each phase
- * @param roundTrips one for each phase, or none
+ * @param shownNanosByStep when a lookup first answered from each window. A window from which none answered counts as shown with the
+ *     next.
+ * @param lookups the lookups' results, one for each phase
+ * @param roundTrips the times of plain pings, one set for each phase, or none
  */
 record Figures(
         Schedule schedule,

@@ -25,7 +25,7 @@ final class GiantJudge {
     private final Map<Long, List<Answer>> answersByWindow = new HashMap<>();
     private @Nullable Rings lasting;
 
-    /** An unseen account has the size 0. */
+    /** What a lookup said of one account of the giant. An account that does not exist has the size 0. */
     private record Answer(int account, long label, long size) {}
 
     record Counts(long accounts, long components) {}
@@ -53,7 +53,7 @@ final class GiantJudge {
         });
     }
 
-    /** Checks the answers of one window that it has heard so far, and returns what the giant adds to that window's counts. */
+    /** Checks the answers that have been recorded so far for one window, and returns what the giant adds to that window's counts. */
     synchronized Counts check(long window, Effects effects) {
         Rings rings = lasting();
         int mark = rings.mark();
@@ -102,18 +102,18 @@ final class GiantJudge {
         seen.set(Giant.high(giant.link(link)));
     }
 
-    /** A union-find by size that never shortens a path, so that joins can be taken back. */
+    /** A union-find by size without path compression, so that joins can be undone. */
     private final class Rings {
         final BitSet preloaded = new BitSet();
         private final int[] parents = IntStream.range(0, giant.accounts()).toArray();
         private final int[] sizes = IntStream.of(parents).map(_ -> 1).toArray();
         private final int[] labels = parents.clone();
-        // For each join: the root that was attached, and the label that the other had before.
+        // The undo log. For each join: the root that was attached, and the label that the surviving root had before.
         private final int[] attached = new int[giant.accounts()];
         private final int[] formerLabels = new int[giant.accounts()];
         private int joins;
 
-        /** Counts the joins so far. */
+        /** Returns the number of joins so far, as a point to which later joins can be undone. */
         int mark() {
             return joins;
         }

@@ -26,12 +26,12 @@ public record Graph(long seed, Spelling spelling) {
         return id(block * Block.ACCOUNTS + account);
     }
 
-    /** The accounts of a giant have the numbers below the hub's. */
+    /** Returns the id of an account of the giant. Those accounts take the numbers just below the hub's, counting down. */
     long idInGiant(int account) {
         return id(HUB_NUMBER - 1 - account);
     }
 
-    /** Returns which account of the giant has a number. It is negative for the hub and for a block's account. */
+    /** Returns the giant's account for an account number. The result is negative for the hub and for a block's account. */
     static long inGiant(long number) {
         return HUB_NUMBER - 1 - number;
     }

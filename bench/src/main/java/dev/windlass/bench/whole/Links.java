@@ -11,7 +11,8 @@ import java.util.List;
 import java.util.Objects;
 
 /**
- * The links of one window, in a shuffled order: the cycles of some blocks, the ties of some, some links of the giant, and for the rest repeats.
+ * The links of one window, in a shuffled order: two kinds of new links within {@link Block}s, some links of the giant, and repeats
+ * for the rest.
  *
  * @param cycles the blocks whose cycles are sent
  * @param ties the blocks whose ties are sent. Repeats are of blocks before these.

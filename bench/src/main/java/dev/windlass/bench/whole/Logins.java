@@ -21,7 +21,7 @@ import java.util.stream.IntStream;
 public record Logins(int groups, long lifeMs) {
     public static final Logins NONE = new Logins(0, 0);
 
-    /** The kind of all other links, if there are logins. */
+    /** The kind that all links other than logins get, in a run that has logins. */
     static final String OTHER_KIND = "card";
 
     static final String DEVICE_KIND = "device";
@@ -37,12 +37,12 @@ public record Logins(int groups, long lifeMs) {
     private static final int LINKS_OF_GROUP = 2 * CUSTOMERS;
     private static final int GROUPS_IN_BATCH = 8;
 
-    /** Returns logins with about so many links in each window. */
+    /** Returns logins with about {@code links} links in each window. */
     public static Logins of(long links, long lifeMs) {
         return new Logins(Math.toIntExact(Math.ceilDiv(links, LINKS_OF_GROUP)), lifeMs);
     }
 
-    /** Returns the options of a cluster that gives the {@link #accounts} and {@link #joins} of this class. */
+    /** Returns the options that the cluster needs, so that its counts agree with {@link #accounts} and {@link #joins}. */
     public List<String> settings() {
         return List.of(
                 "--bind-kinds=" + OTHER_KIND + "," + DEVICE_KIND,
@@ -64,12 +64,15 @@ public record Logins(int groups, long lifeMs) {
         return Math.min(GROUPS_IN_BATCH, groups - number * GROUPS_IN_BATCH) * LINKS_OF_GROUP;
     }
 
-    /** Counts the accounts that so many windows bring. All groups share their addresses, one for each customer. */
+    /**
+     * Counts the accounts that the logins of {@code windows} windows create. All groups use the same addresses, one for each
+     * customer of a group.
+     */
     long accounts(long windows) {
         return groups == 0 ? 0 : windows * groups * (CUSTOMERS + CUSTOMERS_OF_DEVICES.size()) + CUSTOMERS;
     }
 
-    /** Returns by how many the links of so many windows lessen the components, until they expire. */
+    /** Returns by how much the logins of {@code windows} windows reduce the number of components, until they expire. */
     long joins(long windows) {
         return windows * groups * BOUND_CUSTOMERS;
     }

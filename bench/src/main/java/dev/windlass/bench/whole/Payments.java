@@ -12,8 +12,8 @@ record Payments(Schedule schedule) {
     private static final int RECENT_GROUPS = 16;
 
     /**
-     * Returns two accounts of one block, which may be unseen yet, a merchant, and one of a group that was lately tagged or cut. With a
-     * giant, an end of a link that was lately removed from it takes the second one's place.
+     * Returns the four accounts to look up for a payment: two of one block, which may not exist yet, a merchant, and one of a group
+     * that was lately tagged or cut. With a giant, the second is instead an account whose link was lately removed from that.
      */
     List<String> parties(long bits, int step) {
         long block = Links.activeBlock(draw(bits, 0), schedule.born(step));

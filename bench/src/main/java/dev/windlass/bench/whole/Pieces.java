@@ -31,7 +31,10 @@ final class Pieces {
         return pieceOf[account] == pieceOf[Block.MERCHANT];
     }
 
-    /** Returns the block's accounts that are connected to one. There are none if it is unseen. The caller must not change the array. */
+    /**
+     * Returns the block's accounts that are connected to the given one, or none if that does not exist. The caller must not change
+     * the array.
+     */
     int[] members(int account) {
         return members[account];
     }

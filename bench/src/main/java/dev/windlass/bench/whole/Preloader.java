@@ -12,8 +12,8 @@ import java.util.Locale;
 import java.util.stream.LongStream;
 
 /**
- * Loads a share of the first blocks and of the giant on the manual clock, and goes live. The processes of a run tell each other how far they are by their
- * writers' marks, and whichever finishes a window last closes it.
+ * Loads this process's share of the first blocks and of the giant on the manual clock, and then switches to the wall clock. The
+ * processes of a run tell each other how far they are by their writers' marks, and whichever finishes a window last closes it.
  */
 public record Preloader(WindlassClient client, ClusterClient cluster, Schedule schedule, Share share) {
     private static final int BATCH_LINKS = 20_000;

@@ -61,18 +61,18 @@ public final class Schedule {
         return load;
     }
 
-    /** Returns null unless the removals are drawn from a giant. */
+    /** Returns the schedule of the giant's retractions, or null if this run has no giant. */
     @Nullable
     Cuts cuts() {
         return cuts;
     }
 
-    /** Counts the giant's links that have been sent by the end of any step. */
+    /** Counts the giant's links that have been sent by the end of a step. */
     long giantLinks(long step) {
         return cuts == null ? 0 : cuts.sent(step);
     }
 
-    /** Counts the links in one request. */
+    /** Returns how many links one retraction names. */
     long linksPerRetraction() {
         return cuts == null ? groupBlocks() * Block.CUT.size() : cuts.perStep();
     }

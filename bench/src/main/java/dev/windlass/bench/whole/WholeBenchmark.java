@@ -40,7 +40,10 @@ public final class WholeBenchmark {
     /** Lookups go on in such steps after the last phase, until one has shown the last window. */
     private static final Duration ENCORE = Duration.ofMillis(250);
 
-    /** The rate of pipelined lookups doubles with each, since cold nodes would fall far behind the full one. */
+    /**
+     * The stages of the warm-up of pipelined lookups. The rate doubles with each, since cold nodes would fall far behind at the full
+     * rate.
+     */
     private static final int WARM_UP_STAGES = 4;
 
     /** So many payments of each window are looked up again at the end, to see that the past has not changed. */
@@ -131,7 +134,7 @@ public final class WholeBenchmark {
         long seed = Scramble.draw(load.graph().seed(), share.index());
         LongFunction<List<String>> parties = number -> payments.parties(Scramble.draw(seed, number), stepNow());
         WallClock.sleepUntil(startMsOf(-1));
-        // Until then, the latest window may be one of the preload.
+        // Wait for a live window, or the first lookups could be answered from a window of the preload.
         var _ = cluster.awaitWindow(firstWindow - 2);
         if (clients.pipelines() == 0) {
             try (LookupLoad asker = new LookupLoad(parties, this::hear)) {

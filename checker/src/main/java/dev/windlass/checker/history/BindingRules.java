@@ -8,8 +8,8 @@ import java.util.stream.Stream;
 /**
  * The cluster's {@code --bind-kinds} and {@code --cap}.
  *
- * @param kinds none means all
- * @param caps by prefix
+ * @param kinds the kinds of link that may bind, or an empty list for all
+ * @param caps the cap for each prefix of ids
  */
 public record BindingRules(List<String> kinds, Map<String, Integer> caps) {
     public static final BindingRules NONE = new BindingRules(List.of(), Map.of());
@@ -20,7 +20,7 @@ public record BindingRules(List<String> kinds, Map<String, Integer> caps) {
         return kinds.isEmpty() || kinds.contains(kind);
     }
 
-    /** An id without a cap has {@link Integer#MAX_VALUE}. */
+    /** Returns the cap of the longest prefix that an id has, or {@link Integer#MAX_VALUE} if it has no cap. */
     public int capOf(String id) {
         return caps.keySet().stream()
                 .filter(prefix -> !prefix.equals(ALL_OTHERS) && id.startsWith(prefix))

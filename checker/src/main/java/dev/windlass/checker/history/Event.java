@@ -88,7 +88,10 @@ public sealed interface Event {
     /** All retractions that a cluster listed after its last read, the earliest first. */
     record RetractionsListed(boolean restored, List<ListedRetraction> all) implements Event {}
 
-    /** One that the cluster made by itself has an {@code expiry}, which {@code forgets} the accounts that it leaves without a link or not. */
+    /**
+     * A retraction as the cluster lists it. {@code expiry} is set if the cluster made it by itself, and {@code forgets} then says
+     * whether accounts that it leaves without a link cease to exist.
+     */
     record ListedRetraction(
             String id,
             long untilMs,

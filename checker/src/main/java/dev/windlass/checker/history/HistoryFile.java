@@ -19,7 +19,10 @@ public final class HistoryFile implements Closeable {
     /** The version also covers how batches expand to links. */
     private static final String FORMAT = "windlass-history 6";
 
-    /** They only lack some kinds of event, the prefixes of a denial, and whether an expiry forgets. */
+    /**
+     * The older formats that can still be read. They only lack some kinds of event, the prefixes of a denial, and whether an expiry
+     * forgets accounts.
+     */
     private static final List<String> EARLIER_FORMATS = List.of(
             "windlass-history 1",
             "windlass-history 2",

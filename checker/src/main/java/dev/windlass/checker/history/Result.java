@@ -29,7 +29,10 @@ public sealed interface Result {
     /** The merges and the splits of a window that refused to give its merges alone. */
     record Relabelled(Labelled merges, int[] splitAccounts, int[] splitLabels) implements Result {}
 
-    /** {@code full} lists the accounts that a lookup has called so. It is null for rows that cannot tell. */
+    /**
+     * Accounts with their labels and sizes. {@code full} lists those that the reply marked as over their cap, and is null for a kind
+     * of reply that has no such mark.
+     */
     record Labelled(int[] accounts, int[] labels, long[] sizes, int @Nullable [] full) implements Result {
         public Labelled(int[] accounts, int[] labels, long[] sizes) {
             this(accounts, labels, sizes, null);
@@ -57,7 +60,7 @@ public sealed interface Result {
             long firstMs,
             @Nullable Long lastMs,
             @Nullable Boolean binds) {
-        /** For a link of which the reply does not say that it does not bind. */
+        /** Creates one for a reply that has no field {@code binds}, which means that the link binds. */
         public Sighted(int neighbour, String kind, long firstMs, @Nullable Long lastMs) {
             this(neighbour, kind, firstMs, lastMs, null);
         }
@@ -75,10 +78,10 @@ public sealed interface Result {
             int from, int to, boolean connected, @Nullable List<Hop> links, boolean earliest, List<Integer> unseen)
             implements Result {}
 
-    /** What a search was asked to follow. No kinds means all. A path has no use for the hops and the limit. */
+    /** The limits that a search was given. An empty list of kinds means all. A shortest path ignores the hops and the limit. */
     record Search(List<String> kinds, int maxDegree, int hops, int limit) {}
 
-    /** What is near some accounts: one of {@code near}, or several of {@code near-each}. */
+    /** What is near some accounts: one account for a call of {@code /near}, or several for {@code /near-each}. */
     record Near(Search search, List<Surroundings> found) implements Result {}
 
     /**
@@ -101,7 +104,7 @@ public sealed interface Result {
             boolean tagged,
             @Nullable Hop via) {}
 
-    /** {@code connected} and {@code links} are null if the search gave up. */
+    /** The reply to a search for a shortest path. {@code connected} and {@code links} are null if the search gave up. */
     record ShortestPath(
             Search search,
             int from,

@@ -8,7 +8,7 @@ import java.util.Set;
 
 /** The settings that a history cannot be read without. */
 public record Run(Traffic traffic, Clock clock, List<URI> urls, Set<ReadKind> reads, BindingRules binding) {
-    /** A history of an earlier format has no rules. */
+    /** A history in an earlier format has no binding rules, which means that all links bind. */
     public Run {
         binding = Objects.requireNonNullElse(binding, BindingRules.NONE);
     }

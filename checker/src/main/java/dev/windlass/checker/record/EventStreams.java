@@ -21,7 +21,7 @@ final class EventStreams {
 
     /** Hands over each whole block that has an id, until the stream breaks. */
     static void follow(Nodes nodes, int node, String path, long lastId, Listener listener) throws InterruptedException {
-        // A reader that resumes without naming its cluster gets a gap.
+        // Send the cluster's id too, since a reader that resumes without it is told of a gap.
         Optional<String> cluster = nodes.clusterId(node);
         if (cluster.isEmpty()) {
             return;

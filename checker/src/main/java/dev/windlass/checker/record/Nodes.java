@@ -82,7 +82,7 @@ public final class Nodes implements AutoCloseable {
     private final HttpClient client;
     private final FailedNodes failed;
 
-    /** Each keeps to one node, and is shared by all readers. */
+    /** A client of the Redis protocol for each node. Each talks only to its own node, and is shared by all readers. */
     private final Map<Integer, LookupPipeline> pipelines = new ConcurrentHashMap<>();
 
     private volatile Optional<String> clusterId = Optional.empty();

@@ -96,7 +96,7 @@ final class Reads {
         return read.map(Event.Read::named).isPresent();
     }
 
-    /** A reply that has only unseen accounts names no window, and so cannot be judged. */
+    /** Makes and records a lookup by the Redis protocol. A reply in which no account exists names no window, and so cannot be judged. */
     private boolean lookUpPipelined(int node) throws InterruptedException {
         int[] asked = someAccounts();
         long startUs = Clock.nowUs();
@@ -175,7 +175,7 @@ final class Reads {
         return each("/v1/lookup-each", Map.of(), window, asked, results -> Replies.labelled(asked, results));
     }
 
-    /** Each query has another time before which this window is the last. */
+    /** Builds a call with one query for each account. The queries have different times, which all select {@code window}. */
     private Question each(
             String path, Map<String, ?> settings, long window, int[] asked, Function<List<JsonNode>, Result> parser) {
         Map<String, Object> body = new HashMap<>(settings);
@@ -366,7 +366,7 @@ final class Reads {
                                 .toList()));
     }
 
-    /** Asks what a retraction would do. Two accounts of one ring are often linked. */
+    /** Builds a preview of a random retraction. It picks pairs from one ring, since those are often linked. */
     private Question preview(String at) {
         List<Integer> accounts =
                 Stream.generate(this::anyAccount).limit(random.nextInt(3)).toList();

@@ -116,7 +116,7 @@ final class Replies {
                 json.path("unseen").valueStream().map(Replies::account).toList());
     }
 
-    /** Takes a reply of {@code near}, or one result of {@code near-each}. */
+    /** Parses a reply of {@code /near}, or one result of {@code /near-each}. */
     static Result.Surroundings surroundings(int start, JsonNode json) {
         Reply.require(account(json.required("account")) == start, "not the account asked");
         List<Result.Nearby> accounts = json.has("reached")

@@ -59,7 +59,8 @@ public final class RestoredReader {
                 backedUp + WINDOWS_AFTER, past.all(Event.Ended.class).getFirst().window());
         for (long window = backedUp + 1; window <= last; window++) {
             long endMs = (window + 1) * past.run().traffic().windowMs();
-            // One writer runs ahead, and the admin tries to follow it. The other must still get its links in.
+            // Let one writer's mark run ahead, and check that a watermark may not follow it, since the other writer
+            // still has links to send.
             mark(FAST_WRITER, endMs);
             requireRefused(
                     Request.postJson("/v1/watermark", Map.of("time", endMs)), "a watermark past a writer's mark");
@@ -81,7 +82,7 @@ public final class RestoredReader {
         }
     }
 
-    /** Takes the place of the backup's writers, and says that all senders are there. */
+    /** Replaces the backup's writers by two of the checker's own, and confirms to the cluster that all senders have registered. */
     private void registerWriters(long backedUp) throws InterruptedException {
         List<String> listed = restored.askUntilAnswered(
                 Request.get("/v1/writers"),
@@ -95,7 +96,7 @@ public final class RestoredReader {
     }
 
     private void mark(String writer, long timeMs) throws InterruptedException {
-        // Outside a replay, it would lapse between any two calls.
+        // With a time-out of 1 ms the writer would lapse between any two calls, so this checks that a replay keeps it.
         Map<String, Object> body = Map.of("mark", timeMs, "timeout", "1ms");
         restored.askUntilAnswered(Request.postJson("/v1/writers/" + writer, body), Reply::json);
     }

@@ -21,7 +21,7 @@ final class AnalystChecks {
     /** Something that a read says of the moment before a window. */
     private record Claim(Event.Read read, BooleanSupplier holds, String otherwise) {}
 
-    /** Parts keep their sizes unless they once had more accounts than this together. */
+    /** A ring's history may omit its parts' sizes only if those parts once had more than this many accounts together. */
     private static final int ALWAYS_COUNTED = 32_768;
 
     private final Traffic traffic;
@@ -83,7 +83,7 @@ final class AnalystChecks {
         watchedSizes = Listed.WATCHED.stream().mapToInt(truth::size).toArray();
     }
 
-    /** A figure may be null only where docs/components.md allows it. */
+    /** Checks a ring's history. Its {@code formed_window} and its sizes may be null only where docs/components.md allows that. */
     void checkHistory(Event.Read read, long window, Result.RingHistory ring, BooleanSupplier mayHaveForgotten) {
         Long formed = ring.formedWindow();
         require(

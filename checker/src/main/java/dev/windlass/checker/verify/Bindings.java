@@ -14,7 +14,10 @@ import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 
-/** Works out which accounts are full and which links bind, as the replay goes. With any rules it keeps every distinct link. */
+/**
+ * Works out which accounts are full and which links bind, while the checker replays the links. If the cluster has any rules for
+ * binding, it keeps every distinct link.
+ */
 final class Bindings {
     private static final long NEVER = Long.MAX_VALUE;
 
@@ -22,12 +25,12 @@ final class Bindings {
     private final long windowMs;
     private final Int2LongOpenHashMap fullFrom = new Int2LongOpenHashMap();
 
-    // Of the links that are left, and whose kind may bind.
+    // These three cover only the links that are not removed, and whose kind may bind.
     private final Long2LongOpenHashMap firstTimesMs = new Long2LongOpenHashMap();
     private final LongOpenHashSet pairs = new LongOpenHashSet();
     private final Int2IntOpenHashMap neighbours = new Int2IntOpenHashMap();
 
-    // Since the last window was settled.
+    // The sightings, and the accounts with new neighbours, since the last call of settle().
     private final List<Result.Hop> added = new ArrayList<>();
     private final IntOpenHashSet grown = new IntOpenHashSet();
 
@@ -40,7 +43,7 @@ final class Bindings {
         return !rules.equals(BindingRules.NONE);
     }
 
-    /** Takes a sighting, in any order. */
+    /** Adds a sighting of a link. Sightings may come in any order. */
     void add(int src, int dst, long timeMs, String kind) {
         added.add(new Result.Hop(src, dst, timeMs, kind));
         if (isRestricted() && rules.mayBind(kind)) {
@@ -63,7 +66,10 @@ final class Bindings {
         grown.clear();
     }
 
-    /** Comes after a window's last sighting. Hands over those that were added and bind, and the accounts of the others. */
+    /**
+     * Ends a window: marks the accounts that have exceeded their caps, passes the added links that bind to {@code binding}, and
+     * passes the accounts of the other added links to {@code existing}.
+     */
     void settle(long window, Ledger.LinkConsumer binding, IntConsumer existing) {
         grown.forEach(account -> {
             if (!isFull(account) && neighbours.get(account) > rules.capOf(Accounts.id(account))) {
@@ -82,7 +88,7 @@ final class Bindings {
         grown.clear();
     }
 
-    /** Lets the accounts that are unseen in the settled window start afresh. */
+    /** Makes full accounts that do not exist in the settled window not full any more. */
     void retainSeen(IntPredicate isSeen) {
         fullFrom.keySet().removeIf((int account) -> !isSeen.test(account));
     }
@@ -91,7 +97,7 @@ final class Bindings {
         return fullFrom.containsKey(account);
     }
 
-    /** For a link that is left. */
+    /** Tells whether a link binds. The link must not have been removed. */
     boolean binds(int src, int dst, String kind) {
         if (!isRestricted()) {
             return true;

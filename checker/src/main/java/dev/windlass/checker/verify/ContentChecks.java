@@ -124,7 +124,10 @@ final class ContentChecks {
         return retractions.countThrough(from - 1) == retractions.countThrough(through);
     }
 
-    /** A retraction leaves a ring's history whole, unless it touches the ring or a rebuild finds the ring too large to follow again. */
+    /**
+     * Tells whether the cluster may have lost some of a ring's history. It may if a retraction has touched the ring, if a rebuild
+     * has found the ring too large to trace again, or if not all links bind.
+     */
     private boolean mayHaveForgotten(long window, Result.RingHistory ring) {
         return !isUntouched(0, window)
                 && ((!ring.earliest() && ring.size() > LARGEST_RING_FOLLOWED_AGAIN)
@@ -150,7 +153,8 @@ final class ContentChecks {
             linkCount++;
             linkHashes += Digest.link(src, dst, timeMs, kind);
         });
-        // Neighbours are counted once the window's removals are made.
+        // With caps, a window's removals come before its neighbours are counted, so its links are then joined only
+        // after those.
         if (splits == null || !bindings.isRestricted()) {
             joinAdded(window);
         }

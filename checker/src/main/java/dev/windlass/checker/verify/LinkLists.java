@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** The sightings that are left, as a list for each account. Sighting S has the ends 2 S and 2 S + 1. */
+/** The sightings that have not been removed, as a linked list for each account. Sighting number S has the two ends 2S and 2S + 1. */
 final class LinkLists {
     private static final int NONE = -1;
 
@@ -42,7 +42,10 @@ final class LinkLists {
         kinds.clear();
     }
 
-    /** Returns an account's neighbours by some kinds, or by all if there are none. It stops at one more than {@code most}. */
+    /**
+     * Returns an account's neighbours by the {@code followed} kinds, or by all kinds if that list is empty. It stops at one more
+     * than {@code most}.
+     */
     IntSet neighbours(int account, List<String> followed, int most) {
         IntSet found = new IntOpenHashSet();
         for (int end = lastEnds.get(account); end != NONE && found.size() <= most; end = earlierEnds.getInt(end)) {

@@ -19,13 +19,13 @@ import java.util.stream.Stream;
 
 /** Compares the preview of a retraction with searches from the ends of its links, over the other links that bind. */
 final class PreviewChecks {
-    // What the manual promises.
+    // The limits that the manual promises for a preview.
     private static final int MOST_COUNTED_LINKS = 100_000;
     private static final int ALWAYS_COMPLETE_ACCOUNTS = 100_000;
     private static final int FEW_LINKS = 100;
     private static final int SMALL_PIECE = 1_000;
 
-    /** Rings of up to so many accounts in all are searched whole. Of larger ones, only the small pieces are compared one by one. */
+    /** If the rings have at most this many accounts together, all pieces are checked. Otherwise only the small pieces are. */
     private static final int SEARCHED_WHOLE = 20_000;
 
     private final LinkLists links;
@@ -33,7 +33,7 @@ final class PreviewChecks {
     private final Components truth;
     private final Violations violations;
 
-    /** Such an account may be unseen once it has no link. */
+    /** The accounts that have ever been retracted. Such an account may cease to exist once it has no link. */
     private final Set<Integer> everRetracted;
 
     PreviewChecks(
@@ -114,7 +114,10 @@ final class PreviewChecks {
         require(read, preview.complete() || accounts > ALWAYS_COMPLETE_ACCOUNTS, "it is not complete");
     }
 
-    /** Stops at one account more than the limit. */
+    /**
+     * Returns the accounts that stay connected to {@code start} after the previewed retraction. It stops at one more than
+     * {@code limit}.
+     */
     private IntSet pieceOf(int start, Result.Preview preview, int limit) {
         IntSet members = IntLinkedOpenHashSet.of(start);
         for (Deque<Integer> open = new ArrayDeque<>(List.of(start)); !open.isEmpty() && members.size() <= limit; ) {

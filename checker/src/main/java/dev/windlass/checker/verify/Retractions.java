@@ -38,7 +38,7 @@ final class Retractions {
     /** For each link, the first window that lacks it. */
     private final LongArrayList goneIn = new LongArrayList();
 
-    /** For each link, the window of the expiry that forgets and that is the first to remove it, if any. */
+    /** For each link, the window of the expiry that first removed it, if that was an expiry that forgets unlinked accounts. */
     private final LongArrayList expiredIn = new LongArrayList();
 
     private final Set<String> forgetting;
@@ -169,7 +169,7 @@ final class Retractions {
         }
     }
 
-    /** Returns the accounts that had no link in a window in which an expiry took one, and that have got none since. */
+    /** Returns the accounts that are forgotten by a window: an expiry has taken their last link, and they have got no new one since. */
     private IntOpenHashSet forgottenBy(long window) {
         var unlinkedFrom = new Int2LongOpenHashMap();
         for (int i = 0; !forgetting.isEmpty() && i < links.size(); i++) {
@@ -182,7 +182,10 @@ final class Retractions {
                         .filter(end -> unlinkedFrom.get(end) <= expiredIn.getLong(i))));
     }
 
-    /** Tells whether one of some accounts has lost a link by a window, or has had one to itself, which lets it arrive alone. */
+    /**
+     * Tells whether any of some accounts has lost a link by a window, or has ever had a link to itself, by which it could exist
+     * alone first.
+     */
     boolean hasLostLinkOrLoop(long window, IntPredicate isAmong) {
         return IntStream.range(0, links.size()).anyMatch(i -> {
             Result.Hop link = links.get(i);

@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 
 /** Compares what is said to be near an account, and shortest paths, with a breadth-first search over the links that are left. */
 final class SearchChecks {
-    /** A path is checked to be the shortest as far as a search from each end gets with so many accounts. */
+    /** To check that a path is the shortest, the checker searches from each of its ends, up to this many accounts. */
     private static final int ACCOUNTS_AROUND_AN_END = 5_000;
 
     private static final int HOPS_BEFORE_GIVING_UP = 1_000;
@@ -24,7 +24,7 @@ final class SearchChecks {
     private final Violations violations;
 
     /**
-     * The distances of all accounts up to that of {@code radius}.
+     * The distances of all accounts that are at most {@code radius} hops from a start.
      *
      * @param isAll whether no further account is in reach, however far
      */
@@ -48,7 +48,8 @@ final class SearchChecks {
             List<Result.Nearby> listed = found.accounts();
             if (listed == null) {
                 ball.distances.forEach((account, hops) -> tagged[hops] += isTagged.test(account) ? 1 : 0);
-                // Any accounts of the last distance may have been taken.
+                // A search that hits its limit may take any accounts of the last distance, so accept any count of tags
+                // there that is not too high.
                 if (inReach > search.limit()) {
                     int said =
                             found.tagged().size() > ball.radius ? found.tagged().get(ball.radius) : 0;
@@ -144,7 +145,10 @@ final class SearchChecks {
         require(read, (connected ? hops.size() : Integer.MAX_VALUE) <= fewest, "a path of " + fewest + " links exists");
     }
 
-    /** Searches whole distances, until it has more than {@code limit} accounts. The start is busy past a degree of its own. */
+    /**
+     * Searches outwards one whole distance at a time, until it has more than {@code limit} accounts. For the start,
+     * {@code startDegree} replaces the search's maximum degree.
+     */
     private Ball around(int start, Result.Search search, int startDegree, int hops, int limit) {
         var distances = new Int2IntLinkedOpenHashMap();
         distances.defaultReturnValue(-1);

@@ -58,7 +58,7 @@ final class TagChecks {
         expect(read, "members with the tag", sorted(got.members()), sorted(members));
     }
 
-    /** Tells which accounts have the tag in a window. Windows come in order here too. */
+    /** Returns a test of which accounts have the tag in a window. Windows must be asked for in order. */
     IntPredicate taggedIn(long window) {
         applyUpTo(window);
         return tagged::contains;

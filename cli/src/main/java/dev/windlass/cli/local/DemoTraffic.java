@@ -16,7 +16,7 @@ final class DemoTraffic {
     /** An address that many unrelated customers come from. */
     static final String PROXY = "ip:10.0.0.1";
 
-    /** No household has so many members, and the proxy passes it within seconds. */
+    /** The demo's cap on IP addresses. No household has more than five members, and the proxy's address exceeds it within seconds. */
     static final String CAPS = "ip:=5";
 
     /** The same customers come back, so the demo can run for days in little memory. */
@@ -27,7 +27,7 @@ final class DemoTraffic {
     private static final int BATCHES_PER_MULE = 10;
     private static final int MULE_DEVICES = 3;
 
-    /** So many use the proxy that it is the busiest account. */
+    /** One in this many customers uses the proxy, which makes that the account with the most links. */
     private static final int CUSTOMERS_PER_PROXY_USER = 20;
 
     private final SplittableRandom random;

@@ -74,7 +74,7 @@ final class LocalCluster {
         namedOptions = named;
     }
 
-    /** Has a new cluster refuse writes until its restore. Call it before {@link #start}. */
+    /** Makes a new cluster refuse writes until a backup has been restored into it. Call it before {@link #start}. */
     synchronized void setAwaitsRestore(boolean awaits) {
         awaitsRestore = awaits;
     }

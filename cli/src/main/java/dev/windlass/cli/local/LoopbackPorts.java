@@ -47,7 +47,7 @@ public final class LoopbackPorts {
     /** Returns a port that the nodes would need and cannot have, with the reason. */
     static Optional<String> findBusy(List<NodeAddress> addresses) {
         for (NodeAddress node : addresses) {
-            // A node may do without that one, and says itself if it cannot have it.
+            // Skip the port for the Redis protocol. A node can run without it, and reports itself if it is taken.
             for (Port port : EnumSet.complementOf(EnumSet.of(Port.RESP))) {
                 try (ServerSocket probe = new ServerSocket()) {
                     probe.bind(new InetSocketAddress(node.host(), node.port(port)));

@@ -18,7 +18,10 @@ final class NodeJvm {
     /** Room for the passes over a busy window. A heap that shrank below it would be collected far more often. */
     private static final long WORKING_HEAP_BYTES = 1 << 30;
 
-    /** A node with many cores runs larger passes, and all its cores wait while their rows are copied by a collection. */
+    /**
+     * The heap that a node gets for each core. With many cores it runs larger passes, and in a small heap all cores would keep
+     * waiting while a garbage collection copies their rows.
+     */
     private static final long WORKING_HEAP_BYTES_PER_CORE = 256 << 20;
 
     /**

@@ -18,7 +18,8 @@ import java.util.regex.Pattern;
 /**
  * One process of a local node, and what can be told about its end.
  *
- * @param end is asked for at the start. Later, {@link Process#onExit} would wait for whichever process has the id by then.
+ * @param end completes when the process ends. It is obtained at the start, since later {@link Process#onExit} could wait for another
+ *     process that has got the same id.
  * @param logStart where this process's part of the log begins
  */
 record NodeProcess(Process process, CompletableFuture<?> end, List<String> command, Path log, long logStart) {

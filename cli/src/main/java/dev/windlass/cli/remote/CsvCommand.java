@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A command that calls a cluster and prints CSV. */
 public abstract class CsvCommand extends RemoteCommand {
-    /** Starts the name of a column that counts the accounts with a tag. */
+    /** The prefix of the name of an output column that counts the accounts with a tag. */
     public static final String BY_TAG = "tag:";
 
     private final CsvWriter csv = new CsvWriter(System.out);

@@ -37,7 +37,7 @@ public final class InFlightLimit {
     /**
      * Adjusts the limit by how long a batch has taken.
      *
-     * @param underWay how many were allowed when the batch started, so that one slow round does not count many times
+     * @param underWay the limit when the batch started, so that several slow batches of one round lower it only once
      */
     public void note(Duration taken, int underWay) {
         note(taken, underWay, 1);

@@ -85,7 +85,7 @@ abstract class RemoteCommand implements Callable<Integer> {
         }
     }
 
-    /** Returns the options that the command line gives to one of the command's mixins, each as {@code NAME=VALUE}. */
+    /** Returns the options that the command line gave to one of the command's picocli mixins, each as {@code NAME=VALUE}. */
     public final List<String> optionsOfMixin(String field) {
         return Objects.requireNonNull(spec.mixins().get(field)).options().stream()
                 .flatMap(option ->

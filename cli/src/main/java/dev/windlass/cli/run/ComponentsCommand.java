@@ -48,10 +48,13 @@ public final class ComponentsCommand implements Callable<Integer> {
     /** Each partition adds to the cost of every superstep, so a small file gets few. */
     private static final long LINKS_PER_PARTITION = 200_000;
 
-    /** The links that wait for the end of a large window are then joined in parts that take this share of the heap. */
+    /** With caps, links wait for the end of their window. They are then joined in parts that each take the heap divided by this. */
     private static final int HEAP_PER_SPARE_BYTE = 4;
 
-    /** In a smaller file it is no surprise that most accounts are connected. */
+    /**
+     * The fewest accounts for which a warning about one giant ring is given. In a smaller file it is no surprise that most are
+     * connected.
+     */
     private static final int LEAST_GIANT = 1_000;
 
     @Spec
@@ -110,7 +113,7 @@ public final class ComponentsCommand implements Callable<Integer> {
         }
     }
 
-    /** Only caps depend on the windows, and need the stored links. */
+    /** Returns the job to run. Without caps it runs without a link store, since only caps need the stored links. */
     private JobPlan plan() {
         var plain = new JobSpec(
                 job.name().toLowerCase(Locale.ROOT),

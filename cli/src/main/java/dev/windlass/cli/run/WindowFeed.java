@@ -13,13 +13,13 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
-/** Takes the links of files through a runner, a piece at a time. So memory follows the accounts, and not the links. */
+/** Feeds the links of files to a runner a piece at a time, so that memory grows with the accounts, and not with the links. */
 final class WindowFeed {
     private static final int BATCH_LINKS = 1 << 16;
     private static final long PIECE_BYTES =
             Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 32);
 
-    // Small windows share a loop, up to so many and as far as they have so many links together.
+    // Small windows are run in one shared loop: up to this many windows, with up to this many links together.
     private static final int SHARING_WINDOWS = 256;
     private static final int SHARED_LINKS = 32_768;
 
@@ -33,7 +33,10 @@ final class WindowFeed {
         this.tally = tally;
     }
 
-    /** Runs each piece as a window, numbered from 0, and returns the last number. That will do where windows change no label. */
+    /**
+     * Runs each piece of the links as a window, numbered from 0, and returns the last number. That is enough if the labels do not
+     * depend on the real windows.
+     */
     long runPieces() {
         long number = 0;
         do {
@@ -97,7 +100,7 @@ final class WindowFeed {
         tally.progress(() -> "Ran " + tally.accepted() + " of " + links.size() + " links");
     }
 
-    /** The pieces of a large window. */
+    /** Supplies a large window's links piece by piece, one piece for each pass. */
     private final class Passes implements Iterator<List<Rows>> {
         private final long window;
         private final List<Rows> first;

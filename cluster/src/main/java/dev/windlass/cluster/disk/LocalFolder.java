@@ -34,7 +34,7 @@ public final class LocalFolder implements Folder {
         T call() throws IOException;
     }
 
-    /** Creates one that may fill its disk. */
+    /** Creates a folder that does not check for free space before it writes. */
     public LocalFolder(Path directory) {
         this(directory, () -> {});
     }

@@ -39,7 +39,10 @@ public record DiskSpace(LongSupplier freeBytes, long reserveBytes) {
         return freeBytes.getAsLong() >= reserveBytes / 8;
     }
 
-    /** A bookie asks before each entry. So a reading is used again for a moment, if it is more than any disk can write in that time. */
+    /**
+     * Caches the disk's free space, which a bookie asks for before each entry. A reading is reused for 100 ms if it shows at least 4
+     * GiB, since no disk fills that so quickly.
+     */
     static final class Gauge implements LongSupplier {
         static final long AMPLE_BYTES = 4L << 30;
         static final long LIFE_NANOS = 100_000_000;

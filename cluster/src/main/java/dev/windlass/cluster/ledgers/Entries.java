@@ -33,7 +33,7 @@ final class Entries {
     /** A ledger that is in no catalog, to which anyone may write to see whether a bookie answers. */
     static final long PROBE_LEDGER_ID = 1;
 
-    /** That ledger's entry with this id holds {@link Receipts}. */
+    /** The entry id under which a writer sends {@link Receipts} to their notary, as an entry of the ledger {@link #PROBE_LEDGER_ID}. */
     static final long RECEIPTS_ENTRY_ID = 1;
 
     static final long FIRST_LEDGER_ID = PROBE_LEDGER_ID + 1;
@@ -45,8 +45,8 @@ final class Entries {
     static final long GENERATION_ZERO_ID = 1L << 32;
 
     /**
-     * To ask for this one plus an entry's id asks a {@link Notary} whether it has a receipt for that entry. If so it answers as
-     * a copy that has forgotten the entry, and otherwise it denies it.
+     * A read of the entry id {@code RECEIPT_ZERO_ID + n} asks a {@link Notary} whether it has a receipt for entry {@code n}. If it
+     * has, it answers like a copy that has lost the entry, and otherwise like one that never had it.
      */
     static final long RECEIPT_ZERO_ID = 1L << 62;
 
@@ -91,7 +91,7 @@ final class Entries {
         return ledgerIdOf(stored) == PROBE_LEDGER_ID && entryIdOf(stored) == RECEIPTS_ENTRY_ID;
     }
 
-    /** Returns an entry's own bytes, without a copy. */
+    /** Returns the payload of a stored entry, without its header and without a copy. */
     static ByteBuffer dataOf(ByteBuf stored) {
         return stored.nioBuffer(stored.readerIndex() + HEAD_BYTES, stored.readableBytes() - HEAD_BYTES);
     }

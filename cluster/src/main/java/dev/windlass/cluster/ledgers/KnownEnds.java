@@ -31,8 +31,8 @@ final class KnownEnds {
     private static final int PAIR_BYTES = 2 * Long.BYTES;
 
     /**
-     * How many {@linkplain #fence fenced} ledgers are remembered. A ledger is sealed right after it is fenced, so only the latest
-     * fences can matter.
+     * The most {@linkplain #fence fenced} ledgers that are remembered. A ledger is closed for good right after it is fenced, so only
+     * the latest fences matter.
      */
     private static final int MAX_FENCES = 1 << 14;
 
@@ -52,14 +52,17 @@ final class KnownEnds {
         this.syncer = syncer;
     }
 
-    /** Returns the form in which the last entries of some ledgers are sent and stored. */
+    /** Encodes a map from ledger ids to their last entries' ids as pairs of longs, the form in which it is sent and stored. */
     static byte[] encode(Map<Long, Long> lastEntries) {
         ByteBuffer pairs = ByteBuffer.allocate(lastEntries.size() * PAIR_BYTES);
         lastEntries.forEach((ledgerId, entryId) -> pairs.putLong(ledgerId).putLong(entryId));
         return pairs.array();
     }
 
-    /** Reads what earlier runs have saved. That only adds to what the copies show, so a file that is torn or damaged is passed over. */
+    /**
+     * Reads the ends that earlier runs of this process have saved. They are only an extra safeguard, so a torn or damaged file is
+     * skipped.
+     */
     void load() throws IOException {
         DurableFiles.list(directory).stream()
                 .filter(file -> file.toString().endsWith(SUFFIX))
@@ -78,7 +81,10 @@ final class KnownEnds {
         }
     }
 
-    /** Takes {@linkplain #encode encoded} receipts, and returns false if any is for a ledger that has already been {@linkplain #fence fenced}. */
+    /**
+     * Records {@linkplain #encode encoded} receipts, and returns false if any is for a ledger that has already been
+     * {@linkplain #fence fenced}.
+     */
     synchronized boolean take(ByteBuffer pairs) {
         boolean isInTime = true;
         while (pairs.remaining() >= PAIR_BYTES) {
@@ -102,15 +108,15 @@ final class KnownEnds {
     }
 
     /**
-     * Returns {@link #lastEntryOf} to a node that is sealing the ledger. Later receipts for it count as too late, so its writer
-     * confirms no entry beyond the result.
+     * Returns {@link #lastEntryOf} to a node that is sealing the ledger, and refuses all later receipts for it. So the ledger's
+     * writer can confirm no entry beyond the result.
      */
     synchronized long fence(long ledgerId) {
         fenced.add(ledgerId);
         return lastEntryOf(ledgerId);
     }
 
-    /** Call it for a ledger that is closed or deleted. */
+    /** Drops the known end of a ledger. Call it once the ledger is closed or deleted. */
     synchronized void forget(long ledgerId) {
         isSaved &= lastEntries.remove(ledgerId) == null;
     }

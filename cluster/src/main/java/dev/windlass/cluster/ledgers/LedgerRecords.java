@@ -35,10 +35,10 @@ final class LedgerRecords {
     /** Each {@link StandIn}, as three numbers. */
     private static final String STAND_INS = "stand-ins-1";
 
-    /** The ledger's {@link Notary}, if it has one. */
+    /** The name of the note that holds the node number of the ledger's {@link Notary}, if it has one. */
     private static final String NOTARY = "notary";
 
-    /** The entry that was being confirmed when the notary last changed. */
+    /** The name of the note that holds the id of the entry that was being confirmed when the ledger's notary last changed. */
     private static final String CONFIRMED = "confirmed";
 
     private static final Pattern COMMA = Pattern.compile(",");
@@ -77,12 +77,15 @@ final class LedgerRecords {
         return textOf(metadata, NOTARY).map(Integer::valueOf);
     }
 
-    /** Returns the last entry for which the record itself is the receipt, or -1. */
+    /**
+     * Returns the entry up to which the ledger's record proves that entries were written, or -1. Later ones have their receipts with
+     * the notary.
+     */
     static long confirmed(LedgerMetadata metadata) {
         return textOf(metadata, CONFIRMED).map(Long::valueOf).orElse(-1L);
     }
 
-    /** Names the notary for the entries after {@code confirmed}, which is -1 in a new ledger. */
+    /** Returns the metadata with a new notary, or none, for the entries after {@code confirmed}. That is -1 in a new ledger. */
     static LedgerMetadata withNotary(LedgerMetadata metadata, Optional<Integer> notary, long confirmed) {
         Map<String, byte[]> notes = new HashMap<>(metadata.getCustomMetadata());
         notes.remove(NOTARY);

@@ -121,7 +121,7 @@ final class LedgerStore implements AutoCloseable {
         return makeDurable(ledger, entry, StoreJournal.AT_ONCE);
     }
 
-    /** Takes an entry of {@link Receipts}, and completes once they are durable. It is refused if a seal has asked about one of their ledgers. */
+    /** Stores a batch of {@link Receipts}, and completes once they are durable. It throws if one of their ledgers is being sealed. */
     CompletableFuture<Void> takeReceipts(ByteBuf entry, Executor afterBurst) throws LedgerFencedException {
         if (!ends.take(Entries.dataOf(entry))) {
             throw new LedgerFencedException();
@@ -133,7 +133,10 @@ final class LedgerStore implements AutoCloseable {
         return ends;
     }
 
-    /** Tells whether an entry that this store does not show lies in an end of its ledger that the store has lost. */
+    /**
+     * Tells whether an entry that this store lacks was lost with the end of its ledger: the ledger is known to reach further than
+     * this copy does.
+     */
     boolean hasLostEnd(long ledgerId, long entryId) throws IOException {
         long known = ends.lastEntryOf(ledgerId);
         return entryId >= 0

@@ -49,7 +49,7 @@ final class LedgerWriter extends LedgerReader implements Ledgers.Writer, StallWa
             if (LedgerRecords.hasOneCopy(ledger)) {
                 return catalog.noteConfirmed(ledger, entryId);
             }
-            // No seal ends a ledger before its header.
+            // The header needs no receipt, since sealing never cuts a ledger off before it.
             return entryId < Entries.FIRST_ENTRY_ID ? DONE : notary.record(entryId, nodes());
         });
     }
@@ -96,7 +96,8 @@ final class LedgerWriter extends LedgerReader implements Ledgers.Writer, StallWa
                 .thenCompose(confirmedEnd::include)
                 .whenComplete((_, _) -> finished.incrementAndGet())
                 .exceptionallyCompose(failure -> {
-                    // The client hears of a seal from a bookie, or from the catalog when it tries to replace one.
+                    // BookKeeper's client learns that the ledger is sealed either from a bookie, or from the catalog
+                    // when it tries to replace a bookie.
                     int code = BKException.getExceptionCode(failure);
                     boolean sealed = code == BKException.Code.LedgerFencedException
                             || (code == BKException.Code.LedgerClosedException && !closed);

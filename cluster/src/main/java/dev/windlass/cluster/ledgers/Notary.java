@@ -8,11 +8,12 @@ import org.apache.bookkeeper.client.BKException;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
 
 /**
- * The node that keeps one open ledger's {@link Receipts}, as its writer knows it. It has no copy of the ledger's end, and the ledger's
- * record names it, so that a seal knows whom to ask.
+ * A writer's handle on the <em>notary</em> of one open ledger: the fourth node, which stores the ledger's {@link Receipts} and has
+ * no copy of its latest entries. The ledger's record names that node, so whoever seals the ledger knows whom to ask.
  *
- * <p>If it fails, or is given a copy, the writer names another in the record. That write is itself the receipt for all entries so far,
- * and fails once a seal has begun. While no fourth node is well, the ledger has no notary, and goes on without receipts.
+ * <p>If the notary fails, or is given a copy, the writer names another in the record. That write itself serves as the receipt for
+ * all entries so far, and fails once sealing has begun. While no fourth node is healthy, the ledger has no notary, and goes on
+ * without receipts.
  */
 final class Notary {
     private static final CompletableFuture<Void> DONE = CompletableFuture.completedFuture(null);
@@ -35,7 +36,10 @@ final class Notary {
         return node;
     }
 
-    /** Completes once an entry that these holders have synced may be confirmed. One call is under way at a time. */
+    /**
+     * Leaves a receipt for an entry that the nodes in {@code holders} have synced, and completes once the entry may be acknowledged.
+     * Only one call may be under way at a time.
+     */
     CompletableFuture<Void> record(long entryId, List<Integer> holders) {
         Optional<Integer> current = node;
         if (current.isEmpty()) {

@@ -29,7 +29,7 @@ final class Peers {
     private static final int COPIES = 3;
     private static final String BOOKIE_PREFIX = "node-";
 
-    /** BookKeeper compiles a regular expression for each id that it parses. */
+    /** Caches each node's bookie id, since BookKeeper compiles a regular expression for each id that it parses. */
     private static final Map<Integer, BookieId> BOOKIES = new ConcurrentHashMap<>();
 
     /** A bookie that has just failed is no candidate at all, so that a writer with nowhere to go fails at once. */
@@ -279,8 +279,9 @@ final class Peers {
     }
 
     /**
-     * Chooses the {@link Notary} of a ledger that this node writes. That is this node if it has no copy, since then no further one can
-     * hold the writer up, and otherwise the next in order, so that many ledgers share one. It is on another host than the copies if it can be.
+     * Chooses the {@link Notary} of a ledger that this node writes, whose copies are on {@code holders}. It prefers another host
+     * than theirs. Next it prefers this node, so that the writer depends on no further one, and then the next node in order, so that
+     * many ledgers share one notary.
      */
     synchronized Optional<Integer> chooseNotary(List<Integer> holders) {
         int size = config.known().list().size();

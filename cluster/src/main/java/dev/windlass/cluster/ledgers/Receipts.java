@@ -8,11 +8,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /**
- * Leaves this node's receipts with their notaries.
+ * Sends the receipts for this node's ledgers to their notaries.
  *
- * <p>A copy that has gone back by a moment looks like one that never got the last entries. So before a writer confirms an entry that
- * all copies have synced, it has a fourth node, the ledger's {@link Notary}, sync a <em>receipt</em>: the ids of the ledger and the entry.
- * No seal ends a ledger before its last receipt.
+ * <p>A copy whose disk has lost its last writes looks like one that never got them. So before a writer acknowledges an entry that
+ * all copies have synced, it has a fourth node, the ledger's {@link Notary}, sync a <em>receipt</em>: the ids of the ledger and the
+ * entry. Sealing never ends a ledger before its last receipt.
  *
  * <p>One write to each notary is under way at a time. The receipts of all ledgers that come meanwhile share the next.
  */
@@ -24,13 +24,19 @@ final class Receipts {
 
     private record Round(Map<Long, Long> lastEntries, CompletableFuture<Void> synced) {}
 
-    /** {@code afterBurst} runs a task once the answers that have arrived together have been dealt with. */
+    /**
+     * {@code afterBurst} runs a task after the network thread has handled all answers that arrived together, so that their receipts
+     * share one write.
+     */
     Receipts(Sealer.Store store, Executor afterBurst) {
         this.store = store;
         this.afterBurst = afterBurst;
     }
 
-    /** Completes once the notary has synced the receipt. It also fails if a seal has asked about any ledger of the same write. */
+    /**
+     * Sends a receipt, and completes once the notary has synced it. It fails if any ledger whose receipt shares the same write is
+     * being sealed.
+     */
     synchronized CompletableFuture<Void> leave(int notary, long ledgerId, long entryId) {
         Round round = gathering.get(notary);
         if (round == null) {

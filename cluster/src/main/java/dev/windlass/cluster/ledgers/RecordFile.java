@@ -25,7 +25,7 @@ final class RecordFile {
     private @Nullable FileChannel channel;
     private long end;
 
-    /** Setting it is a system call, which most appends can do without. */
+    /** The file channel's position, remembered because setting it is a system call, which most appends can then skip. */
     private long channelPosition;
 
     private volatile boolean nameIsSynced;
@@ -95,7 +95,7 @@ final class RecordFile {
         return syncs.include(end);
     }
 
-    /** Like {@link #sync}, on the calling thread, so the result is complete. Any thread may call this. */
+    /** Like {@link #sync}, but syncs on the calling thread, so the future is already complete. Any thread may call this. */
     CompletableFuture<Void> syncHere() {
         try {
             syncInTurn();
@@ -132,7 +132,10 @@ final class RecordFile {
         return channel;
     }
 
-    /** The system reports a failed write to only one of two syncs that overlap. So the second begins once the store knows of it. */
+    /**
+     * Syncs the file, one thread at a time. The operating system reports a failed write to only one of two overlapping syncs, so the
+     * other could wrongly succeed.
+     */
     private void syncInTurn() throws IOException {
         synchronized (syncTurn) {
             syncer.guard(this::syncNow);

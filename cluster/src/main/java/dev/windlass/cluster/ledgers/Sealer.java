@@ -264,7 +264,10 @@ final class Sealer {
         }
     }
 
-    /** The copies that deny an entry may have gone back by a moment, which only its receipt shows. */
+    /**
+     * Throws if there is a receipt for an entry that the copies deny having. They must then have lost it, so the ledger cannot be
+     * sealed before it.
+     */
     private void requireNoReceipt(LedgerMetadata ledger, long entryId, Map<Integer, Answer> answers)
             throws IOException, InterruptedException {
         if (entryId > LedgerRecords.confirmed(ledger) && !notaryHasReceipt(ledger, entryId)) {
@@ -279,7 +282,10 @@ final class Sealer {
         throw new IOException(whyUndecided(ledger.getLedgerId(), corrected));
     }
 
-    /** A notary is given up as soon as a copy would be. The cluster is to carry on without any two nodes, or a zone. */
+    /**
+     * Asks the ledger's notary whether it has a receipt for an entry. A notary that stays silent as long as a copy may counts as
+     * having none, since the cluster must carry on without any two nodes, or a zone.
+     */
     private boolean notaryHasReceipt(LedgerMetadata ledger, long entryId) throws InterruptedException {
         Optional<Integer> notary = LedgerRecords.notary(ledger);
         if (notary.isEmpty()) {

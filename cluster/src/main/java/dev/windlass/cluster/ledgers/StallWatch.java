@@ -39,7 +39,7 @@ final class StallWatch {
         /** Returns the nodes to which it writes now. */
         List<Integer> nodes();
 
-        /** Returns those, and any other whose answer an append needs. */
+        /** Returns the nodes whose answers an append waits for: the {@link #nodes} that it writes to, and any other, such as a notary. */
         default List<Integer> awaited() {
             return nodes();
         }

@@ -20,17 +20,23 @@ import org.jspecify.annotations.Nullable;
  * Makes small entries of many ledgers durable with one sync, by holding a second copy of each until its ledger's own file has been
  * synced. It also knows which ledgers have changed since the last checkpoint.
  *
- * <p>Two shortcuts serve a disk that has nothing else to do. Entries of only one ledger have no sync to share, so their own file is synced
- * and they are not copied. And while syncs are quick, the thread that got the entries makes the sync itself, which saves waking
- * another thread and being woken by it.
+ * <p>Two shortcuts help when the disk is otherwise idle. If all waiting entries are of one ledger, there is no sync to share, so
+ * that ledger's file is synced and they are not copied. And while syncs are quick, the thread that got the entries syncs them
+ * itself, which saves two hand-overs between threads.
  */
 final class StoreJournal {
     static final String SUFFIX = ".journal";
 
-    /** The writer for a caller that adds many entries in a row, and so must not wait for a sync after each. */
+    /**
+     * The {@code writer} for a caller that adds many entries in a row. It writes each at once, and never makes the caller wait for a
+     * sync.
+     */
     static final Executor AT_ONCE = Runnable::run;
 
-    /** A second copy of less than a block costs the disk next to nothing. */
+    /**
+     * Entries of a single ledger skip the journal only from this size on, since a second copy of less than a disk block costs almost
+     * nothing.
+     */
     static final int MIN_UNCOPIED_BYTES = 4 << 10;
 
     private final Path directory;
@@ -48,7 +54,7 @@ final class StoreJournal {
         final CompletableFuture<Void> durable = new CompletableFuture<>();
         long bytes;
 
-        /** The ledger of all the entries, if they have the same. */
+        /** The ledger to which all the entries belong, or null if they are of several. */
         @Nullable
         StoredLedger soleLedger;
     }
@@ -82,15 +88,18 @@ final class StoreJournal {
     }
 
     /**
-     * Completes once an entry that has just been added to its ledger is durable. All that come before {@code writer} gets to it share one
-     * sync.
+     * Completes once an entry that has just been added to its ledger is durable. All entries that arrive before {@code writer} runs
+     * the write share one sync.
      */
     CompletableFuture<Void> append(StoredLedger ledger, ByteBuf entry, Executor writer) {
         noteChange(ledger);
         return add(ledger, entry, writer);
     }
 
-    /** Does the same for receipts, which the {@link KnownEnds} have just taken. */
+    /**
+     * Completes once an entry of receipts is durable. It belongs to no ledger's file, and the {@link KnownEnds} must already have
+     * recorded it.
+     */
     CompletableFuture<Void> append(ByteBuf entry, Executor writer) {
         return add(null, entry, writer);
     }

@@ -123,7 +123,10 @@ final class StoreUpkeep implements AutoCloseable {
         }
     }
 
-    /** A closed ledger's record says where it ends. The voters are asked only when the known ends have doubled. */
+    /**
+     * Forgets the known ends of ledgers that are closed or deleted, since a closed ledger's record says where it ends. That means
+     * asking the voters, so it waits until the number of known ends has doubled.
+     */
     private void forgetFinalEnds() throws IOException, InterruptedException {
         List<Long> ledgerIds = store.ends().ledgerIds();
         if (ledgerIds.size() < 2 * openEnds + ENDS_AT_ONCE) {

@@ -89,12 +89,15 @@ final class StoredLedger {
         return file.sync();
     }
 
-    /** Does not hold this object's lock, so reads go on meanwhile. */
+    /** Syncs the ledger's file on the calling thread. It does not hold this object's lock, so reads go on meanwhile. */
     CompletableFuture<Void> syncHere() {
         return file.syncHere();
     }
 
-    /** Waits until all entries so far are durable, and notes that in the file. Returns the highest id among this run's, or -1. */
+    /**
+     * Waits until all entries so far are durable, and notes that in the file. Returns the highest entry id that this run of the
+     * process has written, or -1.
+     */
     long checkpoint() throws IOException, InterruptedException {
         long highestId;
         ByteBuf note;

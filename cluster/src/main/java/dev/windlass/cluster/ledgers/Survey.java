@@ -59,7 +59,10 @@ final class Survey {
         return ask(bookies, nodes, ledgerId, entryId, BookieProtocol.FLAG_DO_FENCING);
     }
 
-    /** Asks a {@link Notary} whether it has a receipt for an entry. Its fence needs no file, unlike that of a copy. */
+    /**
+     * Asks a {@link Notary} whether it has a receipt for an entry. The question itself makes the notary refuse later receipts, so it
+     * needs no flag for fencing.
+     */
     static Survey ofReceipt(BookieClient bookies, int notary, long ledgerId, long entryId) {
         return ask(bookies, List.of(notary), ledgerId, Entries.RECEIPT_ZERO_ID + entryId, BookieProtocol.FLAG_NONE);
     }

@@ -103,12 +103,12 @@ public final class PeerCalls {
         return replyOf(config, node, config.known().list().addressOf(node)).diskRefusingWrites();
     }
 
-    /** Returns a process's memory for state. */
+    /** Asks a node that is about to join how many bytes of memory it has for state. */
     public static long pageBytesOf(NodeConfig config, NodeList.Newcomer newcomer) throws IOException {
         return replyOf(config, newcomer.id(), newcomer.address()).pageBytes();
     }
 
-    /** Asks a node for its {@link KnownNodes#hasCurrentStore}. */
+    /** Asks another node for its value of {@link KnownNodes#hasCurrentStore}. */
     public static boolean hasCurrentStore(NodeConfig config, int node) throws IOException {
         return replyOf(config, node, config.known().list().addressOf(node)).currentStore();
     }

@@ -106,7 +106,10 @@ public final class Voter implements AutoCloseable {
         }
     }
 
-    /** ZooKeeper ignores an interrupt that comes while it closes a server or a client, so one interrupt may not be enough. */
+    /**
+     * Stops the supervising thread. It interrupts repeatedly, since ZooKeeper swallows an interrupt that comes while it closes a
+     * server or a client.
+     */
     private void stopSupervisor() throws InterruptedException {
         long startNanos = System.nanoTime();
         while (supervisor.isAlive() && System.nanoTime() - startNanos < STOP_TIMEOUT.toNanos()) {
@@ -255,7 +258,7 @@ public final class Voter implements AutoCloseable {
         }
     }
 
-    /** Starts no server if this process is not among the voters, or if this voter has been closed. */
+    /** Starts the ZooKeeper server, unless this process is not among the voters or this object has been closed. */
     private void startServer() throws IOException, InterruptedException {
         RareLog failedWrites = new RareLog(LOG);
         for (int failures = 0; !closed; ) {

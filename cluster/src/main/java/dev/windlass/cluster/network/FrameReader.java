@@ -25,10 +25,11 @@ import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The receiving end of one connection. It copies bytes once, straight into the array that the receiver is given. A
- * large frame is left in the socket until there is memory for it, so that many senders at once cannot fill the heap.
+ * The receiving end of one connection. It copies bytes once, straight into the array that the receiver is given. A large frame is
+ * left in the socket until there is memory for it, so that many senders at once cannot fill the heap.
  *
- * <p>Only its frames show that a connection is for light ones. It then moves to the thread that has all of those.
+ * <p>A connection turns out to carry <em>light</em> frames, the small messages of lookups, only when the first one arrives. It then
+ * moves to the thread that serves all such connections.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Nothing waits for a connection to close.
 final class FrameReader extends ByteToMessageDecoder {
@@ -64,7 +65,7 @@ final class FrameReader extends ByteToMessageDecoder {
         this.log = log;
     }
 
-    /** Tells whether the connection is a node's control lane or bulk lane. Any thread may call this. */
+    /** Tells whether this is the control or bulk connection from a given node, and not one for light frames. Any thread may call this. */
     boolean isLaneOf(int sender) {
         Greeting known = greeting;
         return known != null && known.sender() == sender && !bringsLightFrames;
@@ -111,7 +112,8 @@ final class FrameReader extends ByteToMessageDecoder {
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
         discardSomeReadBytes();
-        // A large frame that is arriving has tasks on this thread.
+        // Move the connection to the thread for light frames, but not while a large frame is arriving, since that has
+        // tasks on this thread.
         if (bringsLightFrames && !hasMoved && reservation == null) {
             hasMoved = true;
             Channel channel = context.channel();

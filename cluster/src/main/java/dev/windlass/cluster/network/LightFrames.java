@@ -5,8 +5,8 @@ import io.netty.util.concurrent.FastThreadLocal;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Bounds the time that a thread gives to light frames in one round of its connections, and drops the rest. Otherwise a round of hundreds of
- * full connections would take so long that every answer came too late.
+ * Limits the time that the network thread spends on light frames, the small messages of lookups, in one round of its connections,
+ * and drops the rest. Otherwise a round of hundreds of full connections would take so long that every answer came too late.
  */
 final class LightFrames {
     private static final long ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(50);

@@ -179,7 +179,10 @@ final class Link {
             }
         }
 
-        /** A node never answers, so something else is listening on that port. */
+        /**
+         * Closes the connection if anything arrives on it. A node never writes back on a link, so some other program must be
+         * listening on that port.
+         */
         @Override
         protected void channelRead0(ChannelHandlerContext context, ByteBuf answer) {
             context.close();

@@ -29,8 +29,9 @@ import org.slf4j.LoggerFactory;
 /**
  * A {@link Network} with one TCP connection for each peer and lane, made when it is first needed.
  *
- * <p>Light frames have connections of their own. All of those are on one thread, which also runs the tasks. So a lookup's message wakes only that
- * thread at each end, and never waits there for the loop's frames or for the engine's handlers.
+ * <p>Light frames, the small messages of lookups, have connections of their own. One thread serves all of those, and also runs the
+ * tasks of {@link #runAmongFrames}. So a lookup's message wakes only that thread at each end, and never waits behind the loop's
+ * frames or the engine's handlers.
  */
 public final class NettyNetwork implements Network, AutoCloseable {
     private static final long MAX_CONTROL_QUEUE_BYTES = 16 << 20;
@@ -112,7 +113,10 @@ public final class NettyNetwork implements Network, AutoCloseable {
         }
     }
 
-    /** The beats go by the wall clock. Where the nodes' clocks differ, their frames merely come further apart. */
+    /**
+     * Returns the time until the wall clock is next a multiple of the gap. If the nodes' clocks differ, their frames just do not
+     * arrive together.
+     */
     @Override
     public long nanosToNextBeat(long gapNanos) {
         Instant now = Instant.now();

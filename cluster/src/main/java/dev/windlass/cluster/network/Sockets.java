@@ -76,7 +76,7 @@ final class Sockets implements AutoCloseable {
         return threads.next();
     }
 
-    /** Returns the thread that sends and receives all light frames, and no others. */
+    /** Returns the thread that sends and receives all light frames, which are the small messages of lookups, and nothing else. */
     EventLoop lightThread() {
         return ofLightFrames.next();
     }

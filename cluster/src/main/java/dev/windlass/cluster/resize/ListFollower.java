@@ -78,7 +78,7 @@ public final class ListFollower implements AutoCloseable {
         }
     }
 
-    /** No list is saved once this returns, since the directory may then have another owner. */
+    /** Stops following. No list is saved after this returns, since another process may then take over the data directory. */
     @Override
     public synchronized void close() {
         closed = true;

@@ -20,7 +20,7 @@ public interface AccountLayout {
         return slot;
     }
 
-    /** Tells by their slots which accounts have more neighbours than their caps allow. */
+    /** Returns a test of whether the account in a slot is full, that is, has had more neighbours than its cap allows. */
     default IntPredicate fullAccounts(PartitionView state) {
         return _ -> false;
     }

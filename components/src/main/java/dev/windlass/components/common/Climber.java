@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Moves rows towards their roots, one level in each round of questions. A round asks no question twice.
  *
- * @param windows if given, the window in which each row climbs, by the number in its first field
+ * @param windows null if all rows climb in {@code window}. Otherwise each row's own window, indexed by the number in the row's first
+ *     field.
  */
 @SuppressWarnings("ArrayRecordComponent") // It is never compared.
 record Climber(PublishedWindow window, Query climb, long @Nullable [] windows) {

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ArrayRecordComponent") // It is never compared.
 record DistinctAddresses(Rows request, int[] numbers) {
-    /** Without {@code windows}, all are asked about in the window that is being read. */
+    /** Builds a request for {@code count} addresses. If {@code windows} is null, all are asked about in the window that is being read. */
     static DistinctAddresses of(int count, IntToLongFunction addresses, @Nullable IntToLongFunction windows) {
         Rows keys = new Rows(1, count);
         ByteBuffer window = ByteBuffer.allocate(Long.BYTES);

@@ -25,13 +25,13 @@ public final class LabelQueries {
     /** In place of a number, tells that the window has tags. A total would tell too, but may take a call to the coordinator. */
     static final long HAS_TAGS = -1;
 
-    /** Is added to the number of an account that is full. */
+    /** A flag that is added to an account's number in an answer if the account is full, that is, over its cap. */
     static final long IS_FULL = 1L << Integer.SIZE;
 
     /** In place of the parent in a page, for a row that only keeps the count. */
     public static final long SKIPPED = -1;
 
-    /** A further field that a request to find, to climb or for tags may have: the earlier window in which to answer that row. */
+    /** An optional field of a request's row, with the earlier window in which to answer that row. */
     static final int WINDOW = 2;
 
     public static final int PAGE_ROWS = 32_768;
@@ -41,7 +41,10 @@ public final class LabelQueries {
 
     private static final int PREFETCH_ROWS = 128;
 
-    /** From (id, number) to (number, parent), for the accounts that exist, after a row of {@link #HAS_TAGS} for each window of which that is so. */
+    /**
+     * Takes rows of (id, number), and answers with (number, parent) for each account that exists. A row of {@link #HAS_TAGS} comes
+     * first for each window that has tags.
+     */
     final Query find = new Query("find", Routing.BY_KEY, inEachWindow(this::find));
 
     /** From (address, number) to (label, number, size) for a root, and to (parent, number, 0) for any other. */
@@ -79,7 +82,10 @@ public final class LabelQueries {
         return page.size() >= PAGE_ROWS || page.bytesOffset(page.size()) >= PAGE_TEXT_BYTES;
     }
 
-    /** Lets a handler take requests with a {@link #WINDOW}. Each run of rows that name the same one is answered together. */
+    /**
+     * Wraps a handler so that it can answer requests whose rows name a {@link #WINDOW}. Consecutive rows with the same window are
+     * answered in one call.
+     */
     private static Query.Handler inEachWindow(Query.Handler handler) {
         return (request, newest) -> {
             if (request.width() <= WINDOW || request.isEmpty()) {

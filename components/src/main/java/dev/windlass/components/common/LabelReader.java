@@ -122,7 +122,10 @@ public class LabelReader implements ComponentsReader {
                 found.full());
     }
 
-    /** Returns a whole answer that holds no messages, and each ring's tags only once. */
+    /**
+     * Turns a batch into an answer that can be kept: it refers to no network messages, and accounts of one ring share one map of
+     * tags. Throws if any account is unanswered.
+     */
     private static TaggedLabels detached(LabelBatch batch) {
         if (batch.failure() != null) {
             throw batch.failure();

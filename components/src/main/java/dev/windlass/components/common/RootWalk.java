@@ -44,7 +44,7 @@ final class RootWalk {
     /** The account's address until it is found. */
     private static final long NOWHERE = -1;
 
-    /** Is added to the account's address, or to the 0 in its place, if it is full. */
+    /** A flag in a row's {@code ACCOUNT} field, which says that the account is full, that is, over its cap. */
     private static final long IS_FULL = 1L << 62;
 
     final Query step = new Query("root-walk", Routing.BY_ADDRESS, (Query.BatchHandler) this::step);
@@ -111,7 +111,7 @@ final class RootWalk {
                 labels.add(0);
                 continue;
             }
-            // The row of an unseen account has only zeros here.
+            // For an account that does not exist these fields are zero, so it gets the size 0.
             labels.addKey(batch.get(row, ID), batch.bytes(), batch.bytesOffset(row), (int) batch.get(row, LABEL_BYTES));
             sizes[index] = batch.get(row, SIZE);
             longestBytes = Math.max(longestBytes, batch.bytesLength(row));
@@ -127,7 +127,7 @@ final class RootWalk {
         return ends.get(row, ACCOUNT) != NOWHERE && (ends.get(row, ACCOUNT) & IS_FULL) != 0;
     }
 
-    /** Unpacks each ring's counts when they are asked for. */
+    /** The list of each account's ring's counts of tags. An element is decoded from the answer's bytes only when it is read. */
     private static final class TagsAt extends AbstractList<Map<String, Long>> {
         private final Ends ends;
 
@@ -148,7 +148,10 @@ final class RootWalk {
         }
     }
 
-    /** Each stage is a short loop of its own, in which the processor runs ahead and so waits for several rows' cache misses at once. */
+    /**
+     * Takes each row of a request as far towards its root as this partition can. The work is split into short loops over all rows,
+     * so that the processor overlaps their cache misses.
+     */
     private Rows step(Rows request, PartitionView state) {
         Step step = new Step(state, request.size());
         int[] slots = new int[request.size()];
@@ -166,12 +169,12 @@ final class RootWalk {
         return step.answer;
     }
 
-    /** One partition's answer to some rows. It opens the tables that only some rows need when the first of those comes. */
+    /** Builds one partition's answer to some rows. Tables that only some rows need are opened on first use. */
     private final class Step {
         final Rows answer;
         final TableView accounts;
 
-        /** Keeps the compiler from dropping the loads that fill the cache. */
+        /** Stores the sum of the keys that were read only to fill the processor's cache, so that the compiler cannot drop those reads. */
         @SuppressWarnings("unused")
         long loadedKeys;
 

@@ -152,7 +152,10 @@ final class Climbs {
         }
     }
 
-    /** Like {@link #weed}, for edges that may not bind. So an earlier one cannot stand for another with the same ends. */
+    /**
+     * Like {@link #weed}, for edges that may turn out not to bind. It drops those whose ends are already joined, but keeps parallel
+     * edges, since the earlier of two may not bind.
+     */
     void dropJoined(Superstep step) {
         if (!questions.isEmpty()) {
             boolean[] dropped = raise(step);
@@ -160,14 +163,17 @@ final class Climbs {
         }
     }
 
-    /** Keeps the earliest of the edges that have the same addresses in two fields. */
+    /** Of the edges that have the same addresses in the fields {@code near} and {@code far}, drops all but the earliest. */
     void dropParallel(int near, int far) {
         boolean[] dropped = new boolean[edges.size()];
         markParallel(dropped, near, far);
         keep(row -> !dropped[row]);
     }
 
-    /** Tells for each edge whether its ends have met. */
+    /**
+     * Moves the edges' ends up to the grandparents that have been reported, and returns for each edge whether its ends turned out to
+     * be joined already.
+     */
     private boolean[] raise(Superstep step) {
         KeyedRows grandparents = new KeyedRows(2);
         for (Rows answers : step.inbox(ANSWERS)) {

@@ -303,7 +303,7 @@ final class ContractionLoop implements Loop {
         whole.advance(step, edges);
     }
 
-    /** Counts the edges, so that the {@link Course} can decide how they are joined. */
+    /** Keeps this superstep's new edges in this partition and counts them, so that the {@link Course} can decide how they are joined. */
     private void hold(Superstep step) {
         Climbs.answer(step);
         Rows held = climbs.edges();

@@ -20,14 +20,15 @@ import dev.windlass.components.contraction.store.Handle;
 import java.util.List;
 
 /**
- * Holds one partition's edges with a capped account, in a pass of a cluster that has caps, until the {@link Census} has told which accounts
- * are full. It drops the edges of those. The others go on to be joined if the pass is <em>closing</em>, which means that it has the last of its
- * window's input. Otherwise a later link may yet make an end full, so they become {@link HeldEdges}, which closing passes take up again.
+ * Holds back one partition's edges that have a capped account, until the {@link Census} has told which accounts are full, and then
+ * drops the edges of those accounts. The others go on to be joined if the pass is <em>closing</em>, which means that it has the last
+ * of its window's input. Otherwise a later link may still make an account full, so they are stored as {@link HeldEdges} until a
+ * closing pass.
  *
- * <p>While an edge is here, its two accounts have their {@link Standing}.
+ * <p>While an edge is here, the addresses of its accounts carry their {@link Standing} bits.
  */
 final class Gate {
-    /** Has the bits below from any partition. */
+    /** The flags {@code LACKS_INPUT} and {@code LEAVES_EDGES}, ORed over all partitions. It is 0 if this pass finishes the window. */
     private static final Aggregate UNFINISHED = new Aggregate("unfinished-window", 0, (left, right) -> left | right);
 
     private static final long LACKS_INPUT = 1;
@@ -36,9 +37,9 @@ final class Gate {
     private static final int[] ACCOUNTS = {Edge.NEAR_ACCOUNT, Edge.FAR_ACCOUNT};
 
     private enum State {
-        /** The bits above, from the first superstep after the entry on. */
+        /** The value of {@link Gate#UNFINISHED}, which is known from the pass's second superstep on. */
         UNFINISHED,
-        /** How many held edges the entry has read. */
+        /** How many {@link HeldEdges} the pass's first superstep has read from the disk. */
         TAKEN
     }
 
@@ -48,16 +49,16 @@ final class Gate {
     private final Census census;
     private final Variables<State> state;
 
-    /** The edges of this pass's links. */
+    /** The edges from this pass's links that wait to hear whether their accounts are full. */
     private final Climbs waiting;
 
-    /** Those of earlier passes, until the others have been weeded. */
+    /** The {@link HeldEdges} of earlier passes. They join {@link #waiting} once its edges within one ring have been dropped. */
     private final Rows taken;
 
-    /** Each account that is full, and from which window. */
+    /** Each account that the {@link Census} has reported as full, and from which window. */
     private final KeyedRows verdicts;
 
-    /** It is valid for one superstep. */
+    /** Whether all full accounts have been reported, so that the edges may go on. It is set anew in each superstep. */
     private boolean isOpen;
 
     Gate(LoopContext context, BindingRules rules, Course course) {
@@ -76,7 +77,7 @@ final class Gate {
         Census.declareIn(flow);
     }
 
-    /** Returns how many later windows this partition lets share the pass. */
+    /** Runs the pass's first superstep, and returns how many later windows this partition allows to share the pass. */
     int enter(Superstep step) {
         boolean hasLastInput = step.hasLastInput() || context.pass() == LoopContext.MAX_PASSES - 1;
         if (hasLastInput) {
@@ -84,13 +85,14 @@ final class Gate {
         }
         long unfinished = (hasLastInput ? 0 : LACKS_INPUT) | (taken.size() < HeldEdges.left(step) ? LEAVES_EDGES : 0);
         step.contribute(UNFINISHED, unfinished);
-        // An account that this window leaves unseen starts afresh, which a later window's lookup could not tell.
+        // A removed full account stops being full when this window ends. A later window that shared the pass would
+        // still see it as full.
         boolean hasGone = full.noteGone(step);
         List<LaterWindow> offered = unfinished != 0 || hasGone ? List.of() : step.laterWindows();
         return (int) offered.stream().takeWhile(LaterWindow::hasLastInput).count();
     }
 
-    /** Comes in each later superstep, before any other call. */
+    /** Advances the {@link Census} and takes in its verdicts. Call it first in each superstep after the pass's first. */
     void advance(Superstep step) {
         if (step.number() == ContractionLoop.ANSWERING) {
             state.set(State.UNFINISHED, step.aggregated(UNFINISHED));
@@ -111,7 +113,7 @@ final class Gate {
         }
     }
 
-    /** Returns the edges that wait, to which the caller adds. */
+    /** Returns the edges that wait at the gate. The caller adds new ones to them. */
     Climbs waiting() {
         return waiting;
     }
@@ -121,10 +123,11 @@ final class Gate {
     }
 
     /**
-     * Comes after the superstep's last new edge. Adds those that may now be joined to some others.
+     * Adds the edges that may now be joined to {@code out}. Call it after the superstep's last new edge has been added to
+     * {@link #waiting}.
      *
-     * @param linksSent how many links this partition has just sent on without knowing both accounts
-     * @return how many edges it may add in a later superstep
+     * @param linksSent how many links this partition has just forwarded because it knows only one of their accounts
+     * @return how many edges it may still release in a later superstep
      */
     int release(Superstep step, int linksSent, Rows out) {
         step.contribute(Census.MORE_TO_COME, linksSent);
@@ -154,12 +157,15 @@ final class Gate {
         return 0;
     }
 
-    /** {@code wantsClose} says that something else waits until the window {@link #isSettled}. */
+    /**
+     * Stores the pass's results, and asks for another pass at the window's close if edges are still held. {@code wantsClose} asks
+     * for that pass even if none are.
+     */
     void finish(Finish finish, boolean wantsClose) {
         if (state.get(State.TAKEN) > 0) {
             HeldEdges.pass(finish, (int) state.get(State.TAKEN));
         }
-        // A loop that ends with its entry has had no superstep in which to learn this.
+        // Read the aggregate again, since a pass that had only one superstep has never called advance().
         state.add(State.UNFINISHED, finish.aggregated(UNFINISHED));
         full.store(finish, context.window());
         if (isClosing()) {
@@ -174,7 +180,7 @@ final class Gate {
         full.store(finish, window);
     }
 
-    /** Tells at the finish whether all links of the window that bind are now joined. */
+    /** Tells whether all of the window's links that bind are now joined. It is valid once the pass has finished. */
     boolean isSettled() {
         return !state.is(State.UNFINISHED);
     }

@@ -32,9 +32,11 @@ final class HalfLinks {
     }
 
     /**
-     * Sends a link on, given a row with its bytes.
+     * Sends a link to the owner of the account that has not been looked up yet. The given row has the link's text ids and kind as
+     * its bytes.
      *
-     * @param knownAccount the address of the end that has been looked up, with its {@link Standing}, and marked if that is the {@link Edge#SRC_BIT src}
+     * @param knownAccount the address of the account that has been looked up, with its {@link Standing} bits, and with
+     *     {@link Edge#SRC_BIT} if it is the link's src
      */
     void send(long otherKey, long knownEnd, long knownAccount, long time, long tieBreaker, Rows links, int row) {
         outbox.send(otherKey, knownEnd, knownAccount, time, tieBreaker);
@@ -44,10 +46,11 @@ final class HalfLinks {
     }
 
     /**
-     * Adds an edge for each link that has arrived, unless it does not bind or its accounts were joined by its time.
+     * Adds an edge for each link that has arrived, unless it does not bind or its accounts were already joined at its time.
      *
-     * @param expected about how many have arrived, if many have
-     * @param own takes those whose near end is the account here and the lower one, so that they need no further message
+     * @param expected about how many links have arrived, if they are many
+     * @param own receives the edges whose near end is this partition's account and is the lower end, so that they need no further
+     *     message
      */
     static void addEdges(
             Superstep step,

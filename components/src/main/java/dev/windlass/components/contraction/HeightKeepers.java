@@ -13,15 +13,15 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * A pass's {@link HeightKeeper} for each forest. The second forest has heights only once it has been given all stored links, and keeps them when
- * it takes over. Messages about a forest that is not in use are dropped.
+ * A pass's {@link HeightKeeper} for each of the two forests. The forest of a rebuild gets heights only once it has all stored links,
+ * and keeps them when it becomes the live one. Messages about a forest that is not in use are dropped.
  */
 final class HeightKeepers {
     private final LoopContext context;
     private final int sliceEntries;
     private final Map<Generation, HeightKeeper> keepers = new EnumMap<>(Generation.class);
 
-    /** Those that were in use when this superstep began. */
+    /** The forests that were in use when this superstep began. */
     private List<ForestPhase> forests = List.of();
 
     HeightKeepers(LoopContext context, int sliceEntries) {
@@ -37,7 +37,10 @@ final class HeightKeepers {
         return of(forests.get(1));
     }
 
-    /** Tells whether the live forest's flood has had no room in this pass, so that the next would be in vain too. */
+    /**
+     * Tells whether the live forest's flood of heights had no memory or disk to work with in this pass, so that another pass for it
+     * would be useless.
+     */
     boolean lackedRoom(Finish finish) {
         return of(ForestPhase.live(finish, context.window())).lackedRoom();
     }
@@ -51,13 +54,16 @@ final class HeightKeepers {
                 forest.generation(), generation -> new HeightKeeper(context, generation, sliceEntries));
     }
 
-    /** Comes first in each superstep. */
+    /** Lets each forest's keeper handle its incoming messages. Call it first in each superstep. */
     void receive(Superstep step) {
         forests = inUse(step);
         forests.forEach(forest -> of(forest).receive(forest));
     }
 
-    /** Comes last, and tells whether this partition has a flood to go on with. */
+    /**
+     * Lets each forest's keeper flood and send, and tells whether this partition's floods have more to do. Call it last in each
+     * superstep.
+     */
     boolean send(HeightKeeper.Allowance live, HeightKeeper.Allowance second) {
         boolean floods = false;
         for (ForestPhase forest : forests) {

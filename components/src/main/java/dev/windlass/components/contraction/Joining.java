@@ -26,7 +26,10 @@ final class Joining {
         /** How many of the others have had their ends traced. */
         int traced;
 
-        /** How many links it has sent on, which are not edges yet, and how many edges wait at the {@link Gate}. */
+        /**
+         * How many edges are still to come: this partition's links that are on their way to their second account, and its edges that
+         * wait at the {@link Gate}.
+         */
         int linksSent;
     }
 

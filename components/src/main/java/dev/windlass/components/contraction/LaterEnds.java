@@ -66,7 +66,10 @@ final class LaterEnds {
         }
     }
 
-    /** Each link gives the owners of both its accounts an entry or a mark, so this is where a {@link Staged} account is seen to get one. */
+    /**
+     * Returns a store that writes straight to the link store, and queues a {@link Staged} account again when it gets a new link.
+     * Every link adds an entry at the owners of both its accounts, so none is missed.
+     */
     private static Store direct(LoopPhase phase) {
         Sets links = phase.sets(LinkStore.LINKS);
         if (Register.STAGED.get(phase) == 0) {

@@ -33,7 +33,7 @@ final class OwnAccounts {
         horizons = new Horizon.Earlier(step);
     }
 
-    /** Returns the slot of the id that is each row's key. An id that is new gets one, and an account that was gone is back. */
+    /** Returns the slot of the id that is each row's key. A new id gets a slot, and an account that was gone comes back. */
     int[] slotsOf(Rows ids) {
         int[] slots = accounts.reuseOrInsertKeysOf(ids);
         if (accounts instanceof Nodes) {
@@ -42,7 +42,10 @@ final class OwnAccounts {
         return slots;
     }
 
-    /** Like {@link #find}, but an id without a slot takes a free one if it can. Its account is then gone until a window brings it. */
+    /**
+     * Like {@link #find}, but an id without a slot takes a vacant one if there is any. Its account counts as gone until the window
+     * of its link is processed.
+     */
     int findOrReuse(Rows ids, int row) {
         return accounts.reuse(ids.get(row, 0), ids.bytes(), ids.bytesOffset(row), ids.bytesLength(row));
     }
@@ -60,7 +63,7 @@ final class OwnAccounts {
         return Keys.address(partition, slot);
     }
 
-    /** Returns an account's address with its {@link Standing}, given a row whose key is its id. */
+    /** Returns an account's address, with its {@link Standing} bits added. The key of the given row is the account's id. */
     long account(int slot, Rows ids, int row) {
         return address(slot) | Standing.of(rules, binding, ids, row, slot);
     }

@@ -17,7 +17,10 @@ import java.util.List;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
-/** What a {@link RetractingPass} must finish: its own links, and around them a {@link Move} or the last two steps of a {@link Rebuild}. */
+/**
+ * The work that a {@link RetractingPass} cannot put off: joining its own links, and before or after that a {@link Move} or the last
+ * two steps of a {@link Rebuild}.
+ */
 final class PassPlan implements Stages.Plan<PassPlan.Stage> {
     enum Stage {
         // The switch to a forest that was ready when the previous window ended.
@@ -25,7 +28,7 @@ final class PassPlan implements Stages.Plan<PassPlan.Stage> {
         FIND_OLD_ROOTS,
         NAME_HEIRS,
 
-        /** One part of it. The pass has no links then, and may end before the move does. */
+        /** One part of a {@link Move}. Such a pass has no links, and may end before the move does. */
         MOVE,
 
         LINKS,
@@ -43,7 +46,10 @@ final class PassPlan implements Stages.Plan<PassPlan.Stage> {
     private final Rebuild rebuild;
     private final Move move;
 
-    /** Has a row once the pass's links have left their window {@linkplain ContractionLoop#isSettled settled}. */
+    /**
+     * A flag, set by adding a row: all of the window's links so far are
+     * {@linkplain ContractionLoop#isSettled joined or known not to bind}.
+     */
     private final Rows settled;
 
     PassPlan(

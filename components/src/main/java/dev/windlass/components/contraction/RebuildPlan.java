@@ -26,11 +26,12 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The stages of one round of a {@link Rebuild}: a slice, or a {@link Repair} of the second forest.
+ * The stages of one round of a {@link Rebuild}: a slice of its work, or a {@link Repair} of the second forest, which it is building.
  *
- * <p>Retractions by name go on in the live forest. The second one is repaired for all of those together, once it has been given all stored links:
- * before that its rings are mere parts, whose trees would keep taking each other over. Its first search has to wait for a flood, so the live forest goes on
- * meanwhile, and waits only for a second search. If the repair is given up the rebuild starts again, and the live forest waits for all of that.
+ * <p>Retractions of accounts and pairs go on in the live forest meanwhile. The second forest is repaired for all of those together,
+ * once it has been given all stored links. Before that its rings are only fragments, whose trees of heights would keep replacing
+ * each other. That repair's first search has to wait for a flood of heights, so the live forest goes on during it, and waits only
+ * for a second search. If the repair is given up, the rebuild starts again, and the live forest's repairs wait until it has ended.
  */
 final class RebuildPlan implements Stages.Plan<RebuildPlan.Stage> {
     enum Task {
@@ -94,7 +95,10 @@ final class RebuildPlan implements Stages.Plan<RebuildPlan.Stage> {
         return Rebuild.phase(phase) != Rebuild.Phase.IDLE && !Rebuild.isAboutToSwitch(phase);
     }
 
-    /** Tells whether no repair of the live forest may take effect, since the store must keep the links that the second forest's repair reads. */
+    /**
+     * Tells whether repairs of the live forest must wait. They would let the link store drop links that the second forest's repair
+     * still has to read.
+     */
     static boolean barsLiveForest(LoopPhase phase) {
         return Register.BUILD_IS_IN_REPAIR.get(phase) != 0 && Register.BUILD_HAS_SEARCHED.get(phase) != 0;
     }
@@ -257,7 +261,8 @@ final class RebuildPlan implements Stages.Plan<RebuildPlan.Stage> {
             Register.BUILD_HAS_SEARCHED.set(step, 1);
         }
         if (repair.to().quick() < Retractions.applied(step).quick()) {
-            // The store may have dropped links since. The next round keeps the ways that this one has found.
+            // The live forest has applied later retractions, so the store may have dropped links that this repair
+            // needs. The next round starts it again, and reuses the heights that it has stored.
             return null;
         }
         Repair.Stage next = repair.after(ended, signals, ForestPhase.building(step), /* standsStill= */ true);

@@ -32,7 +32,7 @@ final class Rejoining implements Loop {
     private static final int OTHER_END = 3;
     private static final long NOT_KNOWN = -1;
 
-    /** In place of an account's end, if its owner knows that the link does not bind. */
+    /** Stands in place of an edge's end if that account's owner knows that the link does not bind. */
     private static final long UNBOUND = -2;
 
     /** A row of {@link LinksLeft}, and the handle at which the other account's links start. */
@@ -103,7 +103,10 @@ final class Rejoining implements Loop {
         tags.finish(finish);
     }
 
-    /** Overlaps the cache misses of the next links. One without an end here fetches some other row, which does no harm. */
+    /**
+     * Prefetches the rows of the next links' accounts, to overlap their cache misses. A link without an account here prefetches some
+     * other row, which is harmless.
+     */
     private void prefetchOwnEnds(NodeTable nodes, int from) {
         int[] slots = new int[Math.min(Lookahead.ROWS, links.size() - from)];
         Arrays.setAll(slots, index -> {
@@ -144,7 +147,7 @@ final class Rejoining implements Loop {
         }
     }
 
-    /** This partition's accounts in one superstep. */
+    /** Looks up the edges' ends for this partition's accounts. It is valid for one superstep. */
     private final class Ends {
         final NodeTable nodes;
 
@@ -158,7 +161,7 @@ final class Rejoining implements Loop {
         }
 
         /**
-         * Returns where a link's edge starts at one of these accounts: the {@link Handle} of its parent, or its own if it is a root.
+         * Returns the edge's end for one account of a link: the {@link Handle} of the account's parent, or its own if it is a root.
          * Returns {@link #UNBOUND} if the link does not bind.
          */
         long of(long account, Rows links, int row) {

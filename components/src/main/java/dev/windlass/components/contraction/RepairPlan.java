@@ -23,7 +23,10 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The stages of one {@link Repair} of the live forest. One that cannot be done, or that leaves the forest untidy, starts a {@link Rebuild}. */
+/**
+ * The stages of one {@link Repair} of the live forest. It starts a {@link Rebuild} if the repair cannot be done, or if moved
+ * accounts have come to take too much memory.
+ */
 final class RepairPlan implements Stages.Plan<Repair.Stage> {
     static final Background.Track TRACK = new Background.Track(
             "repair", List.of(Repair.DECLARATIONS, Proof.DECLARATIONS, Rejoining.DECLARATIONS, TagPass.CHANNELS));
@@ -61,7 +64,10 @@ final class RepairPlan implements Stages.Plan<Repair.Stage> {
                 && (Preparation.isUnderWay(phase) || !target(phase).equals(Retractions.applied(phase)));
     }
 
-    /** Beside a rebuild or a preparation, only retractions of accounts and pairs are repaired. Any other waits until that has ended. */
+    /**
+     * Returns the retractions that the next repair should apply. During a rebuild or a preparation those are only the ones of
+     * accounts and pairs, and retractions of a range of time wait.
+     */
     private static Cut target(LoopPhase phase) {
         Cut marked = Retractions.marked(phase);
         return Rebuild.phase(phase) == Rebuild.Phase.IDLE && !Preparation.isUnderWay(phase)
@@ -103,7 +109,8 @@ final class RepairPlan implements Stages.Plan<Repair.Stage> {
             Register.BUILD_IS_NEEDED.set(step, 1);
         }
         if (repair.from().slow() == repair.scope().searched().slow()) {
-            // If the slow lane had a part in it, the quick one gets a try of its own.
+            // Only retractions of accounts and pairs were involved, so block further repairs. Otherwise those get
+            // another try on their own.
             Register.LIVE_IS_STUCK.set(step, 1);
         }
         Rebuild.startIfIdle(step, pass, "repairs cannot apply a removal, or would keep a window waiting for too long");

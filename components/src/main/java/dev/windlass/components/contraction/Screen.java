@@ -13,29 +13,34 @@ import dev.windlass.components.link.LinkRows;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sorts the links whose accounts have just been looked up: into those that bind, those that do not, and those that wait at the {@link Gate}.
- * It tells the {@link Census} of the neighbours of capped accounts. It is valid for one superstep.
+ * Sorts the links whose accounts have just been looked up into those that bind, those that do not, and those that must wait at the
+ * {@link Gate}. It reports the neighbours of capped accounts to the {@link Census}. An instance is valid for one superstep.
  *
- * <p>A sighting may stand for its link here. If an end is full, the link either does not bind or has been joined before.
+ * <p>It judges each sighting by itself, without its link's first time. That is safe: if an account is full, the link either does not
+ * bind or has been joined before.
  */
 final class Screen {
-    /** Up to so many sightings of an account are passed on as they come. */
+    /**
+     * An account's first sightings in a superstep, up to at least this many, are reported to the {@link Census} without removing
+     * repeats.
+     */
     private static final int LEAST_BUSY_COUNT = 5;
 
     private final Binding binding;
     private final @Nullable Counting counting;
 
-    /** {@code links} is about how many this partition has in the superstep. A cluster without caps has no {@code gate}. */
+    /** {@code links} is about how many links this partition has in the superstep. {@code gate} is null in a cluster without caps. */
     Screen(Superstep step, int partition, Course course, @Nullable Gate gate, long links) {
         binding = Binding.of(step);
         counting = gate == null ? null : new Counting(step, partition, course, gate.waiting(), links);
     }
 
     /**
-     * Returns the edges among which a link's belongs, or null if it must not be joined. Links must come in the order of their windows.
+     * Returns the rows to which a link's edge should be added, or null if the link must not be joined. Links must come in the order
+     * of their windows.
      *
-     * @param one an account's address with its {@link Standing}, like {@code other}
-     * @param binds is returned for a link that is sure to
+     * @param one an account's address with its {@link Standing} bits, like {@code other}
+     * @param binds the rows to return for a link that is sure to bind
      */
     @Nullable
     Rows sort(long one, long other, long time, Rows links, int row, Rows binds) {
@@ -55,14 +60,17 @@ final class Screen {
         return hasFullEnd ? null : counting.waiting.edges();
     }
 
-    /** Returns what holds some edges that {@link #sort} has given, if that is the gate. */
+    /** Returns the gate's waiting edges if {@code edges}, a result of {@link #sort}, are those, and otherwise null. */
     @Nullable
     @SuppressWarnings("ReferenceEquality")
     Climbs holderOf(Rows edges) {
         return counting != null && edges == counting.waiting.edges() ? counting.waiting : null;
     }
 
-    /** Of a busy account it passes on only distinct neighbours, and only until those alone make it full. So its owner is not swamped. */
+    /**
+     * Reports neighbours to the {@link Census}. For an account with many links it sends only distinct neighbours, and stops once
+     * those alone exceed the cap, so that its owner is not swamped.
+     */
     private static final class Counting {
         final Climbs waiting;
 
@@ -71,7 +79,10 @@ final class Screen {
         private final Outbox owners;
         private final Repeats sighted;
 
-        /** A busy account or a neighbour of one, and how many neighbours its owner has been told of. */
+        /**
+         * Numbers the accounts with many links, and their neighbours. For the former it also counts the neighbours that have been
+         * reported.
+         */
         private final KeyedRows accounts = new KeyedRows(2);
 
         private final KeyedRows told = new KeyedRows(1);

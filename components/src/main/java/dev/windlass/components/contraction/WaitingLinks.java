@@ -30,7 +30,7 @@ final class WaitingLinks {
 
     private static final int WINDOW = 2;
 
-    /** With the account's {@link Standing}. */
+    /** The field of an answer with the account's address, including its {@link Standing} bits. */
     private static final int ADDRESS = 1;
 
     // Where the account's links start, if they are past its horizon and if they are not.
@@ -102,9 +102,10 @@ final class WaitingLinks {
     }
 
     /**
-     * Adds an edge for each link that may bind, and whose two ends are now known and may have been apart. Sends on the others, and returns how many.
+     * Adds an edge for each link whose two accounts are now known, if it may bind and may join two rings. Forwards the links that
+     * still lack an account, and returns their number.
      *
-     * @param climbs is told of each edge's questions, if the edges are its own
+     * @param climbs if {@code edges} are its edges, it is told which questions each edge came from
      */
     int release(Superstep step, Rows edges, @Nullable Climbs climbs, Screen screen, Sightings sightings) {
         if (links.isEmpty()) {
@@ -196,7 +197,7 @@ final class WaitingLinks {
                 link);
     }
 
-    /** Returns the edges to which it has added one, if any. */
+    /** Adds a link's edge, unless the link joins nothing. Returns the rows to which it was added, or null. */
     private @Nullable Rows addEdge(int link, Rows answers, int[] uses, Rows edges, Screen screen, Sightings sightings) {
         int srcQuestion = (int) links.get(link, SRC_QUESTION);
         int dstQuestion = (int) links.get(link, DST_QUESTION);

@@ -30,7 +30,10 @@ public interface ComponentsReader {
     /** Like {@link #lookupWithTags}, for a few accounts. It does not block, and what depends on the future must not. */
     CompletableFuture<TaggedLabels> lookupAsync(AccountIds accounts);
 
-    /** Like {@link #lookupAsync}, for up to 16,384 accounts, and with no object for each. The answer holds on to the messages that it came in. */
+    /**
+     * Like {@link #lookupAsync}, for up to 16,384 accounts, and without an object for each. The answer keeps the network messages
+     * that it came in, so do not store it.
+     */
     CompletableFuture<LabelBatch> lookupBatch(AccountIds accounts);
 
     /**

@@ -44,7 +44,7 @@ public interface LinkReader {
     /** An account that has had more neighbours than its cap allows, and the first window in which it had. */
     record FullAccount(AccountId account, long window) {}
 
-    /** Returns all of those, in any order. Each page is fetched when it is asked for, and may be empty. */
+    /** Returns all accounts that have exceeded their caps, in any order. Each page is fetched when it is asked for, and may be empty. */
     Iterator<List<FullAccount>> fullAccounts();
 
     /** Tells whether an account is unseen because it was retracted, and not because no link has named it. */

@@ -63,7 +63,10 @@ public interface RingReader extends ComponentsReader {
     /** Returns the newest {@code limit} merges of an account's ring, or nothing if the account is unseen. */
     Optional<History> history(AccountId account, int limit);
 
-    /** Two accounts are connected, but the way round a removed link is not stored yet, and is too far to search for. */
+    /**
+     * Two accounts are connected, but a link of their stored path has been retracted, and the search for another path has reached
+     * its limits.
+     */
     final class PathOutOfReachException extends RuntimeException {
         public PathOutOfReachException(long window) {
             super("The two accounts are connected, but in window " + window
@@ -98,20 +101,20 @@ public interface RingReader extends ComponentsReader {
      * @param unseen the ends that do not exist in this window
      */
     record Path(boolean connected, @Nullable List<Link> links, boolean earliest, List<AccountId> unseen) {
-        /** Creates one whose ends have both been seen. */
+        /** Creates a path between two accounts that both exist in the window. */
         public Path(boolean connected, @Nullable List<Link> links, boolean earliest) {
             this(connected, links, earliest, List.of());
         }
     }
 
     /**
-     * How a ring came to be. It is followed back through the largest of the parts that each window joined.
+     * How a ring came to be. Wherever a window merged several rings, the history goes on with the largest of them.
      *
-     * @param formedWindow the window in which the first account of that line appeared, or null for a ring of one, and
-     * where retractions have left that unknown
-     * @param merges by the time of their links, newest first
+     * @param formedWindow the window in which the first account of that line appeared, or null for a ring of one, and where
+     *     retractions have left that unknown
+     * @param merges the merges, by the time of their links, newest first
      * @param more whether older merges were left out
-     * @param earliest as for a {@link Path}. If false, a part may also be a ring that formed within the merge's window.
+     * @param earliest as for a {@link Path}. If false, a merged part may also be a ring that formed within the merge's own window.
      */
     record History(
             AccountId label,
@@ -122,8 +125,9 @@ public interface RingReader extends ComponentsReader {
             boolean earliest) {}
 
     /**
-     * A ring of the window before or a new account, and the link of this window that leads from it towards the largest part. For a
-     * link that was chosen anew, the window is that of the retraction, or 0.
+     * One <em>part</em> that a window merged into the ring: a ring of the window before, or a new account. {@code link} leads from
+     * it towards the largest part. If a retraction made the cluster choose the link anew, {@code window} is that of the retraction,
+     * or 0.
      *
      * @param size how many of the part's accounts are left in it, or null if it may have lost some and is too large to count
      */

@@ -23,12 +23,12 @@ public final class TagCounts extends AbstractMap<String, Long> {
         this.packed = packed;
     }
 
-    /** Takes over what {@link #append} has made. */
+    /** Returns a map over the counts that {@link #append} has packed. It keeps the array, without a copy. */
     public static Map<String, Long> of(byte[] packed) {
         return packed.length == 0 ? Map.of() : new TagCounts(packed);
     }
 
-    /** Packs one count after the bytes of the last row. Counts come in the order of their names. */
+    /** Appends one tag's name and count to the bytes of the last row. Tags must be appended in the order of their names. */
     public static void append(Rows out, byte[] name, long count) {
         byte[] packed = ByteBuffer.allocate(1 + name.length + Long.BYTES)
                 .put((byte) name.length)

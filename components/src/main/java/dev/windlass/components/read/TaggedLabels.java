@@ -7,11 +7,11 @@ import java.util.Map;
 /**
  * The answer to a lookup.
  *
- * @param tags for each account, how many accounts of its component have each tag, without the zeros
- * @param full the places of the accounts that have more neighbours than their caps allow
+ * @param tags for each account, how many accounts of its ring have each tag. Counts of 0 are left out.
+ * @param full the indices of the accounts that have had more neighbours than their caps allow
  */
 public record TaggedLabels(Labels labels, List<Map<String, Long>> tags, BitSet full) {
-    /** For an export, which does not tell which accounts are full. */
+    /** Creates an answer in which no account is marked as full. Exports use it, since they do not report that. */
     public TaggedLabels(Labels labels, List<Map<String, Long>> tags) {
         this(labels, tags, new BitSet(0));
     }

@@ -110,7 +110,7 @@ public final class Backups {
         return node.fibers().enter(() -> node.view().progress()).isRestoring();
     }
 
-    /** Tells whether the cluster has been set aside for a backup, as far as this node has heard. That is never undone. */
+    /** Tells whether a restore into this cluster has begun, as far as this node has heard. Once true, it stays true. */
     public boolean hasBegunRestore() {
         Origin origin = node.fibers().enter(() -> node.view().progress()).origin();
         return origin != null && origin.empty();

@@ -23,7 +23,7 @@ public record Forecast(Room room, long inputBytes) {
                 (Math.max(0, settled.limitBytes() - needed) / bytesPerInputByte));
     }
 
-    /** Returns what is left once so many further bytes are needed. */
+    /** Returns this forecast with {@code bytes} more needed, and with proportionally less room for input. */
     public Forecast reserving(long bytes) {
         if (bytes == 0) {
             return this;

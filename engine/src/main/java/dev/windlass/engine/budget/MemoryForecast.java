@@ -35,12 +35,12 @@ public final class MemoryForecast {
     }
 
     /**
-     * Returns the forecast for the next window to close. Later windows show what they really need only after it, so their input
-     * must not keep it out. At worst they then use up the reserve for a lost node, but they still fit where they are. That room counts
-     * to its last byte, since the nodes have kept the end of it for this window. Rows that are free count as taken there, since they fit only keys of
-     * their own lengths.
+     * Returns the forecast for the next window to close, which may use more room than later windows. Their input must not keep it
+     * out, since their real need is known only after it is published. At worst they then use up the reserve for a lost node, but
+     * they still fit their present nodes. That last room is counted to the byte, since the nodes have kept it for this window. Freed
+     * rows count as taken there, since they fit only keys of their own length.
      *
-     * @param settle applies to the forecast without the later input
+     * @param settle adjusts the forecast that leaves out the later windows' input
      */
     public static Optional<Forecast> forNextWindow(
             Layout layout,

@@ -94,7 +94,7 @@ public interface Engine {
      */
     void advanceWatermark(long time);
 
-    /** Like {@link #advanceWatermark}, for a caller that is no admin. A restored cluster refuses it. */
+    /** Like {@link #advanceWatermark}, for a caller that is not an admin. A restored cluster refuses such a call until it has gone live. */
     default void advanceWatermarkAsSender(long time) {
         advanceWatermark(time);
     }
@@ -171,8 +171,9 @@ public interface Engine {
     }
 
     /**
-     * Like {@link #readAsync} of the latest window, but closes the read only when the node next asks the voters. All who join until then
-     * share that question and the read's messages, and none gets an earlier window than any client had been shown when it joined.
+     * Like {@link #readAsync} of the latest window, but further callers may join the read until this node next asks the voters which
+     * window is the latest. They share that question and the read's messages. None of them gets an earlier window than any client
+     * had been shown when it joined.
      */
     default <T> CompletableFuture<T> readGathered(GatheredRead<T> read) {
         var _ = read.close();

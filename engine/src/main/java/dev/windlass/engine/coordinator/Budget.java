@@ -70,7 +70,7 @@ final class Budget {
     private final Map<Resource, Forecast> forecasts = new EnumMap<>(Resource.class);
     private final Map<Resource, Room> roomsWithAllUp = new EnumMap<>(Resource.class);
 
-    /** What the job has asked to be kept for its own work, as a part of each need. */
+    /** The bytes of each resource that the job has asked to reserve for its own work. They are included in what the cluster needs. */
     private final Map<Resource, Long> reserved = new EnumMap<>(Resource.class);
 
     private final Map<Integer, Allowance> allowances = new HashMap<>();
@@ -218,7 +218,10 @@ final class Budget {
         return Math.max(0, spare) / takersOf(resource, plan);
     }
 
-    /** Returns for how many partitions, or copies of them, a budget must have room. */
+    /**
+     * Returns by how much to multiply the job's reserve for one partition: all copies of all partitions for disk, and for memory the
+     * most partitions on one node after a loss.
+     */
     private long takersOf(Resource resource, Plan plan) {
         int partitions = plan.owners().length;
         return resource == Resource.DISK
@@ -234,7 +237,10 @@ final class Budget {
         reserved.put(resource, bytes <= 0 ? 0 : bytes * takersOf(resource, control.plan()));
     }
 
-    /** An overloaded node's need is that of its partitions alone. */
+    /**
+     * Returns the bytes that the job has reserved of a resource. While a node has too little memory for its partitions, the need
+     * that is shown leaves that out.
+     */
     private long reservedOf(Resource resource) {
         return resource == Resource.MEMORY && overload != null ? 0 : reserved.getOrDefault(resource, 0L);
     }
@@ -262,7 +268,10 @@ final class Budget {
         return NodeComparison.canWriteLedgers(liveReports());
     }
 
-    /** A process without an allowance takes any input. So in a shortage, one that has started since the last review gets an empty one. */
+    /**
+     * Returns how much input a node may accept. A node without an allowance accepts any, so in a shortage a process that has started
+     * since the last review gets an allowance of nothing.
+     */
     Optional<Allowance> allowanceOf(int node) {
         Allowance last = allowances.get(node);
         return roster.live(node)
@@ -305,7 +314,10 @@ final class Budget {
         return before.deservesWarning() && before.share() > room.share() && !room.equals(shortage) ? before : room;
     }
 
-    /** Adds the job's reserve to a forecast, and leaves it no room while a shortage is not yet relieved. */
+    /**
+     * Adds the job's reserve to a forecast. During a shortage of that resource, the result allows no input until the need has fallen
+     * below {@link #RELIEVED_SHARE}.
+     */
     private Forecast settle(Forecast plain) {
         Forecast forecast = plain.reserving(reservedOf(plain.room().resource()));
         Room room = forecast.room();

@@ -15,7 +15,7 @@ import java.util.function.Supplier;
  * name the cause of a refusal, and again in the decision, since a restore may begin or a writer register in between.
  */
 record ClockHandlers(EngineSettings settings, TimeLimit limit) {
-    /** {@code coordinator} throws {@link EngineException} while this node is not the coordinator. */
+    /** Registers the handlers. {@code coordinator} must throw {@link EngineException} while this node is not the coordinator. */
     static void open(NodeContext node, Supplier<Coordinator> coordinator) {
         ClockHandlers handlers = new ClockHandlers(node.settings(), new TimeLimit(node.settings()));
         node.rpc()
@@ -95,7 +95,10 @@ record ClockHandlers(EngineSettings settings, TimeLimit limit) {
         return new Request.Done();
     }
 
-    /** Stores an admin's word that all senders are there. It stands even if the rest of the call is refused. */
+    /**
+     * During a replay, stores that an admin has confirmed all senders, so that their marks start closing windows. That holds even if
+     * the rest of the call is refused.
+     */
     private static void followMarksIfReplaying(Coordinator current) {
         if (current.stored().progress().isReplaying()) {
             current.writers().awaitOpen();
@@ -114,7 +117,10 @@ record ClockHandlers(EngineSettings settings, TimeLimit limit) {
                 && control.replayStage() != ReplayStage.AWAITING_SENDERS;
     }
 
-    /** This is no reason to retry: the input that came after the backup must be sent before its windows close. */
+    /**
+     * Refuses a call that would close windows during a restore. The error is not a temporary one, since the input that came after
+     * the backup must be sent first.
+     */
     private static void requireNoRestore(Control control) {
         if (control.progress().isRestoring()) {
             throw new EngineException(

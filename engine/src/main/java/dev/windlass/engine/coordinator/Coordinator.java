@@ -449,8 +449,8 @@ final class Coordinator {
     }
 
     /**
-     * Makes room in the record for a batch's commits. It comes one decision after the last batch has ended, so that the next is already
-     * running, and cannot end before this has.
+     * Moves old commits out of the control record into pages, to make room for the next batch's. It runs one decision after a batch
+     * has ended, so that the next batch is already running, but cannot be committed before this is done.
      */
     private void tidyHistory() {
         if (pages.hasFullPage(cell.value().history())) {

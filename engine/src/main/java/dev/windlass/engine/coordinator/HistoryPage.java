@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.zip.Deflater;
 
 /**
- * One of the {@link HistoryPages}. Every voter holds all of them in its heap, and neighbouring commits differ in few bytes. So a page
- * is stored {@link Deflated}.
+ * One of the {@link HistoryPages}. Every voter holds all pages in its heap, and consecutive commits differ in few bytes, so a page
+ * is stored {@linkplain Deflated compressed}.
  */
 record HistoryPage(List<Commit> commits) {
     private static final StoredFormat<HistoryPage> PLAIN =

@@ -23,7 +23,10 @@ import java.util.List;
  * <p>{@link Writers} stores the marks, and lets no writer lapse until it has passed the moment of the switch.
  */
 record ReplayClosing(EngineSettings settings, WriterHandlers writers) {
-    /** A writer that keeps up with its input is never this far behind, unless it says so with {@code caught_up}. */
+    /**
+     * A writer whose mark is more than this far behind the present blocks the switch to the wall clock, unless it has lately
+     * reported {@code caught_up}.
+     */
     private static final long LIVE_LAG_MILLIS = 60_000;
 
     private static final int MAX_NAMED_WRITERS = 10;
@@ -33,8 +36,8 @@ record ReplayClosing(EngineSettings settings, WriterHandlers writers) {
         if (control.replayStage() != ReplayStage.FOLLOWING_MARKS) {
             return control;
         }
-        // An idle writer's mark may be ahead of the clock. To close the present would keep a live cluster's copy from
-        // going live.
+        // An idle writer's mark may be ahead of the clock. If the backup was of a live cluster, leave the present
+        // window open, or this one could not go live.
         long limit = control.replay().wasLive() ? settings.windowOf(now) : EngineSettings.LAST_WINDOW + 1;
         long below = Math.min(writers.firstNotReplayed(), limit);
         return below > control.watermark().firstOpen()
@@ -42,13 +45,16 @@ record ReplayClosing(EngineSettings settings, WriterHandlers writers) {
                 : control;
     }
 
-    /** Returns the writers that forbid a watermark. One that moves nothing is always allowed, so that it can be repeated. */
+    /**
+     * Returns the writers of a replay whose marks are before a watermark, and so forbid it. A watermark that closes nothing is
+     * always allowed, so that the call can be repeated.
+     */
     List<WriterMark> passedBy(long watermark, Control control) {
         boolean moves = watermark > settings.startOf(control.watermark().firstOpen());
         return control.progress().isReplaying() && moves ? writers.marksBefore(watermark) : List.of();
     }
 
-    /** Returns the writers that forbid the switch to the wall clock. */
+    /** Returns the writers of a replay that are too far behind the present to allow the switch to the wall clock. */
     List<WriterMark> farBehind(long now, Control control) {
         return control.progress().isReplaying() ? writers.notCaughtUpSince(now - LIVE_LAG_MILLIS) : List.of();
     }

@@ -106,17 +106,20 @@ final class WriterHandlers implements Writers.Office {
         return isOpen ? writers.firstHeld() : Long.MIN_VALUE;
     }
 
-    /** Returns the window before which the writers of a replay have sent everything. */
+    /** Returns the first window for which a replay's writers may still have links to send. */
     long firstNotReplayed() {
         return isOpen ? writers.firstNotReplayed() : Long.MIN_VALUE;
     }
 
-    /** The writers must have been {@linkplain #awaitOpen read}. */
+    /** Returns the writers whose marks are before a time. Call {@link #awaitOpen} first. */
     List<WriterMark> marksBefore(long time) {
         return writers.marksWhere(writer -> writer.mark() < time);
     }
 
-    /** The writers must have been {@linkplain #awaitOpen read}. */
+    /**
+     * Returns the writers whose marks are before a time, and that have not said since then that they have caught up. Call
+     * {@link #awaitOpen} first.
+     */
     List<WriterMark> notCaughtUpSince(long time) {
         return writers.marksWhere(writer -> writer.mark() < time && writer.caughtUpAt() < time);
     }
@@ -325,7 +328,10 @@ final class WriterHandlers implements Writers.Office {
         };
     }
 
-    /** A writer that the switch to the wall clock has found behind goes on with its replay. */
+    /**
+     * Returns the stage of the replay for one writer. A writer that was behind when the cluster switched to the wall clock is still
+     * replaying.
+     */
     private ReplayStage replayStageOf(Writer writer) {
         ReplayStage stage = coordinator.stored().replayStage();
         return stage == ReplayStage.NONE && writers.isReplaying(writer) ? ReplayStage.FOLLOWING_MARKS : stage;

@@ -21,14 +21,17 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 
 /**
- * One partition's accepted input that is not published yet. It answers for its first windows, as many as a report lists.
- * Later ones may still be in bundles.
+ * One partition's accepted input that is not published yet. It keeps counts for its first windows, as many as a report to the
+ * coordinator lists. The input of later windows may still be bundled, and not yet divided by window.
  *
- * <p>It counts all of a window's records, but may have <em>released</em> the first ones, which are then only in the journal.
- * Input that had to be taken although it does not fit into the heap waits in scratch space.
+ * <p>It counts all of a window's records, but may have <em>released</em> the first ones, which are then only in the journal. Input
+ * that had to be accepted although it does not fit into the heap waits in scratch space.
  */
 public final class Backlog {
-    /** A batch's last window may take a whole pass. The windows before it are in the heap too, so they get only this part of one. */
+    /**
+     * The windows of a batch before its last may together take only 1/4 of the input of a pass, since the last may take a whole
+     * pass, and all are in the heap at once.
+     */
     private static final int PASS_PER_BATCH = 4;
 
     /** About what a part takes in the heap, besides its rows. */
@@ -207,20 +210,20 @@ public final class Backlog {
         return input == null ? 0 : input.records;
     }
 
-    /** Returns the first windows before the given one, as many as a report lists. */
+    /** Returns the counts of records of the first windows before the given one, as many as a report to the coordinator lists. */
     public List<WindowCount> waitingBelow(long window) {
         return counts(windows.headMap(window), listedWindows);
     }
 
-    /** Returns so many of the first windows. */
+    /** Returns the counts of records of the first {@code count} windows. */
     public List<WindowCount> first(int count) {
         return counts(windows, count);
     }
 
     /**
-     * Returns the first window after a given one that leaves a batch no room for another, among as many as a report lists. It brings the
-     * waiting input of a node's partitions to a part of what the node takes into a pass. They share that room, since a request with the
-     * links of many windows falls on one of them.
+     * Returns the first window after {@code after} at which a batch has to end, because the waiting input of a node's partitions up
+     * to there fills a batch's share of the heap. The partitions share that room, since a request with the links of many windows
+     * lands on just one of them.
      */
     public static long firstToFillBatch(List<Backlog> ofNode, long after, NodeContext node) {
         long room = PassSize.bytesForNode(node) / PASS_PER_BATCH;
@@ -236,7 +239,10 @@ public final class Backlog {
         return Long.MAX_VALUE;
     }
 
-    /** Stops after the window that passes the room by itself. No sum goes further past that than by one, so none can overflow. */
+    /**
+     * Adds this partition's bytes for each window after {@code after} to a map, until they exceed {@code room}. Each sum is capped
+     * at {@code room + 1}, so none can overflow.
+     */
     private void addBytesAfter(long after, long room, Map<Long, Long> bytesByWindow) {
         Iterator<Map.Entry<Long, WindowInput>> all =
                 windows.tailMap(after, false).entrySet().iterator();

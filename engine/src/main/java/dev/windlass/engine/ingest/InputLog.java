@@ -279,7 +279,10 @@ public final class InputLog implements AutoCloseable {
         }
     }
 
-    /** Returns the first window that must be the last of its batch, because covering input may ask for passes in the empty windows that follow. */
+    /**
+     * Returns the first window at which a batch has to end. After a window with {@linkplain Submission#covering covering} input,
+     * such as a retraction, the job may ask for passes in empty windows, so a batch must not skip the next empty one.
+     */
     public long firstToEndBatch() {
         long beforeGap = orderedWindows.firstCovering();
         long furthest = published() + node.tuning().listedWindows();
@@ -456,7 +459,10 @@ public final class InputLog implements AutoCloseable {
         return logged;
     }
 
-    /** Records with later times of their own must not put off the changes that follow. */
+    /**
+     * Records the window that an ordered submission has got. It goes by the verdict's time, so that a record with a later time of
+     * its own does not delay the following submissions.
+     */
     private void noteWindowOf(String key, Verdict verdict, List<Part> accepted) {
         if (!accepted.isEmpty()) {
             orderedWindows.note(key, node.settings().windowOf(verdict.fromTime()));

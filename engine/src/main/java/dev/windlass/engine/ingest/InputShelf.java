@@ -35,7 +35,7 @@ final class InputShelf {
         return place;
     }
 
-    /** Frees all places. A scan that is under way may still ask for their rows. */
+    /** Frees all scratch space. A scan that is under way may still ask for rows afterwards. */
     void close() {
         current.clear();
         draining.clear();

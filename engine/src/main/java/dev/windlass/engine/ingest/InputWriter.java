@@ -19,7 +19,10 @@ final class InputWriter {
         void onLogged(List<Judged> submissions, InputRecord record, Span span, int recordBytes);
     }
 
-    /** A submission that has been let in. It has an age if its sender has dated some of the accepted records. */
+    /**
+     * A submission with its verdict, waiting to be written. {@code age} is present if some accepted records have their sender's own
+     * time.
+     */
     record Judged(Decision decision, List<Part> accepted, Optional<BatchAge> age, CompletableFuture<Decision> logged) {}
 
     private final NodeContext node;

@@ -4,8 +4,8 @@ import dev.windlass.engine.platform.Network;
 import dev.windlass.engine.wire.Request;
 
 /**
- * Asks for the records of ordered submissions in a window and all later ones, whether or not those are published. Those with times of their own may be missing. Other records may come
- * with them.
+ * Asks for the records of ordered submissions, such as changes of tags, in a window and all later ones, published or not. Records
+ * with times of their own may be missing from the answer, and other records may be in it.
  */
 public record ReadOrdered(ReadInput from) implements Request<ReadInput.Page> {
     @Override

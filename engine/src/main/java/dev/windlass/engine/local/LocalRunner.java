@@ -63,7 +63,7 @@ public final class LocalRunner implements AutoCloseable {
     private int nextPartition;
     private boolean windowUsedCache;
 
-    /** {@code isLast} says that no later pass over the window brings any. */
+    /** The input of one pass. {@code isLast} says that no later pass over the window has any input. */
     private record PassInput(List<List<Rows>> byPartition, boolean isLast, boolean isBeforeInput) {
         PassInput(List<List<Rows>> byPartition, boolean isLast) {
             this(byPartition, isLast, /* isBeforeInput= */ false);
@@ -74,7 +74,7 @@ public final class LocalRunner implements AutoCloseable {
         this(job, options, _ -> Folder.NONE);
     }
 
-    /** {@code folders} gives each partition its place for {@link #mergeSets}. */
+    /** {@code folders} gives each partition the folder in which {@link #mergeSets} writes its files. */
     public LocalRunner(JobPlan job, Options options, IntFunction<Folder> folders) {
         this.catalog = Catalog.of(job);
         this.options = options;
@@ -108,7 +108,10 @@ public final class LocalRunner implements AutoCloseable {
         return runInPasses(window, passes.iterator(), isOrdered);
     }
 
-    /** Like {@link #runInPasses(long, List, Predicate)}, and takes each pass's input only when that begins. The job must allow as many. */
+    /**
+     * Like {@link #runInPasses(long, List, Predicate)}, but fetches each pass's input only when that pass begins. The job must allow
+     * that many passes.
+     */
     public WindowRun runInPasses(long window, Iterator<List<Rows>> passes, Predicate<Rows> isOrdered) {
         requireNext(window);
         WindowRun run = new WindowRun(0, 0, new long[states.size()]);
@@ -203,7 +206,7 @@ public final class LocalRunner implements AutoCloseable {
                 if (latest == null) {
                     throw EngineException.noLongerKept(window);
                 }
-                // A cluster too gives the identity of a total that the job has not declared.
+                // Like a cluster, return the identity for a total that the job has not declared.
                 Integer number = catalog.aggregateNumbers().get(total.name());
                 return number == null ? total.identity() : latest.getValue()[number];
             }

@@ -149,7 +149,8 @@ public final class PartitionLoop {
         run = newRun(stage);
         List<Outcome> outcomes = new ArrayList<>(List.of(outcome(state)));
         for (int index = 0; index < sharing; index++) {
-            // A batch's last window may be run again, and all before it are committed together.
+            // All windows of a batch but the last are committed together. The last may be run again, so the one before
+            // it is not committed with it.
             boolean isCommittedWithNext = index + 2 < sharing;
             outcomes.add(laterLoops
                     .get(index)

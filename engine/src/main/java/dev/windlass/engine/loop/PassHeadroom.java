@@ -14,7 +14,7 @@ public record PassHeadroom(
     public static final PassHeadroom UNLIMITED = new PassHeadroom(
             Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE, _ -> Integer.MAX_VALUE, /* isBehind= */ false);
 
-    /** For partitions that each have a thread, or whose time does not matter. */
+    /** Creates one with a single partition for each thread, for callers where that is so or where time does not matter. */
     public PassHeadroom(
             long memoryBytes, long diskBytes, long heapBytes, IntUnaryOperator superstepsAfter, boolean isBehind) {
         this(memoryBytes, diskBytes, heapBytes, superstepsAfter, /* isClosed= */ isBehind, isBehind, 1);

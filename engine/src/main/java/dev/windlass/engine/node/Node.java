@@ -150,7 +150,10 @@ public final class Node implements Engine {
         return needsWindow ? submission.from(fibers.enter(() -> search.windowFor(submission))) : submission;
     }
 
-    /** A replay closes many windows at once, and a client may hear of that before the node that dates its change. Returns 0 outside one. */
+    /**
+     * During a replay, asks the coordinator for the first open window, and otherwise returns 0. A replay closes many windows at
+     * once, so this node's own view may be behind what the client has already heard.
+     */
     private long firstOpenOfReplay() {
         return context.view().progress().isReplaying()
                 ? context.router()

@@ -15,7 +15,10 @@ public interface Network {
     /** Sends a frame to another node. The caller never changes {@code frame} afterwards. */
     void send(int node, Lane lane, byte[] frame);
 
-    /** Like {@link #send}, for a small frame of a read. It waits for no frame of either lane, and a node that is flooded with such frames drops some. */
+    /**
+     * Like {@link #send}, for a <em>light</em> frame: a small message of a read. It never waits behind the frames of either lane,
+     * and a node that is flooded with light frames drops some.
+     */
     default void sendLightly(int node, byte[] frame) {
         send(node, Lane.CONTROL, frame);
     }
@@ -39,14 +42,14 @@ public interface Network {
     }
 
     /**
-     * Runs a quick task after a delay, which may be 0. All such tasks run on the same thread, which also receives the light frames. So a task sees all
-     * that have come by then, and sending one wakes no other thread.
+     * Runs a quick task after a delay, which may be 0. All such tasks run on the thread that also receives the light frames. So a
+     * task sees all frames that have arrived by then, and can send one without waking another thread.
      */
     void runAmongFrames(long delayNanos, Runnable task);
 
     /**
-     * Returns the time until the next of some moments that are a gap apart, and about the same on all nodes. If all send at those, a thread
-     * wakes once for the frames of all.
+     * Returns the time until the next <em>beat</em>. Beats are {@code gapNanos} apart, and at about the same moments on all nodes.
+     * If all nodes send on the beat, a receiving thread wakes only once for all their frames.
      */
     default long nanosToNextBeat(long gapNanos) {
         return gapNanos;

@@ -7,7 +7,7 @@ import java.util.TreeMap;
 
 /** A number of records in a window. */
 public record WindowCount(long window, long records) {
-    /** Adds up the records of each window, and returns so many of the first windows. */
+    /** Adds up the records of each window, and returns the first {@code limit} windows. */
     public static List<WindowCount> merge(Collection<WindowCount> parts, int limit) {
         Map<Long, Long> records = new TreeMap<>();
         parts.forEach(part -> records.merge(part.window(), part.records(), Long::sum));

@@ -12,8 +12,9 @@ import java.util.function.BiFunction;
 import java.util.function.Supplier;
 
 /**
- * The {@link GatheredRead}s that callers may still join. All are closed just before a round of {@link LatestWindow} sends its questions, so
- * that round began after each caller did. They read the window that this node knows of meanwhile, and read again if there is a later one.
+ * The {@link GatheredRead}s that callers may still join. All are closed just before {@link LatestWindow} next asks the voters, so
+ * that question is asked after each caller began. Meanwhile they read the latest window that this node knows of, and they read again
+ * if the voters name a later one.
  *
  * <p>Any thread may use this.
  */
@@ -37,7 +38,8 @@ final class Gatherings {
         synchronized (this) {
             open.add(gathering);
         }
-        // Lookups that come during an outage do not wait for each other, so that all but a few are refused at once.
+        // While the voters do not answer, start each read at once instead of gathering callers, so that all but a few
+        // are refused without delay.
         if (latest.hasStalled()) {
             var _ = beginAll();
         }
@@ -45,10 +47,14 @@ final class Gatherings {
         return gathering.outcome;
     }
 
-    /** Comes before each round's questions, and tells whether there were any. */
+    /**
+     * Closes and starts all open reads, and tells whether there were any. It is called just before the voters are asked for the
+     * latest window.
+     */
     boolean beginAll() {
         List<Gathering<?>> due;
-        // Another thread's round must not go on while this one has yet to close them.
+        // Close them under the lock, so that no other thread can go on to ask the voters while a caller could still
+        // join.
         synchronized (this) {
             if (open.isEmpty()) {
                 return false;
@@ -106,7 +112,7 @@ final class Gatherings {
                     .thenCompose(same -> read.read(windows.apply(same, patience)));
         }
 
-        /** A read that is refused at once has not been closed. */
+        /** Completes the read's outcome. It closes the read first, since one that was refused at once is still open. */
         void end(T answer, Throwable failure) {
             close();
             if (failure == null) {

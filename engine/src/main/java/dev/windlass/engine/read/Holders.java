@@ -69,7 +69,10 @@ final class Holders {
         return follower != Followers.NOBODY && seemsWell(follower) ? follower : owner;
     }
 
-    /** Returns the holder with the best prospect, or {@link Followers#NOBODY}. Among equals this node comes first, and then the owner. */
+    /**
+     * Returns the node with a copy of the partition that is likely to answer soonest, or {@link Followers#NOBODY}. Among equals this
+     * node comes first, and then the owner.
+     */
     int best(int partition, long window, long epoch, IntFunction<Laggards.Prospect> prospects) {
         int best = copies.queriesOf(partition, window, epoch).isPresent() ? node.id() : ownerOf(partition);
         if (best == Followers.NOBODY || prospects.apply(best) == Laggards.Prospect.PROMPT) {

@@ -3,18 +3,18 @@ package dev.windlass.engine.read;
 import java.util.Arrays;
 
 /**
- * Knows which nodes have just left a row of {@link Walks} unanswered for too long, as in a collection of their garbage. It takes {@link Holders} ten
- * times as long to find that a node is unwell. It is for the thread of the {@link Ticks}.
+ * Remembers which nodes have just been late with an answer to {@link Walks}, for example during a garbage collection.
+ * {@link Holders} takes ten times as long to notice that a node is unwell. Only the thread of the {@link Ticks} may use it.
  */
 final class Laggards {
-    /** By then a node has answered a ping, or the holders know. */
+    /** How long a late node is avoided. By then it has answered a ping, or {@link Holders} knows that it is unwell. */
     private static final long REMEMBERED_MILLIS = 50;
 
     /** How soon a node is likely to answer, from the best to the worst. */
     enum Prospect {
         PROMPT,
         WAS_LATE,
-        /** It is late, and has answered nothing since. */
+        /** The node was late, and has answered nothing since. */
         SILENT,
         UNWELL
     }
@@ -27,7 +27,7 @@ final class Laggards {
         this.holders = holders;
     }
 
-    /** Tells whether it is news. */
+    /** Notes that a node is late with an answer, and returns true unless it was already known to be silent. */
     boolean noteLate(int node, long now) {
         if (node >= lateUntil.length) {
             lateUntil = Arrays.copyOf(lateUntil, node + 1);

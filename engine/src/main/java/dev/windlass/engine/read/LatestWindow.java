@@ -36,7 +36,10 @@ public final class LatestWindow {
 
     private static final long NANOS_PER_MILLI = 1_000_000;
 
-    /** A round costs as much as several lookups. So for this long after one that served several, rounds are a tick apart. A lone reader never waits. */
+    /**
+     * Asking the voters costs as much as several lookups. So for this long after a round that served several, rounds are spaced out
+     * to gather more. A lone reader never waits.
+     */
     private static final int CROWD_MILLIS = 50;
 
     /** A round turns to the next relay after so long, to a third after four times as long, and to the voters after nine times. Slow rounds wait longer. */
@@ -207,7 +210,7 @@ public final class LatestWindow {
         return findFor(Reader.LOOKUP);
     }
 
-    /** Says that one read serves several lookups, which counts like several reads in one round. */
+    /** Notes that one read serves several lookups, so that the next rounds are spaced out as if several reads had shared a round. */
     synchronized void noteCrowd() {
         crowdEndsAt = node.fibers().now() + CROWD_MILLIS;
     }

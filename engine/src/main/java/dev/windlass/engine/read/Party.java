@@ -6,11 +6,11 @@ import dev.windlass.api.Rows;
 import java.util.Arrays;
 
 /**
- * Rows of any {@link Walks} that are dealt with together, in columns. Each has its ticket, its number of steps and the node that asks. A row stays in
- * the batch that it came in until it is put into a message or a query.
+ * A list of rows of {@link Walks} that are handled together, stored as parallel arrays. Each <em>member</em> has its row, its
+ * ticket, its number of steps and the node that asked. A row is not copied until it is put into a message or a query.
  */
 final class Party {
-    /** A larger message would hold up the urgent ones that share its lane. */
+    /** The size at which a message is full. A larger one would hold up the urgent messages on the same connection. */
     private static final int FULL_BYTES = 16 << 10;
 
     private static final int FIRST_ROWS = 16;
@@ -22,7 +22,7 @@ final class Party {
     private int[] rows;
     private int size;
 
-    /** Takes the columns of one message. */
+    /** Sends one message, given its rows with their tickets and their numbers of steps. */
     interface Piece {
         void send(long[] tickets, int[] steps, Rows rows);
     }
@@ -60,7 +60,7 @@ final class Party {
         return batches[member];
     }
 
-    /** Returns a member's place in its {@linkplain #batch batch}. */
+    /** Returns a member's row number within its {@linkplain #batch batch}. */
     int row(int member) {
         return rows[member];
     }
@@ -84,7 +84,7 @@ final class Party {
         add(from.tickets[member], from.steps[member], from.askers[member], from.batches[member], from.rows[member]);
     }
 
-    /** Hands over all rows in as few messages as their sizes and widths allow. */
+    /** Sends all rows in as few messages as possible. A message has rows of one width, up to {@link #FULL_BYTES}. */
     void sendIn(Piece message) {
         for (int from = 0, to; from < size; from = to) {
             int width = batches[from].width();
@@ -100,7 +100,7 @@ final class Party {
         return batch.get(row, 0) == PublishedWindow.END;
     }
 
-    /** Returns where a row that has not ended goes next. */
+    /** Returns the partition to which an unfinished row has to go next. */
     static int partitionOf(Rows batch, int row) {
         return Keys.addressPartition(batch.get(row, 0));
     }

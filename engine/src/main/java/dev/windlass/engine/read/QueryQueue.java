@@ -61,8 +61,10 @@ public final class QueryQueue {
         return question.answer;
     }
 
-    /** Like {@link #answer}, but a {@linkplain Query.BriefHandler brief} query runs on the calling thread if it need not wait.
-     * A caller that {@code isBehind} is spared that, unless other queries are waiting. */
+    /**
+     * Like {@link #answer}, but runs a {@linkplain Query.BriefHandler brief} query on the calling thread if it need not wait. If the
+     * caller {@code isBehind} with its own work, the query goes to a query thread instead, unless others are already queued there.
+     */
     CompletableFuture<Rows> answerSoonest(Query query, Rows request, long window, boolean isBehind) {
         if (isBehind && unanswered.size() == 0) {
             return answer(query, request, window);

@@ -12,7 +12,10 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** What {@link Walks} asks in one tick. It chooses the holders, and gathers each one's rows into one message. */
+/**
+ * Collects the questions that {@link Walks} sends in one tick. It chooses the node to ask about each row, and puts each node's rows
+ * into one message.
+ */
 final class Questions {
     private final NodeContext node;
     private final Holders holders;
@@ -30,7 +33,10 @@ final class Questions {
         this.now = now;
     }
 
-    /** Asks this node's own copy if it has one, and otherwise the owner, unless another is likely to answer sooner. */
+    /**
+     * Asks about a row: this node's own copy of its partition if there is one, and otherwise the owner, unless another holder is
+     * likely to answer sooner.
+     */
     void askBestHolder(WalkGroup group, int index) {
         OfRoute questions = of(group.route);
         int holder = questions.bestHolderOf(group.partition(index));
@@ -40,7 +46,7 @@ final class Questions {
         group.noteAsked(index, holder, now);
     }
 
-    /** Asks all holders but the one that is left out, which may be {@link Followers#NOBODY}. */
+    /** Asks about a row again, at all holders of its partition except {@code leftOut}, which may be {@link Followers#NOBODY}. */
     void askAgain(WalkGroup group, int index, int leftOut, boolean evenSilentOnes) {
         OfRoute questions = of(group.route);
         int asked = 0;
@@ -88,7 +94,10 @@ final class Questions {
             return bestHolders[partition];
         }
 
-        /** When a node is late, so are hundreds of rows, and the thread has no time to find the holders for each. */
+        /**
+         * Returns the nodes that hold a partition. They are cached for the tick, since one late node makes hundreds of rows ask for
+         * them.
+         */
         List<Integer> holdersOf(int partition) {
             return allHolders.computeIfAbsent(partition, _ -> holders.of(partition, route.window(), route.epoch()));
         }

@@ -125,7 +125,7 @@ public final class Reads {
                 .thenCompose(later -> later.window() == known.window() ? early : read.apply(routed(later)));
     }
 
-    /** Any thread may call this. */
+    /** Like {@link dev.windlass.engine.calls.Engine#readGathered}. Any thread may call this, and not only a fiber. */
     public <T> CompletableFuture<T> readGathered(GatheredRead<T> read) {
         return gatherings.add(read);
     }

@@ -16,7 +16,10 @@ import dev.windlass.engine.wire.Message;
 public final class Relays {
     static final int NONE = -1;
 
-    /** Up to this size the voters can answer all, and a lookup then does not wait for one more node that may be slow. */
+    /**
+     * Up to this many nodes there are no relays: the voters can answer everybody, and a lookup does not depend on one more node that
+     * may be slow.
+     */
     private static final int MOST_NODES_WITHOUT = 16;
 
     /** Long beside a round and the nodes' disagreement about the time, and too short for a queue to grow. */

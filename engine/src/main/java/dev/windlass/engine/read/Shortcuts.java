@@ -21,7 +21,10 @@ import org.jspecify.annotations.Nullable;
 final class Shortcuts {
     private static final int SLOTS = 1 << 10;
 
-    /** Most rows share their message with others, so only one that is among every hundred or so is worth a shortcut. */
+    /**
+     * The size of the table that counts how often rows pass. It is small, since only a row that comes once in every hundred or so is
+     * worth a shortcut.
+     */
     private static final int SIGHTING_SLOTS = 1 << 7;
 
     /** A shortcut costs a message more than one walk does, so it is not made for a row that merely came twice. */
@@ -46,7 +49,7 @@ final class Shortcuts {
     CompletableFuture<Rows> endOf(
             long window, String query, Rows rows, int row, Function<Rows, CompletableFuture<Rows>> walk) {
         long hash = hashOf(rows, row);
-        // Only frequent rows get further, which spares the others a look at the slots.
+        // Only a frequent row can have a shortcut, so the others skip the search for one.
         if (countSighting(hash) < OFTEN) {
             return null;
         }

@@ -6,10 +6,11 @@ import java.util.concurrent.Semaphore;
 import java.util.function.LongSupplier;
 
 /**
- * Keeps lookups from piling up behind a partition that no node answers for. Each holds one of its client's connections, so the one in fifty that
- * needs such a partition would soon hold them all. A few may wait for the failover, which spares a lone reader an error. The rest are refused.
+ * Keeps lookups from piling up behind a partition that no node answers for. Each waiting lookup occupies one of its client's
+ * connections, so even if only one in fifty needs that partition, they would soon occupy all. A few may wait for the failover, which
+ * spares a lone reader an error. The rest are refused.
  *
- * <p>It is for the thread of the {@link Ticks}.
+ * <p>Only the thread of the {@link Ticks} may use it.
  */
 final class Stalls {
     /** So many of a node's lookups may wait through any one kind of outage. */
@@ -64,12 +65,12 @@ final class Stalls {
         answeredAt[partition] = now;
     }
 
-    /** Tells whether a partition has answered no row of this node's for a while. */
+    /** Tells whether a partition has answered none of this node's lookups for {@link #OVERTAKEN_MILLIS}. */
     boolean isSilent(int partition) {
         return answeredAt[partition] <= clock.getAsLong() - OVERTAKEN_MILLIS;
     }
 
-    /** Tells whether a lookup was lately refused for a partition, which has answered nothing since. */
+    /** Tells whether a lookup was recently refused because a partition did not answer, and that partition has been silent since. */
     boolean hasStalled(int partition) {
         return stalledUntil[partition] > clock.getAsLong();
     }

@@ -8,11 +8,14 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongUnaryOperator;
 
 /**
- * Runs all of a node's work on {@link Walks} on one network thread, so that none of it needs a lock. Any thread may hand it a task. It runs all tasks
- * that have come, and then a <em>tick</em>, which deals with all that they have left together.
+ * Runs all of a node's work on {@link Walks} on one network thread, so that none of it needs a lock. Any thread may hand it a task.
+ * It runs all waiting tasks, and then one <em>tick</em>: a function that handles in bulk whatever those tasks have queued.
  */
 final class Ticks {
-    /** The least time between a busy node's questions to another. journal/decisions/reads/the-asker-walks.md has the figures for other gaps. */
+    /**
+     * The least time between two messages of questions from a busy node to another. journal/decisions/reads/the-asker-walks.md has
+     * the figures for other gaps.
+     */
     static final long GAP_NANOS = 1_500_000;
 
     static final long NEVER = Long.MAX_VALUE;
@@ -24,7 +27,10 @@ final class Ticks {
     private final AtomicBoolean isRunDue = new AtomicBoolean();
     private long alarmAtNanos = NEVER;
 
-    /** {@code tick} gets the time, and returns when it is to run again even without a task, or {@link #NEVER}. */
+    /**
+     * {@code tick} is given the present time. It returns the time at which it wants to run again even if no task comes, or
+     * {@link #NEVER}.
+     */
     Ticks(Network network, Scheduler clock, LongUnaryOperator tick) {
         this.network = network;
         this.clock = clock;
@@ -52,7 +58,7 @@ final class Ticks {
         }
     }
 
-    /** An alarm cannot be taken back, so one that an earlier has replaced does nothing. */
+    /** Runs when a timer fires. Timers cannot be cancelled, so one that has been replaced by an earlier timer does nothing. */
     private void ring(long atNanos) {
         if (atNanos == alarmAtNanos) {
             alarmAtNanos = NEVER;

@@ -15,7 +15,10 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 
-/** Follows the rest of a group's ways by calls, on a fiber. Unlike the messages of {@link Walks}, these wait for a failover, and bring the reason for a failure. */
+/**
+ * Finishes a group's lookups by ordinary remote calls, on a fiber. Unlike the messages of {@link Walks}, calls wait for a failover,
+ * and report why they have failed.
+ */
 final class WalkCalls {
     private final NodeContext node;
     private final Holders holders;
@@ -23,12 +26,12 @@ final class WalkCalls {
     private final WalkGroup group;
     private final BiConsumer<Integer, Rows> onEnd;
 
-    /** Each row alone. */
+    /** How far each of the group's rows has got, as a batch of one row. */
     private final Rows[] places;
 
     private final boolean[] isHandedOver;
 
-    /** Takes the rows from where they are now. {@code onEnd} gets each one's index and end, on the fiber. */
+    /** Continues the group's rows from where they are now. {@code onEnd} is called on the fiber with each row's index and final row. */
     WalkCalls(
             NodeContext node, Holders holders, Shortcuts shortcuts, WalkGroup group, BiConsumer<Integer, Rows> onEnd) {
         this.node = node;
@@ -41,7 +44,10 @@ final class WalkCalls {
         Arrays.setAll(places, index -> group.batch(index).copyOf(group.row(index)));
     }
 
-    /** Each round asks each partition once, about all its rows if the handler takes a batch. */
+    /**
+     * Follows all rows to their ends, in rounds. Each round asks each partition once, about all its rows together if the query's
+     * handler takes batches.
+     */
     WalkCalls run() {
         Route route = group.route;
         Requester requester = requester();
@@ -70,7 +76,7 @@ final class WalkCalls {
         }
     }
 
-    /** Hands over the rows that have ended, and returns those to ask about, by partition. */
+    /** Reports the rows that have ended, and returns the indices of the others, grouped by the partition to ask next. */
     private SortedMap<Integer, List<Integer>> nextRound() {
         SortedMap<Integer, List<Integer>> asked = new TreeMap<>();
         for (int index = 0; index < places.length; index++) {
@@ -93,7 +99,10 @@ final class WalkCalls {
         return asked;
     }
 
-    /** Returns a row's end if a shortcut brings it in time, and otherwise the row. */
+    /**
+     * If a {@linkplain Shortcuts shortcut} for this row is being looked up, waits a while for it and returns the final row.
+     * Otherwise returns the row unchanged.
+     */
     private Rows awaitShortcut(Rows row) {
         CompletableFuture<Rows> end = shortcuts.begunEndOf(group.route.window(), group.route.query(), row, 0);
         return end != null
@@ -103,7 +112,10 @@ final class WalkCalls {
                 : row;
     }
 
-    /** Nobody tells a walk that its client has left. A brief step that takes long is stuck, so it is given up. */
+    /**
+     * Returns the check by which a call gives up. A lookup is not told when its client leaves, so a brief query that takes too long
+     * is taken to be stuck.
+     */
     private Requester requester() {
         long until = node.fibers().now() + node.router().patienceMillis();
         return () -> {

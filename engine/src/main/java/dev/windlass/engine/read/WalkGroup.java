@@ -7,14 +7,20 @@ import dev.windlass.engine.protocol.Followers;
 import dev.windlass.engine.read.WalkNotices.Route;
 import java.util.concurrent.CompletableFuture;
 
-/** The rows that one read {@linkplain Walks follows} together: how far each has got, and who was asked about it. It is for the thread of the {@link Ticks}. */
+/**
+ * The rows that one read {@linkplain Walks follows} together: how far each has got, and which node was asked about it. Only the
+ * thread of the {@link Ticks} may use it.
+ */
 final class WalkGroup {
     /** A ticket is a group's number and, in so many bits, the index of a row. */
     private static final int INDEX_BITS = 14;
 
     static final int MAX_ROWS = 1 << INDEX_BITS;
 
-    /** In place of the time at which a row was asked about: it has ended, or waits for a tick. */
+    /**
+     * Stands in place of the time at which a row was asked about, if no answer is outstanding: the row has ended, or is queued for
+     * the next tick.
+     */
     private static final long NOT_ASKED = Long.MAX_VALUE;
 
     final long number;
@@ -22,14 +28,17 @@ final class WalkGroup {
     final Query query;
     final CompletableFuture<Ends> ends = new CompletableFuture<>();
 
-    /** Whether its one row makes a {@linkplain Shortcuts shortcut}. */
+    /**
+     * Whether this is a <em>scout</em>: a group of one row, whose result is stored as a {@linkplain Shortcuts shortcut} for other
+     * lookups.
+     */
     final boolean isScout;
 
     final Walks.Patience patience;
     boolean isCalling;
     long leftAt;
 
-    /** Each row stays in the batch that it has last come in. */
+    /** For each row, the batch in which its latest form has arrived. It is not copied out. */
     private final Rows[] batches;
 
     private final int[] rows;
@@ -37,7 +46,7 @@ final class WalkGroup {
     private final long[] askedAt;
     private final int[] askedNodes;
 
-    /** How often each has been late at its present step. */
+    /** For each row, how often the answer for its present step has been overdue. */
     private final int[] tries;
 
     private int underWay;
@@ -115,7 +124,10 @@ final class WalkGroup {
         party.add(ticket(index), steps[index], asker, batches[index], rows[index]);
     }
 
-    /** Starts a row's wait for an answer. The node is the one to blame if that is late, or {@link Followers#NOBODY}. */
+    /**
+     * Notes that a row now waits for an answer. {@code node} is counted as late if the answer is overdue, and may be
+     * {@link Followers#NOBODY}.
+     */
     void noteAsked(int index, int node, long now) {
         askedNodes[index] = node;
         askedAt[index] = now;
@@ -131,13 +143,16 @@ final class WalkGroup {
         return now - askedAt[index];
     }
 
-    /** Ends a row's wait, so that it can be asked about again. */
+    /** Notes that a row's answer is overdue, and stops waiting for it, so that the row can be asked about again. */
     void noteLate(int index) {
         tries[index]++;
         askedAt[index] = NOT_ASKED;
     }
 
-    /** Takes a row that has come back, and tells whether that is news. It is not if it has not moved, or a copy of it has got as far before. */
+    /**
+     * Records a row that has come back after {@code taken} steps, and tells whether that is progress. It is not if the row has not
+     * moved, or if another holder's answer has already got as far.
+     */
     boolean advance(int index, int taken, Rows batch, int row) {
         boolean isEnd = Party.isEnd(batch, row);
         if (ends.isDone() || hasEnded(index) || (taken <= steps[index] && !isEnd)) {
@@ -153,7 +168,7 @@ final class WalkGroup {
         return true;
     }
 
-    /** Ends it with the rows that have ended so far. */
+    /** Completes the read with the rows that have ended so far, and with a failure for the others. */
     void giveUp(RuntimeException failure) {
         ends.complete(new Ends(batches, rows, failure));
     }

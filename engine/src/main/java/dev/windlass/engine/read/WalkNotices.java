@@ -4,16 +4,16 @@ import dev.windlass.api.Rows;
 import dev.windlass.engine.wire.Message;
 
 /**
- * The messages of {@link Walks}. Each carries rows of many walks. A row's <em>ticket</em> tells the node that asks whose it is, and its
- * <em>steps</em> say how far it has got.
+ * The messages of {@link Walks}. Each carries rows of many reads. A row's <em>ticket</em> lets the asking node find the read that it
+ * belongs to, and its <em>steps</em> count how many partitions have handled it.
  */
 public final class WalkNotices {
     private WalkNotices() {}
 
-    /** What stays the same on a row's way. The epoch is as in {@link Ask}. */
+    /** The window and the query of a row, which stay the same at all its steps. The epoch is as in {@link Ask}. */
     public record Route(long epoch, long window, String query) {}
 
-    /** Asks a holder of the partitions that some rows name to take them as far as it can. */
+    /** Asks a node to follow some rows through the partitions that it holds, as far as it can. */
     public record Walk(Route route, long[] tickets, int[] steps, Rows rows) implements Message {
         @Override
         public boolean isLight() {
@@ -21,7 +21,10 @@ public final class WalkNotices {
         }
     }
 
-    /** Brings the rows of a {@link Walk} back, in any order. The steps of a row that only a call can take further are {@link #BLOCKED}. */
+    /**
+     * The answer to a {@link Walk}, with its rows in any order. A row whose query has failed has the steps {@link #BLOCKED}, and the
+     * asker goes on with it by a call.
+     */
     public record Walked(long[] tickets, int[] steps, Rows rows) implements Message {
         static final int BLOCKED = Integer.MAX_VALUE;
 

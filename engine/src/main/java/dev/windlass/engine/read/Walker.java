@@ -18,10 +18,12 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One node's part in everybody's {@link Walks}. It takes rows as far as this node's copies go, and sends each back to the node that asked. It never
- * retries: at any obstacle a row goes back as it is. The rows of all nodes take their steps together, since opening a partition costs more than a step.
+ * The answering side of {@link Walks}. It follows any node's rows through the partitions that this node holds, and sends each back
+ * to the node that asked. It never retries: at any obstacle a row goes back as it is. The rows of all nodes take each step together,
+ * since opening a partition's tables costs more than one step.
  *
- * <p>It is for the thread of the {@link Ticks}. That takes the steps itself while it keeps up, and otherwise has the threads for queries take them.
+ * <p>Only the thread of the {@link Ticks} may use it. That thread runs the queries itself while it keeps up, and otherwise hands
+ * them to the query threads.
  */
 final class Walker {
     /** Ends a walk that goes round in circles after its caller has gone. */
@@ -30,13 +32,19 @@ final class Walker {
     /** A larger row would hold up the small messages that share its lane. */
     private static final int MAX_ROW_BYTES = 32 << 10;
 
-    /** Nobody has reserved memory here for other nodes' rows. Beyond this they are dropped, and their nodes ask again. */
+    /**
+     * The most bytes of other nodes' rows that may wait here, since no memory is reserved for them. Further ones are dropped, and
+     * their nodes ask again.
+     */
     private static final long MOST_UNREAD_BYTES = 2 << 20;
 
-    /** So many rows take about half a millisecond, and gather only while this thread is behind. Other threads then read the tables. */
+    /**
+     * This many waiting rows, about half a millisecond of work, show that this thread is behind. It then hands the reading of tables
+     * to other threads.
+     */
     private static final int ROWS_WHEN_BEHIND = 384;
 
-    /** Fewer rows of one partition take less time than waking a thread does. */
+    /** The fewest rows of one partition that are handed to another thread. Fewer take less time than waking a thread does. */
     private static final int ROWS_WORTH_A_THREAD = 12;
 
     private final AtomicLong unreadBytes = new AtomicLong();
@@ -47,7 +55,7 @@ final class Walker {
     private final Consumer<Party> toOwnWalks;
     private Map<Route, Party> waiting = new LinkedHashMap<>();
 
-    /** By the node that asked. */
+    /** The rows that are ready to be sent back, indexed by the node that asked. */
     private @Nullable Party[] leaving = {};
 
     private volatile Optional<Query> lastQuery = Optional.empty();
@@ -61,7 +69,7 @@ final class Walker {
         node.rpc().serveNoticesAside(Walk.class, this::receive);
     }
 
-    /** Returns the rows of a route that wait for {@link #walkAll}. The caller may add to them. */
+    /** Returns the rows of one window and query that wait for the next {@link #walkAll}. The caller may add to them. */
     Party waitingOn(Route route) {
         return waiting.computeIfAbsent(route, _ -> new Party());
     }
@@ -81,7 +89,10 @@ final class Walker {
         }
     }
 
-    /** A job has dozens of queries, and nearly all walks are of one. Any thread may call this. */
+    /**
+     * Finds a query by name. It caches the last one, since a job has dozens and nearly all lookups use the same. Any thread may call
+     * this.
+     */
     Optional<Query> queryNamed(String name) {
         Optional<Query> query = lastQuery;
         if (query.isEmpty() || !query.get().name().equals(name)) {
@@ -91,7 +102,10 @@ final class Walker {
         return query;
     }
 
-    /** This alone runs on whichever thread has read the message. */
+    /**
+     * Queues another node's rows, or drops them if too many are waiting. Unlike the other methods, it runs on whichever thread has
+     * read the message.
+     */
     private void receive(int asker, Walk walk) {
         if (unreadBytes.get() < MOST_UNREAD_BYTES) {
             unreadBytes.addAndGet(walk.rows().encodedBytes());
@@ -117,7 +131,7 @@ final class Walker {
         }
     }
 
-    /** Returns the rows that have moved and have not ended. */
+    /** Runs the query once for each row, grouped by partition. Returns the rows that have advanced and need a further step. */
     private Party stepOnce(Route route, Query query, Party party) {
         long[] order = new long[party.size()];
         for (int member = 0; member < order.length; member++) {
@@ -160,7 +174,10 @@ final class Walker {
         return moved;
     }
 
-    /** The members of a party that go to one partition together. The lower halves of {@code order} have their numbers. */
+    /**
+     * The rows that one partition handles in one call. The low 32 bits of {@code order}, from {@code from} up to {@code to}, are
+     * their indices in the party.
+     */
     private record Step(Party party, long[] order, int from, int to) {
         int size() {
             return to - from;
@@ -188,7 +205,8 @@ final class Walker {
                 && refusal.reason() == EngineException.Reason.UNAVAILABLE) {
             sendBack(step);
         } else {
-            // The node that asked then makes a call, and gets the reason.
+            // The query has failed, so send the rows back as blocked. The asking node then repeats it by a call, which
+            // reports the reason.
             goOn(step, null, moved);
         }
     }

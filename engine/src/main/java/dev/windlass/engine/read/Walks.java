@@ -21,48 +21,63 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * {@linkplain PublishedWindow#follow Follows} rows for this node's reads. In each {@linkplain Ticks tick} it asks a holder of each row's partition, with
- * one message for each node. That node's {@link Walker} takes the row as far as it can and sends it back. So this node always knows whom a row waits for:
+ * {@linkplain PublishedWindow#follow Follows} rows from partition to partition for this node's reads, such as from an account to its
+ * root. In each {@linkplain Ticks tick} it asks a <em>holder</em> of each row's partition, its owner or its standby, with one
+ * message for each node. That node's {@link Walker} takes the row as far as it can and sends it back. So this node always knows
+ * which node a row waits for:
  *
  * <ol>
- *   <li>If the answer is a few milliseconds late, the other holder is asked too, and for a while first.
- *   <li>If both are silent, the row waits, since asking a busy cluster twice makes it busier. Both are asked again at long and growing gaps.
+ *   <li>If the answer is a few milliseconds late, the other holder is asked too, and is preferred for a while.
+ *   <li>If both are silent, the row waits, since asking a busy cluster twice makes it busier. Both are asked again at long and growing
+ *       gaps.
  *   <li>If that fails too, the read goes on by {@link WalkCalls}. Most lookups are {@linkplain Stalls refused} instead.
  * </ol>
  *
  * <p>Any thread may call {@link #follow} and {@link #hurry}. All else runs on the thread of the ticks.
  */
 final class Walks {
-    /** Shorter than most collections of garbage. The wait doubles with each try. */
+    /**
+     * The least time to wait for an answer before asking another holder. It is shorter than most garbage collections, and doubles
+     * with each try.
+     */
     private static final long LEAST_LATE_MILLIS = 3;
 
     private static final long LONGEST_WAIT_MILLIS = 160;
 
-    /** From this try on, silent holders are asked again, since the question may have been lost. */
+    /** From this try on, even holders that have been silent are asked again, since the question may have been lost. */
     private static final int TRY_FOR_ALL = 4;
 
     private static final int TRIES = 7;
 
-    /** After so long, two tries are enough. Time alone never is, since this node may have been paused. */
+    /**
+     * A read that has waited this long stops retrying after only two tries. Time alone is never enough, since this node itself may
+     * have been paused.
+     */
     private static final long LONG_MILLIS = 640;
 
     /** The walk for a shortcut is kept up for so long, since the next would begin with short waits again. */
     private static final long SHORTCUT_MILLIS = 2_000;
 
-    /** Under load each round of {@link LatestWindow} starts a tick, which a timer should not just beat to it. */
+    /**
+     * The longest that rows are gathered before they are sent. It is just over the gap between the rounds of {@link LatestWindow},
+     * so that under load they leave with such a round.
+     */
     private static final long LONGEST_GAP_NANOS = Ticks.GAP_NANOS + 150_000;
 
-    /** The more rows a tick has asked about, the longer the next gathers them. One usual lookup never waits. */
+    /**
+     * The next tick gathers rows for this long for each row that the last one has sent. So a single lookup never waits, and a busy
+     * node sends larger messages.
+     */
     private static final long GAP_NANOS_PER_ROW = 100_000;
 
     private static final int ROWS_WITHOUT_GAP = 4;
 
-    /** Whether rows wait for a failover. */
+    /** Whether a read waits for a failover when a partition does not answer. */
     enum Patience {
         FULL,
-        /** Only if few others do. */
+        /** The read waits only if few other reads are already waiting. */
         IF_SEATED,
-        /** They are of many callers, who would all have to wait for the few that need it. */
+        /** The read never waits. It serves many callers, who would all be held up for the few that need the silent partition. */
         NONE
     }
 
@@ -79,7 +94,10 @@ final class Walks {
     /** Starts at random, so that the end of an earlier process's walk matches none. */
     private final AtomicLong nextNumber;
 
-    /** The rows that wait for a tick. In place of an asker, each has the node that has just sent it back unmoved, if one has. */
+    /**
+     * The rows that the next tick will ask about. Their field for the asker holds the node that has just sent the row back without
+     * progress, if any.
+     */
     private Party toAsk = new Party();
 
     private @Nullable WalkGroup lastGroup;
@@ -113,7 +131,7 @@ final class Walks {
         return group.ends;
     }
 
-    /** Has the rows that wait leave now, and so in the same packets as the questions for the latest window. */
+    /** Sends the waiting rows now, so that they share network packets with the question to the voters for the latest window. */
     void hurry() {
         ticks.execute(() -> askAtNanos = readClockAtNanos);
     }
@@ -130,7 +148,10 @@ final class Walks {
         }
     }
 
-    /** Has a row take a shortcut, or else wait for the next tick. A call brings the error for an address that does not exist. */
+    /**
+     * Has a row take a shortcut, or else queues it for the next tick. A row that names no valid partition goes on by a call, which
+     * reports the error.
+     */
     private void goOn(WalkGroup group, int index) {
         int partition = group.partition(index);
         if (partition < 0 || partition >= node.settings().partitions()) {
@@ -164,7 +185,10 @@ final class Walks {
         return toAsk.size() > 0 ? askAtNanos : lookAtNanos;
     }
 
-    /** A clock that all but stands while this thread does, so that a pause of this node makes no other late. */
+    /**
+     * Returns a clock that hardly advances while this thread is paused, so that a pause of this node does not make other nodes look
+     * late.
+     */
     private long awakeMillis() {
         long nanos = node.platform().scheduler().monotonicNanos();
         awakeNanos += Math.min(nanos - readClockAtNanos, LONGEST_GAP_NANOS);
@@ -190,7 +214,7 @@ final class Walks {
         }
     }
 
-    /** Tells whether a row has ended by a shortcut, or waits for one. */
+    /** Tries a {@linkplain Shortcuts shortcut} for a row, and tells whether the row has ended by one or now waits for one. */
     private boolean takesShortcut(WalkGroup group, int index) {
         long window = group.route.window();
         String query = group.route.query();
@@ -199,7 +223,8 @@ final class Walks {
         if (!group.isBrief() || (group.isScout && group.steps(index) == 0)) {
             return false;
         } else if (group.isScout || group.tries(index) > 0) {
-            // A scout that sent further ones could go round in circles without ever counting its steps.
+            // Use only shortcuts that already exist. If scouts started further scouts, they could go round a cycle
+            // without ever reaching the limit on steps.
             end = shortcuts.begunEndOf(window, query, batch, group.row(index));
         } else {
             end = shortcuts.endOf(window, query, batch, group.row(index), often -> sendScout(group, often));
@@ -277,7 +302,10 @@ final class Walks {
         }
     }
 
-    /** The holder lacks the window, or has no room. The others are asked at once, but only the first time. */
+    /**
+     * Handles a row that came back without progress, because the holder lacks the window or has no room. The other holders are asked
+     * at once, but only the first time.
+     */
     private void takeUnmoved(int holder, WalkGroup group, int index) {
         if (!group.isBrief()) {
             goOnByCalls(group);
@@ -296,7 +324,10 @@ final class Walks {
         }
     }
 
-    /** Rows of one group mostly come one after the other. */
+    /**
+     * Returns the group that a ticket belongs to, or null if it has ended. The last one is cached, since a group's rows mostly
+     * arrive together.
+     */
     private @Nullable WalkGroup groupOf(long ticket) {
         long number = WalkGroup.numberIn(ticket);
         if (lastGroup == null || lastGroup.number != number || lastGroup.ends.isDone()) {
@@ -305,7 +336,7 @@ final class Walks {
         return lastGroup;
     }
 
-    /** Has a group's late rows asked about again. An earlier answer may still come first. */
+    /** Asks again about those rows of a group whose answers are overdue. The earlier answer may still arrive first. */
     private void lookAfter(WalkGroup group, long now) {
         long lateMillis = usual.lateAfterMillis(LEAST_LATE_MILLIS);
         long longestMillis = Math.max(LONGEST_WAIT_MILLIS, 2 * lateMillis);
@@ -330,7 +361,7 @@ final class Walks {
         int asked = group.askedNode(index);
         group.noteLate(index);
         if (!group.isBrief()) {
-            // Its step may well take long, and must not be taken twice.
+            // A query that is not brief may simply take long, and must not run twice, so keep waiting for it.
             group.noteAsked(index, asked, now);
             return;
         }
@@ -340,7 +371,10 @@ final class Walks {
         goOn(group, index);
     }
 
-    /** A group whose partitions answer other rows is only slow, and a refusal would bring its callers back with the same work. */
+    /**
+     * Decides whether a group with overdue rows waits for a failover or is refused. If its partitions are answering other rows it is
+     * only slow, and a refusal would just make its callers retry.
+     */
     private void waitOrRefuse(WalkGroup group, boolean isHopeless) {
         if (group.patience == Patience.FULL || (group.patience == Patience.IF_SEATED && stalls.seat(group.ends))) {
             goOnByCalls(group);

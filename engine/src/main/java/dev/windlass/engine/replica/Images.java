@@ -32,7 +32,10 @@ final class Images {
     /** Replaying a megabyte is quicker than syncing an image, however small that is. */
     private static final int LEAST_BEHIND_PER_SEGMENT = 16;
 
-    /** While the journal grows fast, a small image would otherwise be written every few seconds, with syncs of all the runs that it names. */
+    /**
+     * While the journal grows fast, an image must be this many times further behind before it is rewritten. Otherwise a small one
+     * would be written and synced every few seconds.
+     */
     private static final int LEAST_BEHIND_FACTOR_WHILE_GROWING_FAST = 4;
 
     /** The journal grows fast, as in a bulk load, if a close image would be outdated sooner than this. */

@@ -14,7 +14,10 @@ final class MergeHorizon {
     /** Longer than any read of one window's sets, and than a backup's first word takes to reach all nodes. */
     private static final long RIPENING_MILLIS = 4_000;
 
-    /** A node that restarts does not know a hold that could not be stored. This is time enough for the backup to renew it. */
+    /**
+     * How long a node that has just started assumes that a backup may be holding a window, since it may not know of that hold. The
+     * backup renews its hold within this time.
+     */
     private static final long UNAWARE_MILLIS = 60_000;
 
     private final LongSupplier clock;

@@ -35,7 +35,10 @@ public record StateRecord(
     public static final StoredFormat<WindowChanges> CHECKPOINT_PAGE =
             new StoredFormat<>("state checkpoint", WindowChanges.class, "WindowChanges");
 
-    /** A record of so many small windows is mostly their parts' names and lengths, over and over. */
+    /**
+     * A record with at least this many windows is compressed, since it then consists mostly of the same tables' names and lengths,
+     * over and over.
+     */
     private static final int LEAST_WINDOWS_TO_DEFLATE = 8;
 
     private static final int MOST_BYTES_OF_SMALL_WINDOW = 2 << 10;
@@ -72,7 +75,10 @@ public record StateRecord(
         return windows.stream().mapToLong(WindowChanges::runBytes).sum();
     }
 
-    /** Tells whether it has lost some of those to the journal's {@link Attachment.Sets}. */
+    /**
+     * Tells whether some of the sets' sorted runs have been stripped from this record, because the journal's {@link Attachment.Sets}
+     * holds them instead.
+     */
     boolean lacksRuns() {
         return windows.stream()
                 .flatMap(changes -> changes.sets().stream())

@@ -6,8 +6,8 @@ import dev.windlass.engine.protocol.NodeContext;
 import java.util.function.BooleanSupplier;
 
 /**
- * Lets one node's heavy background work, such as writing an image or a checkpoint, go on one piece at a time, and keeps it away
- * from the moments at which a window or a read would wait for the cores. A large node has several merges beside that piece.
+ * Makes one node's heavy background work, such as writing an image or a checkpoint, run one piece at a time, and not at moments when
+ * a window or a read would have to wait for the cores. A node with many cores may also run several merges of sets at once.
  */
 public final class Upkeep {
     /** A cluster that is always behind still needs its upkeep. */
@@ -16,7 +16,10 @@ public final class Upkeep {
     /** Short windows that are late for longer than this are not just getting over a failure. */
     private static final long LEAST_POSTPONED_MILLIS = 10_000;
 
-    /** Merging takes about this part of the work for a link, so one thread would not keep up with a large node's loops. */
+    /**
+     * A node runs one merge at a time for each this many cores. Merging is about an eighth of the work for a link, so one thread
+     * would not keep up on a large node.
+     */
     private static final int CORES_PER_MERGE = 8;
 
     private final NodeContext node;

@@ -148,7 +148,7 @@ final class Bits {
             return end;
         }
 
-        /** Returns where a column of flags has the one that so many others come before. It must have that. */
+        /** Returns the index of the set flag that has {@code earlier} set flags before it. The column must have that many. */
         int placeOfOne(int earlier) {
             int from = 0;
             int left = earlier;

@@ -37,7 +37,10 @@ final class BlockCodec {
     /** Four longs, two flags and the number of a text. */
     private static final int MAX_ENTRY_BYTES = 4 * Long.BYTES + Short.BYTES;
 
-    /** A further block's header and its row in the index are worth the wide steps of about a third as many. */
+    /**
+     * The fewest entries with close keys that are worth a block of their own. Its header and index row cost as much as wide key
+     * steps for about a third as many.
+     */
     private static final int LEAST_DENSE_ENTRIES = 128;
 
     private static final long LOW_HALF = 0xffff_ffffL;
@@ -113,7 +116,10 @@ final class BlockCodec {
         readTexts(in, into);
     }
 
-    /** Every step of a block's keys takes as many bits as the largest. So a block ends before a leap that follows many dense keys. */
+    /**
+     * Returns where a block should end. Each difference between its keys takes as many bits as the largest, so it ends before a huge
+     * jump that follows many close keys.
+     */
     private static int endOfBlock(long[] keys, int from, int most) {
         if ((keys[most - 1] - keys[from]) >>> Integer.SIZE == 0) {
             return most;

@@ -10,8 +10,9 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * One call of {@link Sets#findDue}. It goes through all runs side by side, a block at a time, and passes over the blocks that their
- * {@link DueTimes} show to have nothing. It never compares one run's entries with another's, which is most of an ordinary read's time.
+ * One call of {@link Sets#findDue}. It goes through all sorted runs side by side, a block at a time, and skips the blocks whose
+ * {@link DueTimes} show that nothing is due. It never merges one run's entries with another's, which takes most of an ordinary
+ * read's time.
  */
 public final class DueSearch {
     private static final long UNKNOWN = -1;
@@ -24,7 +25,7 @@ public final class DueSearch {
     private final Rows found = new Rows(2);
     private Entries block = new Entries();
 
-    /** By the number of a text. */
+    /** Caches the age for each text of the present block, indexed by the text's number there. */
     private long[] knownAges = {};
 
     private long entriesRead;
@@ -49,7 +50,8 @@ public final class DueSearch {
             }
             boolean hasEnough = entriesRead >= mostEntries || hasFoundBefore(first, limit);
             if (hasEnough && first.run.compareStart(first.next, from.key(), from.value()) > 0) {
-                // No unread block begins earlier, so all that comes before this one's start has been seen.
+                // Stop at the start of this block. No unread block begins earlier, so everything before it has been
+                // seen.
                 Position next = new Position(first.key(), first.value(), new byte[0]);
                 Rows places = next.value() == Long.MIN_VALUE
                         ? placesThrough(next.key() - 1, Long.MAX_VALUE)
@@ -60,7 +62,10 @@ public final class DueSearch {
         }
     }
 
-    /** A small run's block spans many of a large one's, so some of what was found may lie far ahead. */
+    /**
+     * Tells whether at least {@code limit} found values lie before the next unread block. Others may lie far ahead, since a small
+     * run's block spans many blocks of a large run.
+     */
     private boolean hasFoundBefore(Reading unread, int limit) {
         return found.size() >= limit
                 && IntStream.range(0, found.size())
@@ -114,7 +119,7 @@ public final class DueSearch {
         return due < 0 || block.isTombstone(entry) ? Ages.NEVER : due;
     }
 
-    /** The place in one run. */
+    /** How far the search has got in one run. */
     private final class Reading {
         static final Comparator<Reading> ORDER =
                 Comparator.comparingLong(Reading::key).thenComparingLong(Reading::value);

@@ -6,19 +6,20 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /**
- * Tells of nearly all keys that a {@link Run} lacks them, as a Bloom filter with one word for each key. The young runs are many, and each
- * has few of the keys, so most reads of single keys would fetch their blocks for nothing.
+ * A Bloom filter over the keys of a {@link Run}, which checks one 64-bit word for each key. The young runs are many, and each has
+ * few of the keys, so without it most reads of single keys would fetch their blocks for nothing.
  *
- * <p>A filter is never stored. A run gets one once such reads have cost as much as making it does, so a store that nobody reads has none.
+ * <p>A filter is never stored. A run gets one once such reads have cost as much as building it does, so a store that nobody reads
+ * has none.
  */
 final class KeyFilter {
-    /** A store makes no further filter once its younger runs' take so much. */
+    /** The most heap for one store's filters. The youngest runs get theirs first. */
     private static final long MAX_STORE_BYTES = 1 << 20;
 
-    /** Reading such a run whole takes a few milliseconds. Larger ones are few. */
+    /** Only runs of up to this many blocks get a filter. Reading one whole takes a few milliseconds, and larger runs are few. */
     private static final int MAX_BLOCKS = 512;
 
-    /** About one key in forty then passes by mistake. */
+    /** The keys for each 64-bit word of a filter. About one absent key in forty then passes by mistake. */
     private static final int KEYS_PER_WORD = 7;
 
     private final long[] words;
@@ -27,7 +28,10 @@ final class KeyFilter {
         words = new long[1 + keys / KEYS_PER_WORD];
     }
 
-    /** Makes the filters that have become worth it, and drops the oldest runs' if they take too much. Any thread may call this. */
+    /**
+     * Builds filters for the runs that have been read often enough, and drops those of the oldest runs if all together take too much
+     * heap. Any thread may call this.
+     */
     static void update(RunStore store, List<Run> byAge) {
         long bytes = 0;
         for (Run run : byAge.reversed()) {
@@ -57,7 +61,10 @@ final class KeyFilter {
         return (long) words.length * Long.BYTES;
     }
 
-    /** It reads the run twice, since a list of the keys would take heap that no account has. */
+    /**
+     * Builds a run's filter. It reads the run twice, to count the keys and then to add them, since a list of the keys would take
+     * heap that no budget allows for.
+     */
     private static KeyFilter of(RunStore store, Run run) {
         try (RunStore.Reader reader = store.new Reader(run)) {
             IntFunction<KeysOfBlock> blocks = block -> new KeysOfBlock(reader.read(block, block + 1), new Texts());
@@ -79,7 +86,7 @@ final class KeyFilter {
         return (int) (((hash >>> Integer.SIZE) * words.length) >>> Integer.SIZE);
     }
 
-    /** A shift takes only the low six bits of its distance. */
+    /** Returns a key's four bits in its word. No mask is needed, since Java's shifts use only the low six bits of their distance. */
     private static long bitsOf(long hash) {
         return 1L << hash | 1L << (hash >>> 6) | 1L << (hash >>> 12) | 1L << (hash >>> 18);
     }

@@ -17,10 +17,10 @@ final class KeysOfBlock {
     private final int[] texts;
     private final Bits.@Nullable Column textNumbers;
 
-    /** How many keys follow the first. */
+    /** How many distinct keys the block has after its first. */
     private final int stepCount;
 
-    // The key at hand, and how many came before it.
+    // The key that unpacking has reached, and how many of the block's keys came before it.
     private long key;
     private int passed;
 
@@ -44,7 +44,7 @@ final class KeysOfBlock {
         return 1 + stepCount;
     }
 
-    /** Hands over all keys, and leaves none to be unpacked. */
+    /** Passes all of the block's keys to a consumer. No entries can be unpacked afterwards. */
     void forEachKey(LongConsumer consumer) {
         consumer.accept(key);
         while (passed < stepCount) {

@@ -23,8 +23,8 @@ public final class Merge {
     private static final double OTHERS_SHARE = 0.5;
 
     /**
-     * A repeat whose replaced time is kept takes as much room after a merge as before. So that share is also of those times, up to this
-     * share of the largest run, which bounds what a scan reads in vain.
+     * All runs are merged at the latest when the others together have this share of the largest, which bounds what a scan reads in
+     * vain. Up to here the usual share grows with the replaced times that are kept, since a merge frees no room for such repeats.
      */
     private static final double MOST_OTHERS_SHARE = 1;
 
@@ -87,9 +87,10 @@ public final class Merge {
     }
 
     /**
-     * Returns those of some runs that are worth merging now, which may be none. They are the newest, unless there are too many.
+     * Returns the runs that are worth merging now, which may be none. Those are the newest runs, unless there are too many runs.
      *
-     * @param mostlyNew whether the last merge of all runs {@linkplain #foundMostlyNew found} that, and nothing has been removed
+     * @param mostlyNew whether the last merge of all runs {@linkplain #foundMostlyNew found few repeats}, and nothing has been
+     *     removed
      * @param replacedBytes the size of the {@link ReplacedTimes}
      */
     public static List<Run> choose(List<Run> byAge, boolean mostlyNew, long replacedBytes, long heapBytes) {

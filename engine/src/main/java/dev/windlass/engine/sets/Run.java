@@ -31,7 +31,10 @@ public final class Run {
 
     private volatile @Nullable DueTimes dueTimes;
 
-    /** About how many blocks have been read for single keys. Threads may lose each other's counts. */
+    /**
+     * About how many blocks have been read to find single keys, which decides whether a {@link KeyFilter} is worth it. Racing
+     * threads may lose counts.
+     */
     int keyReads;
 
     Run(long lastWindow, long file, long offset, Rows index, long lastKey) {
@@ -100,7 +103,7 @@ public final class Run {
         return index.get(block, FIRST_VALUE);
     }
 
-    /** It forgets what it knew by other ages. */
+    /** Returns the cache of when this run's blocks have anything due. It starts empty again if the ages differ from the last call's. */
     DueTimes dueTimesBy(Ages ages) {
         DueTimes times = dueTimes;
         if (times == null || !times.ages().equals(ages)) {

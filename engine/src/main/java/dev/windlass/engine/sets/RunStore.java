@@ -88,7 +88,10 @@ public final class RunStore implements AutoCloseable {
         return blockEntries;
     }
 
-    /** Returns the blocks of a run that has these entries, which may be in any order. A value's spans stay apart only at the given times. */
+    /**
+     * Sorts entries and packs them into the blocks of a run. A value's repeats are folded into one span of time, except across the
+     * times in {@code apartAt}.
+     */
     public byte[] sortAndPack(Entries entries, long[] apartAt) {
         return pack(entries.folded(new Folding(new long[Sets.LANES], apartAt, 0)));
     }

@@ -13,8 +13,8 @@ import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 
 /**
- * What is done to one partition's sets apart from loops and queries: merging them, and copying them whole. It is for compute threads.
- * But for {@link #copy} and what is for the loop's thread, only the one fiber that keeps the state tidy calls it.
+ * The upkeep of one partition's sets outside loops and queries: merging them, and copying them whole. It runs on compute threads.
+ * Only the one fiber that keeps the state tidy calls it, except for {@link #copy} and the methods that say otherwise.
  */
 public final class AllSets {
     /** The partition's next pass waits for a slice, which takes a millisecond or two. */
@@ -48,7 +48,10 @@ public final class AllSets {
         all.forEach(sets -> sets.limitUnsorted(bytes));
     }
 
-    /** Tells whether ended windows have {@linkplain CarriedState#deferredChanges deferred} values. It is for the loop's thread. */
+    /**
+     * Tells whether values of ended windows are still {@linkplain CarriedState#deferredChanges waiting to be logged} with a later
+     * window. Only the loop's thread may call this.
+     */
     public boolean areDeferring() {
         return all.stream().anyMatch(StoredSets::isDeferring);
     }

@@ -35,7 +35,10 @@ final class Buckets implements AutoCloseable {
 
     private int indexed;
 
-    /** The rows before this slot may probe past later ones among themselves, since they were sorted or have changed their keys. */
+    /**
+     * Among the rows before this slot, a key may probe past a row with a later slot, since they were entered in sorted order or have
+     * changed their keys.
+     */
     private int unordered;
 
     /** Creates buckets that take no page until they are {@linkplain #reserve reserved}. */
@@ -192,7 +195,10 @@ final class Buckets implements AutoCloseable {
         unordered = Math.min(unordered, newSize);
     }
 
-    /** Comes before a row gets another key, and {@link #enterAgain} after. A probe that runs meanwhile may miss any key. */
+    /**
+     * Takes a row out of the index before it gets another key. Call {@link #enterAgain} afterwards. A lookup that runs in between
+     * may miss any key.
+     */
     void leave(int slot) {
         if (slot < indexed) {
             takeOut(slot, /* mayBeProbedPast= */ true);
@@ -237,7 +243,10 @@ final class Buckets implements AutoCloseable {
         }
     }
 
-    /** Returns the bucket of a key that is found only while a line stays full, if there is one. */
+    /**
+     * Returns the bucket of a key that had to skip the line {@code full}, and so would no longer be found if that line got a gap.
+     * Returns a negative number if there is none.
+     */
     private int probingPast(int full) {
         for (int line = full; BucketLine.allIfFull(longs, placeOf(line)) != 0; ) {
             line = after(line);

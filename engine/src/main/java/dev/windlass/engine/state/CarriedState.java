@@ -83,8 +83,8 @@ public final class CarriedState implements AutoCloseable {
     private volatile long floor = NO_WINDOW;
 
     /**
-     * Earlier windows cannot be read, whatever the {@link #floor}: the partition's owner had forgotten them, and has given some of their keys'
-     * slots to other keys.
+     * The first window whose keys can still be read, whatever the {@link #floor}. The partition's owner had forgotten earlier
+     * windows, and has given some of their keys' slots to other keys.
      */
     private volatile long firstWithKeys;
 
@@ -120,7 +120,7 @@ public final class CarriedState implements AutoCloseable {
             logs.add(new PageLog(pool, folder, "part-" + parts.size() + suffix, damage::complete));
             return logs.getLast();
         };
-        // A table's vacancies must be there before it.
+        // Create the tables that allow removal last, since each needs its table of vacant slots to exist.
         for (TableSpec spec : job.declared(TableSpec.class).stream()
                 .sorted(Comparator.comparing(TableSpec::allowsRemoval))
                 .toList()) {
@@ -226,8 +226,9 @@ public final class CarriedState implements AutoCloseable {
     }
 
     /**
-     * Like {@link #changes}, for a window that has ended and will be committed together with the next. What it added to sets may be left
-     * to the changes of a later window, which the caller must take while {@link AllSets#areDeferring} holds.
+     * Like {@link #changes}, for a window that has ended and will be committed together with the next. What it added to sets may be
+     * left out, and included in a later window's changes instead. The caller must keep taking changes while
+     * {@link AllSets#areDeferring} is true.
      */
     public synchronized WindowChanges deferredChanges() {
         return changesWith(StoredSets::deferredChanges);
@@ -363,7 +364,7 @@ public final class CarriedState implements AutoCloseable {
                 .reduce(Fullness.NONE, Fullness::orFuller);
     }
 
-    /** Returns how much of its pages is free for new keys. It may read old values from the disk. */
+    /** Returns the bytes of its pages that removed keys have left free for new ones. It may read old values from the disk. */
     public synchronized long freeBytes() {
         return retired
                 ? 0
@@ -406,7 +407,7 @@ public final class CarriedState implements AutoCloseable {
                                 .toList()),
                 pages));
         if (allowsRemoval()) {
-            // This piece is made last, since keys may be replaced while the others are written.
+            // firstWithKeys is read last, since it may rise while the image's other pieces are being written.
             pages.add(() -> {
                 Rows first = new Rows(1, 1);
                 first.add(firstWithKeys);
@@ -501,7 +502,7 @@ public final class CarriedState implements AutoCloseable {
                     () -> "Query '" + query.name() + "' failed in partition " + partition,
                     () -> query.handler().answer(request, view));
         } catch (EngineException e) {
-            // The job is not to blame if a window that it reads has expired.
+            // An expired window is no failure of the job, so pass that exception on unwrapped.
             throw e.getCause() instanceof EngineException cause
                             && cause.reason() == EngineException.Reason.NO_LONGER_KEPT
                     ? cause
@@ -606,7 +607,10 @@ public final class CarriedState implements AutoCloseable {
         return window > floor && window >= firstWithKeys;
     }
 
-    /** Ends the queries of earlier windows, unless those are forgotten here too. */
+    /**
+     * Makes the windows before the given one unreadable, since some of their keys have been overwritten. It does nothing if they
+     * have expired here already.
+     */
     private void noteKeysLostBefore(long window) {
         if (window > firstWithKeys && isKept(window - 1)) {
             var _ = withoutQueries(() -> firstWithKeys = window);
@@ -775,7 +779,7 @@ public final class CarriedState implements AutoCloseable {
                 }
             };
             requireKept.run();
-            // The window may expire while a long read pauses.
+            // Check again after each pause of a long read, since the window may have expired meanwhile.
             return new View(earlier, () -> {
                 onLongRead.run();
                 requireKept.run();

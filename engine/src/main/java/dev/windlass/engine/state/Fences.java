@@ -21,7 +21,10 @@ record Fences(TableView rows) {
         return timesIn(ENACTED);
     }
 
-    /** Returns up to when each lane's removed spans may be dropped. Those of a removal that has overtaken a fence stay, so that its {@linkplain Sets#past past} is whole. */
+    /**
+     * Returns, for each lane, the time up to which a merge may drop removed values. That stops at the first fence that still stands,
+     * since the removal at that fence needs the values' whole {@linkplain Sets#past past}.
+     */
     long[] purgeable() {
         long firstStanding =
                 Arrays.stream(standingThrough(Long.MAX_VALUE)).findFirst().orElse(Long.MAX_VALUE);

@@ -34,7 +34,7 @@ final class KeyIndex implements RowIndex {
 
     private final Vacancies vacancies;
 
-    /** Held while entries move. A query that misses a key meanwhile looks again. */
+    /** Is held for writing while entries move within the index. A query that fails to find a key meanwhile looks again. */
     private final StampedLock moving = new StampedLock();
 
     private Buckets buckets;
@@ -72,7 +72,7 @@ final class KeyIndex implements RowIndex {
         return Math.max(KeyedRows.ABSENT, found);
     }
 
-    /** Gives a vacant row another key with as many bytes. */
+    /** Gives a vacant row a new key, which must have as many bytes as the old one, and updates the index. */
     void replaceKey(int slot, long key, byte[] bytes, int offset, int length) {
         long stamp = moving.writeLock();
         try {
@@ -110,12 +110,15 @@ final class KeyIndex implements RowIndex {
         return slotsOf(source, this::insert);
     }
 
-    /** Gives a key its slot. */
+    /** Finds or creates the slot for a key that the quick lookup has missed. */
     interface Placing {
         int slotOf(long key, byte[] bytes, int offset, int length);
     }
 
-    /** Most keys are where the buckets guess. Only the others are placed, one by one and in order. */
+    /**
+     * Returns the slot of each row's key. Most are found by a quick lookup in bulk. The others are passed to {@code placing}, one by
+     * one and in order.
+     */
     int[] slotsOf(Rows source, Placing placing) {
         int[] slots = new int[source.size()];
         int[] missed = new int[Math.min(Buckets.PREFETCH_ROWS, slots.length)];
@@ -171,7 +174,10 @@ final class KeyIndex implements RowIndex {
         }
     }
 
-    /** Adds the rows of a range whose slots are vacant to a sorted list of others, and returns its length. */
+    /**
+     * Merges the rows of a range whose slots are vacant into the sorted list {@code listed}, which has {@code count} rows so far.
+     * Returns its new length.
+     */
     private int listAlsoVacant(int from, int to, int[] slots, int[] listed, int count) {
         int[] others = Arrays.copyOf(listed, count);
         int length = 0;

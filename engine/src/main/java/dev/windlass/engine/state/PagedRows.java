@@ -15,7 +15,10 @@ final class PagedRows implements AutoCloseable {
 
     private final int width;
 
-    /** If there are any, a row is its key and one word for its values. A numbered row has no key. */
+    /**
+     * The packing of the values, or null if they are not packed. A packed row is its key and one long, or just that long in a
+     * numbered table.
+     */
     private final @Nullable PackedValues packed;
 
     private final boolean isNumbered;
@@ -140,7 +143,7 @@ final class PagedRows implements AutoCloseable {
         size += source.size();
     }
 
-    /** Gives a row another key with as many bytes. */
+    /** Overwrites a row's key with another that has the same number of bytes. */
     void replaceKey(int slot, long key, byte[] bytes, int offset, int length) {
         if (length != textLength(slot)) {
             throw new IllegalStateException("Slot " + slot + " has no room for a key of " + length + " bytes");
@@ -149,7 +152,7 @@ final class PagedRows implements AutoCloseable {
         text.setBytes(textOffset(slot), bytes, offset, length);
     }
 
-    /** Returns the memory that a row takes with a key of so many bytes, without its index. */
+    /** Returns the bytes of memory that a row takes if its key has {@code length} bytes of text, without its entry in the index. */
     long bytesOfRow(int length) {
         return (long) longsPerRow * Long.BYTES + length + (textBytes == 0 ? 0 : Integer.BYTES);
     }
@@ -288,7 +291,7 @@ final class PagedRows implements AutoCloseable {
         return fields.getLong(placeOfWord(slot));
     }
 
-    /** For rows that are not packed. */
+    /** Returns the index of a row's field among the stored longs. It is valid only for rows that are not packed. */
     private long placeOf(int slot, int field) {
         return (slot + 1L) * longsPerRow - width + field;
     }

@@ -4,7 +4,7 @@ import dev.windlass.api.Rows;
 
 /** Finds a table's rows by key, and adds and drops them. */
 sealed interface RowIndex permits KeyIndex, RowNumbers {
-    /** Looks among the rows before {@code end} that are not vacant. */
+    /** Returns a key's slot, or ABSENT. It ignores vacant slots, and those from {@code end} on. */
     int find(long key, byte[] bytes, int offset, int length, int end, Vacancies.View vacant);
 
     int insert(long key, byte[] bytes, int offset, int length);

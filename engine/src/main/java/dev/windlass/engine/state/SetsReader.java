@@ -15,9 +15,9 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
- * Reads some runs of {@link StoredSets}. Which they are is settled for each read, since a merge may end between two.
+ * Reads some runs of {@link StoredSets}. The list of runs is fetched anew for each read, since a merge may end between two.
  *
- * @param onCutSpans may mend the entries of a read in which some have later times than the sight's
+ * @param onCutSpans may correct a read's entries if some have last times after the window that is being read
  */
 record SetsReader(
         RunStore store, Supplier<List<Run>> runs, Sight sight, boolean showsPast, Consumer<Entries> onCutSpans)

@@ -3,7 +3,10 @@ package dev.windlass.engine.state;
 import dev.windlass.api.TableView;
 import java.util.Arrays;
 
-/** What all windows' views of a table share: a key changes only in a slot that all of them have vacant. So only the size, the values and the vacancies differ. */
+/**
+ * The keys of a table, which all windows' views of it share. That is possible because a key is overwritten only in a slot that is
+ * vacant in all of them. So only the size, the values and the vacant slots differ between views.
+ */
 abstract class TableKeys implements TableView {
     static final byte[] NO_BYTES = {};
 
@@ -70,7 +73,10 @@ abstract class TableKeys implements TableView {
         rows.copyText(rows.textOffset(slot), target, offset, rows.textLength(slot));
     }
 
-    /** Comes after the rows from a slot on have been dropped, or after that one has got another key. */
+    /**
+     * Invalidates the cached copy of the keys' texts from a slot on. Call it after those rows have been dropped, or after that slot
+     * has got another key.
+     */
     final synchronized void forgetTextFrom(int slot) {
         copiedBytes = (int) Math.min(copiedBytes, rows.textOffset(slot));
     }

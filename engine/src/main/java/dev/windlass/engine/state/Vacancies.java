@@ -22,18 +22,18 @@ import org.jspecify.annotations.Nullable;
  * other values. The free ones follow from that table's old values, and are not stored.
  */
 final class Vacancies {
-    /** In row 0 this field counts the vacant slots. The bits begin in row 1. */
+    /** The field of the helper table that holds 64 bits. In row 0 it counts the vacant slots instead, so the bits begin in row 1. */
     private static final int BITS = 1;
 
-    /** Looking for free slots reads all old values of the bits, so it waits until this share of the kept windows has expired. */
+    /** The search for free slots reads all old values of the bits. So it is repeated only after 1/16 of the kept windows have expired. */
     private static final int LOOKS_PER_KEEP = 16;
 
-    /** An entry of the index, at the least. */
+    /** The least bytes that a row takes in the index of keys. */
     private static final int INDEX_BYTES = 5;
 
     private final PagedRows rows;
 
-    /** Null for a table that allows no removal. */
+    /** The helper table with a bit for each vacant slot, or null for a table that allows no removal. */
     private final @Nullable VersionedTable bits;
 
     private final View now;
@@ -42,7 +42,7 @@ final class Vacancies {
     private long floor = CarriedState.NO_WINDOW;
     private long lookedAtFloor = CarriedState.NO_WINDOW;
 
-    /** The vacant slots of one version. */
+    /** Which slots are vacant in one version of the table. */
     record View(@Nullable TableView bits) {
         static final View NONE = new View(null);
 
@@ -75,7 +75,7 @@ final class Vacancies {
         return now;
     }
 
-    /** It is valid as long as a view of that window. */
+    /** Returns which slots were vacant at the end of a window. The result is valid as long as a view of that window is. */
     View asOf(long window, Runnable onLongRead) {
         return bits == null || bits.size() == 0 ? View.NONE : new View(bits.asOf(window, onLongRead));
     }
@@ -104,14 +104,17 @@ final class Vacancies {
         floor = window;
     }
 
-    /** Comes after a roll-back. */
+    /** Forgets which slots are free, so that they are worked out again. Call it after a roll-back. */
     void forgetFree() {
         free.clear();
         freeByLength.clear();
         lookedAtFloor = CarriedState.NO_WINDOW;
     }
 
-    /** Returns a slot that is free for a key of so many bytes, or {@link KeyedRows#ABSENT}. They come in order, so neighbours are written together. */
+    /**
+     * Returns a slot that is free for a key of {@code length} bytes, or {@link KeyedRows#ABSENT}. Slots are handed out in order, so
+     * that writes go to neighbouring rows.
+     */
     int nextFree(int length) {
         lookForFree();
         OfLength fitting = freeByLength.get(length);
@@ -126,7 +129,7 @@ final class Vacancies {
         return slot;
     }
 
-    /** Comes when a slot gets another key, in a pass here or elsewhere. */
+    /** Notes that a slot is no longer free, because a pass on this node or on the partition's owner has given it another key. */
     void noteTaken(int slot) {
         if (free.get(slot)) {
             free.clear(slot);
@@ -134,7 +137,7 @@ final class Vacancies {
         }
     }
 
-    /** Returns the memory that new keys can take without a further page. */
+    /** Returns the bytes in free slots, which new keys can use without the table growing. */
     long freeBytes() {
         lookForFree();
         return freeByLength.entrySet().stream()

@@ -45,7 +45,10 @@ final class VersionedTable extends TableKeys implements Table, Part {
     /** The keys that have taken vacant slots in the pass that began last, each with its slot. */
     private Rows reused = new Rows(2);
 
-    /** Earlier windows may have had other keys in the slots that have been taken over. */
+    /**
+     * The first window whose keys are all still in their slots. Earlier windows may have had other keys in the slots that have been
+     * reused.
+     */
     private long firstWithKeys;
 
     private int carriedSize;
@@ -55,10 +58,10 @@ final class VersionedTable extends TableKeys implements Table, Part {
 
     private Version finished = Version.EMPTY;
 
-    /** No mark is later than this. */
+    /** The version of the pass that began last, or a later one. It is an upper bound on the versions that the table knows. */
     private Version lastBegun = Version.EMPTY;
 
-    /** Of the window before a later pass that was read last. Lookups open a table far more often than it changes. */
+    /** Caches the extent of the earlier window that was read last, since lookups open a table far more often than it changes. */
     private volatile @Nullable Extent lastRead;
 
     /** How many rows and old values there were at the end of a window. */
@@ -218,7 +221,7 @@ final class VersionedTable extends TableKeys implements Table, Part {
         return lastBegun.window() == Long.MAX_VALUE ? CarriedState.NO_WINDOW : lastBegun.window();
     }
 
-    /** Returns for each row the bits of a field that have been set ever since a version. Rows that it lacked are left out. */
+    /** Returns, for each row that existed at a version, the bits of a field that have stayed set all the time since then. */
     long[] bitsSetSince(Version version, int field) {
         long[] bits = new long[sizeAt(version)];
         Arrays.setAll(bits, slot -> rows.get(slot, field));

@@ -57,12 +57,13 @@ public record WindowChanges(
     /**
      * One sorted run that was added to some sets.
      *
-     * @param latestTime of all that has been added to them by now
+     * @param latestTime the latest time of all values that have been added to those sets so far
      * @param blocks the run, which may be empty
-     * @param firstWindow the run may lack values that were removed by this window, and that earlier ones had
-     * @param replacedFrom the first window of which an attachment has all {@linkplain dev.windlass.engine.sets.ReplacedTimes replaced times}
-     * @param earliestReplaced only for a run of those
-     * @param deferred whether this only stands in for values that are part of the next run, in a later window of the same batch
+     * @param firstWindow the run may lack values that earlier windows had, and that were removed by this window
+     * @param replacedFrom the first window for which an attachment has all
+     *     {@linkplain dev.windlass.engine.sets.ReplacedTimes replaced times}
+     * @param earliestReplaced is set only for a run of replaced times
+     * @param deferred whether this is only a placeholder for values that are in the next run, in a later window of the same batch
      */
     public record SetsChanges(
             String name,
@@ -80,7 +81,10 @@ public record WindowChanges(
             return new SetsChanges(name, latestTime, new byte[0], 0, 0, null, /* deferred= */ true);
         }
 
-        /** Tells whether {@link #withoutRuns} has emptied it. A pass logs no run that is empty. */
+        /**
+         * Tells whether {@link #withoutRuns} has stripped the run. An empty run shows that, since no pass logs one unless it is
+         * deferred.
+         */
         public boolean lacksRun() {
             return blocks.length == 0 && !deferred;
         }

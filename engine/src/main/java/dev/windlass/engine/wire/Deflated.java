@@ -10,14 +10,17 @@ import java.util.zip.Deflater;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
 
-/** A second stored form for records that repeat themselves: the version 11, and then the plain form of version 10 through zlib. */
+/**
+ * A compressed form for stored records that repeat themselves: the version byte 11, and then the plain record of version 10,
+ * compressed with zlib.
+ */
 public final class Deflated {
     private static final byte VERSION = 11;
     private static final int BUFFER_BYTES = 8 << 10;
 
     private Deflated() {}
 
-    /** Packs what a {@link StoredFormat} has encoded, at one of {@link Deflater}'s levels. */
+    /** Compresses a record that a {@link StoredFormat} has encoded. {@code level} is one of {@link Deflater}'s. */
     public static byte[] of(byte[] plain, int level) {
         ByteArrayOutputStream stored = new ByteArrayOutputStream();
         stored.write(VERSION);
@@ -30,7 +33,7 @@ public final class Deflated {
         return stored.toByteArray();
     }
 
-    /** Returns the plain form of a record that was stored in either. */
+    /** Decompresses a stored record, or returns it as it is if it is not compressed. */
     public static byte[] plainOf(byte[] stored) {
         if (stored[0] != VERSION) {
             return stored;

@@ -8,7 +8,10 @@ public interface Message {
         return Network.Lane.CONTROL;
     }
 
-    /** Tells whether it may be {@linkplain Network#sendLightly sent lightly}. Its sender must then repeat it if no answer comes. */
+    /**
+     * Tells whether this message may be {@linkplain Network#sendLightly sent as a light frame}. Such a frame may be dropped, so the
+     * sender must repeat it if no answer comes.
+     */
     default boolean isLight() {
         return false;
     }

@@ -155,7 +155,10 @@ final class OwnedPartitions {
         return partitions.values().stream().map(Partition::kept).reduce(Kept.ALL, Kept::and);
     }
 
-    /** The next batch is chosen while the {@code last} one's windows are still listed, and those must not count as its input. */
+    /**
+     * Reports the owned partitions' input to the coordinator. The next batch is chosen while the windows of the {@code last} one are
+     * still listed, so those do not count towards its size.
+     */
     Report.Input reportInput(@Nullable Batch last) {
         List<InputLog> logs = inputLogs();
         long firstOpen = node.view().progress().firstOpen();

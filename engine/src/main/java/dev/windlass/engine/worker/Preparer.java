@@ -113,7 +113,7 @@ final class Preparer {
         return take(nextPass(window), PassSize.ALL);
     }
 
-    /** Gives away a window's next pass, without input. */
+    /** Returns an empty pass as a window's next one. The input that was prepared for that pass goes to the pass after it. */
     Pass takeNone(long window) {
         Pass prepared = nextPass(window);
         InputMark start = prepared.input().start();

@@ -52,7 +52,10 @@ public final class Writer {
     private boolean sole;
     private boolean replays;
 
-    /** When it last said that it had sent all that it had, by the cluster's clock. It says so again, so this is not stored. */
+    /**
+     * When the writer last said that it had sent all that it had, by the cluster's clock. It is not stored, since the writer keeps
+     * repeating that.
+     */
     private long caughtUpAt = Long.MIN_VALUE;
 
     /** Its last call, by the {@link LapseClock} and by the cluster's clock. */

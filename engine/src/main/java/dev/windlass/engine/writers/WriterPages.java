@@ -63,7 +63,10 @@ final class WriterPages {
     private final List<Page> pages = new ArrayList<>();
     private final Map<WriterId, Place> places = new HashMap<>();
 
-    /** Every page is written with it, so it is stored no later than the end of the writer that gave it. */
+    /**
+     * The greatest mark that any writer has given during a replay. Every page is written with it, so it is stored no later than that
+     * writer's removal.
+     */
     private long greatestReplayedMark;
 
     /** {@code storeCount} returns once the control record counts so many pages, and {@code onGone} is told of each ended writer. */

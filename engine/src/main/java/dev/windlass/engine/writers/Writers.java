@@ -48,7 +48,7 @@ import org.slf4j.LoggerFactory;
  * <p>A hold differs only in that its mark is stored, since its client may not call again for an hour.
  */
 public final class Writers {
-    /** The end of a replay that is under way. */
+    /** What {@link Office#replayEndsAt} returns while a replay is still under way. */
     public static final long NOT_ENDED = Long.MAX_VALUE;
 
     private static final Logger LOG = LoggerFactory.getLogger(Writers.class);
@@ -143,7 +143,10 @@ public final class Writers {
                 : settings.windowOf(byMark.first().mark());
     }
 
-    /** Returns the window of the least mark, or with no writer left that of the greatest which a replay has had. Holds only hold. */
+    /**
+     * Returns the first window that a replay must keep open: that of the earliest mark, or, if no writer is left, that of the
+     * greatest mark that any has given. A hold can keep windows open, but never closes any.
+     */
     public long firstNotReplayed() {
         return byName.size() > holds
                 ? firstHeld()
@@ -232,7 +235,7 @@ public final class Writers {
         return pages.changed().await(stored, timeoutMillis);
     }
 
-    /** Lists some of the writers by name, and no hold. */
+    /** Returns the names and marks of the writers that pass a test. Holds are left out. */
     public List<WriterMark> marksWhere(Predicate<Writer> wanted) {
         return byName.values().stream()
                 .filter(writer -> !writer.id().hold() && wanted.test(writer))

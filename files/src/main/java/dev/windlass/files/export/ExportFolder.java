@@ -57,7 +57,7 @@ public record ExportFolder(Path root) {
 
     public record Denials(List<String> accounts, List<String> prefixes) {}
 
-    /** Takes the row at which a reader stands. Its columns are those of the table. */
+    /** Receives a reader that is positioned at one row of a table. */
     public interface RowConsumer {
         void accept(RowReader row);
     }
@@ -102,7 +102,10 @@ public record ExportFolder(Path root) {
         return JSON.writeValueAsBytes(new Description(FORMAT, window, end, parts, checksums));
     }
 
-    /** Returns the description, or stops the command unless every file is as it was written. */
+    /**
+     * Checks every file against its checksum, and returns the export's description. It stops the command if a file is missing or
+     * damaged.
+     */
     public Description check() throws IOException {
         if (!Files.exists(descriptionFile())) {
             throw new CommandFailure(root + " lacks " + DESCRIPTION + ", so its export has not finished. Export again");

@@ -12,9 +12,9 @@ import java.util.Locale;
 /** The tables that nodes write for an {@link ExportFolder}. */
 public enum ExportTable {
     LINKS,
-    /** Only those without a link. */
+    /** The accounts that have no link. All others appear in the table of links. */
     ACCOUNTS,
-    /** Only those that were added or removed by hand. */
+    /** The tags that were added or removed by hand. Those that come from a prefix of ids are left out. */
     TAGS;
 
     public static ExportTable parse(String text) {

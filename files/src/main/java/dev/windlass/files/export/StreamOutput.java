@@ -7,7 +7,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.WritableByteChannel;
 
-/** A Parquet file is written from its start to its end, so a stream will do. It is left open. */
+/** Lets Parquet's writer write to a plain stream, which works because it never seeks. It does not close the stream. */
 final class StreamOutput implements OutputFile {
     private final WritableByteChannel channel;
     private long position;

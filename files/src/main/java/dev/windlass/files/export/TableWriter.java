@@ -9,7 +9,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes a table of any columns, row by row. Any value may be null. */
 public interface TableWriter {
-    /** A text is a {@link String}, a truth a {@link Boolean}, and the others are {@link Long}s. */
+    /**
+     * The type of a column. A value of {@code TEXT} is a {@link String}, one of {@code TRUTH} a {@link Boolean}, and the others are
+     * {@link Long}s.
+     */
     enum ValueType {
         TEXT,
         NUMBER,
@@ -22,7 +25,7 @@ public interface TableWriter {
 
     void row(List<@Nullable Object> values) throws IOException;
 
-    /** Ends the table. Without this a Parquet file has no footer, so no program takes it for whole. */
+    /** Ends the table. Without this call a Parquet file has no footer, so no program mistakes an unfinished one for complete. */
     void finish() throws IOException;
 
     static TableWriter of(LabelsFormat format, List<Column> columns, OutputStream out) throws IOException {

@@ -29,13 +29,16 @@ import tools.jackson.databind.json.JsonMapper;
 final class DeltaLog {
     private static final int VERSION_DIGITS = 20;
 
-    /** It may be one of several parts, whose number ends its name, or have a UUID in its name. */
+    /** Matches the name of a checkpoint file. It may have a part number and the count of parts, or a UUID. */
     private static final Pattern CHECKPOINT = Pattern.compile(
             "00([0-9]{18})\\.checkpoint(?:\\.[0-9]{10}\\.0([0-9]{9})|\\.[-\\p{XDigit}]{36})?\\.(?:parquet|json)");
 
     private static final Pattern ANY_VERSION = Pattern.compile("00([0-9]{18})\\.(json|checkpoint\\..*)");
 
-    /** Statistics take most of a checkpoint, and are not needed. Its removed files are in no version. */
+    /**
+     * The fields to read from a checkpoint. Statistics take most of one, and are not needed. Nor are its removed files, which belong
+     * to no version.
+     */
     private static final Set<String> FIELDS = Set.of(
             "add.path",
             "add.partitionValues",
@@ -50,7 +53,7 @@ final class DeltaLog {
 
     private DeltaLog() {}
 
-    /** Hands over each action's name, such as add, and its fields, in the order in which they apply. */
+    /** Passes each action of the log to a consumer, in the order in which they apply, as its name, such as {@code add}, and its fields. */
     static void forEachAction(Path log, BiConsumer<String, JsonNode> consumer) throws IOException {
         List<String> names;
         try (Stream<Path> files = Files.list(log)) {
@@ -106,7 +109,10 @@ final class DeltaLog {
         readLines(file, line -> hand(line, consumer));
     }
 
-    /** A checkpoint may keep its list of files in further ones, which it calls sidecars. */
+    /**
+     * Reads a checkpoint's actions, including those in its <em>sidecars</em>, the further files in which it may keep its list of
+     * data files.
+     */
     private static void readCheckpoint(Path file, BiConsumer<String, JsonNode> consumer) throws IOException {
         List<String> sidecars = new ArrayList<>();
         Consumer<JsonNode> reader = row -> {

@@ -13,9 +13,10 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.MissingNode;
 
 /**
- * The latest version of a Delta Lake table. One that is more than its files' rows is refused.
+ * The latest version of a Delta Lake table. A table that cannot be read just by reading its files' rows, such as one with deletion
+ * vectors, is refused.
  *
- * @param files the absolute path of each file that is part of it, with the columns by which it is partitioned
+ * @param files the absolute path of each data file, with the values of the columns by which the table is partitioned
  */
 record DeltaTable(Path root, Map<Path, List<Part.Column>> files) {
     static final String EXPORT = "Export its rows to a new folder as plain Parquet, as Spark's df.write.parquet does";
@@ -23,7 +24,10 @@ record DeltaTable(Path root, Map<Path, List<Part.Column>> files) {
     private static final String LOG = "_delta_log";
     private static final int LATEST_READER_VERSION = 3;
 
-    /** These change nothing about the files' rows, or are looked for in the table itself. */
+    /**
+     * The table features that need no refusal by name: each either does not affect the files' rows, or is detected where the table
+     * really uses it.
+     */
     private static final Set<String> KNOWN_FEATURES = Set.of(
             "columnMapping",
             "deletionVectors",
@@ -53,7 +57,10 @@ record DeltaTable(Path root, Map<Path, List<Part.Column>> files) {
         return new DeltaTable(root, files);
     }
 
-    /** A commit may add a file with a new deletion vector, and remove it with the old one, in either order. */
+    /**
+     * Identifies a data file by its path and its deletion vector, since a commit may add it with a new vector and remove it with the
+     * old one, in either order.
+     */
     private record File(String path, String deletionVector) {
         static File of(JsonNode action) {
             JsonNode vector = action.path("deletionVector");

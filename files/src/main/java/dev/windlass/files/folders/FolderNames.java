@@ -14,7 +14,10 @@ final class FolderNames {
 
     private FolderNames() {}
 
-    /** Looks at all folders above a file, so that it has the same columns by whichever path it is named. The nearest of a name wins. */
+    /**
+     * Returns the columns that the folders above a file give it. It looks at all of those, so the result is the same by whichever
+     * path the file is named. If a name repeats, the nearest folder wins.
+     */
     static List<Part.Column> columnsOf(Path absoluteFile) {
         Map<String, Part.Column> columns = new LinkedHashMap<>();
         for (int depth = 0; depth < absoluteFile.getNameCount() - 1; depth++) {
@@ -27,7 +30,7 @@ final class FolderNames {
         return List.copyOf(columns.values());
     }
 
-    /** Only %XX is an escape. A plus, and any other percent sign, stands for itself. */
+    /** Decodes the %XX escapes in a folder's name. A plus, and any other percent sign, stands for itself. */
     static String unescaped(String text) {
         return URLDecoder.decode(text.replaceAll("%(?!\\p{XDigit}{2})", "%25").replace("+", "%2B"), UTF_8);
     }

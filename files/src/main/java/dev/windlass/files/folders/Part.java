@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param columns those that have one value for the whole file, and so are not stored in it
  */
 public record Part(String file, @Nullable String folder, List<Column> columns) {
-    /** A null is an empty value. */
+    /** A column's name, and its value for the whole file. A null in the table is given as an empty value. */
     public record Column(String name, String value) {}
 
     public static Part alone(String file) {

@@ -21,13 +21,13 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns a command's files and folders into the files that hold rows. Some tables keep the files of deleted rows beside the others, so
- * each file is judged by the table that it lies in, also if a pattern such as {@code table/*.parquet} has named it.
+ * Expands a command's files and folders into the files that hold rows. A Delta table keeps files of deleted rows beside the live
+ * ones, so each file is checked against the table that it lies in, even if a pattern such as {@code table/*.parquet} has named it.
  */
 public final class Parts {
     private static final String STANDARD_INPUT = "-";
 
-    /** Notes, descriptions, checksums, copies and unfinished files. */
+    /** Matches the names of files in a folder that hold no rows: notes, descriptions, checksums, copies and unfinished files. */
     private static final Pattern NO_TABLE = Pattern.compile(
             "(readme|license|schema|metadata)(\\.(txt|json))?|.*manifest(\\.(txt|json))?|.*~"
                     + "|.*\\.(md|rst|html?|pdf|ya?ml|toml|xml|sql|py|ipynb|sh|crc|md5|sha[0-9]*|bak|orig|tmp|inprogress|_copying_)",
@@ -129,7 +129,10 @@ public final class Parts {
         }
     }
 
-    /** A table may list files outside its folder, as a shallow clone does. */
+    /**
+     * Adds a Delta table's files within a folder. If that is the table's root, it includes files that the table lists elsewhere, as
+     * a shallow clone does.
+     */
     private void addFilesOf(DeltaTable table, Path folder, String named) {
         Path start = absolute(folder);
         table.files().forEach((file, columns) -> {
@@ -143,7 +146,10 @@ public final class Parts {
         });
     }
 
-    /** A hidden folder, such as that of a Delta table's changes, is no part of the table around it. */
+    /**
+     * Returns the Delta table that a folder belongs to, if any. A hidden folder, such as that of a table's changes, is no part of
+     * the table around it.
+     */
     private Optional<DeltaTable> tableOf(@Nullable Path folder) throws IOException {
         if (folder == null) {
             return Optional.empty();

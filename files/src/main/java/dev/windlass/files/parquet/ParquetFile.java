@@ -56,7 +56,7 @@ public final class ParquetFile implements Closeable {
         this(path, _ -> false);
     }
 
-    /** @param asHex tells by its name whether a column of {@linkplain #isUntyped untyped bytes} is read as hexadecimal */
+    /** Opens a file. {@code asHex} tells, by a column's name, whether its {@linkplain #isUntyped untyped bytes} are read as hexadecimal. */
     public ParquetFile(Path path, Predicate<String> asHex) throws IOException {
         this.asHex = asHex;
         try {
@@ -104,7 +104,10 @@ public final class ParquetFile implements Closeable {
                 .toList();
     }
 
-    /** Tells whether a column has bytes of varying length that are not said to be text. Older programs write text so too. */
+    /**
+     * Tells whether a column has byte strings that are not declared as text. They may still be text, since older programs write it
+     * that way.
+     */
     public boolean isUntyped(int column) {
         return columns.get(column).type() == PhysicalType.BYTE_ARRAY
                 && columns.get(column).logicalType() == null;

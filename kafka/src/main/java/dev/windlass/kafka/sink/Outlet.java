@@ -326,7 +326,7 @@ final class Outlet implements AutoCloseable {
                 0,
                 topicId.toString().getBytes(UTF_8),
                 new Progress(written, after).text().getBytes(UTF_8)));
-        // A commit waits only for max.block.ms, and a quota may hold this record up for longer.
+        // Flush first. A commit waits only for max.block.ms, and a broker's quota may hold this record up for longer.
         producer.flush();
         producer.commitTransaction();
         ends = after;

@@ -5,11 +5,12 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 
 /**
- * Limits the bytes that wait in a producer to about what Kafka has taken in the last few seconds. A record's wait there counts towards
- * {@code delivery.timeout.ms}, so under a quota or on a slow line the end of a large window would otherwise expire at every attempt.
+ * Limits the bytes that wait in a Kafka producer to about what the brokers have taken in the last few seconds. A record's wait
+ * counts towards {@code delivery.timeout.ms}, so under a quota or on a slow network the last records of a large window would
+ * otherwise time out at every attempt.
  */
 final class SendPace {
-    /** This much may always wait. It drains within the default time-out even at 2 kB/s. */
+    /** This many bytes may always wait in the producer. They are sent within the default time-out even at 2 kB/s. */
     static final int LEAST_BACKLOG_BYTES = 128 << 10;
 
     static final Duration PERIOD = Duration.ofSeconds(5);
@@ -40,7 +41,7 @@ final class SendPace {
         sent += bytes;
     }
 
-    /** Any thread may call this. */
+    /** Notes that Kafka has acknowledged a record of some bytes. Any thread may call this. */
     void noteTaken(int bytes) {
         taken.addAndGet(bytes);
     }

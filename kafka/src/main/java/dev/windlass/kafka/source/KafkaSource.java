@@ -160,7 +160,8 @@ public final class KafkaSource {
                 LastingKeys keys = new LastingKeys(client, commits, parser.tag());
                 Status settled = FirstBookmark.afterAnyRestore(cluster, client, () -> {
                     if (parser.tag() == null) {
-                        // Or the cluster would take the group for a sender without a name.
+                        // Register the group's writer first, or the cluster would take the group for a sender without a
+                        // name.
                         new GroupWriter(settings, client, commits, cluster).markAt(0, /* isCaughtUp= */ false, cluster);
                     }
                     new ReadingGroups(keys, settings.live()).enter(0);

@@ -24,8 +24,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a topic's sources with different {@linkplain RecordParser#reading readings} out of one group, where each would miss the other's
- * partitions. It wraps a configured assignor, and adds to each member's data what that reads, and since when. The oldest reading stays.
+ * Keeps sources that read a topic in different ways (see {@link RecordParser#reading}) out of one consumer group, where each would
+ * miss the other's partitions. It wraps a configured assignor, and adds to each member's data how that member reads, and since when.
+ * The members with the oldest way of reading stay.
  */
 public sealed class ReadingAssignor implements ConsumerPartitionAssignor, Configurable {
     private static final Logger LOG = LoggerFactory.getLogger(ReadingAssignor.class);
@@ -40,8 +41,8 @@ public sealed class ReadingAssignor implements ConsumerPartitionAssignor, Config
 
     private record Member(long reading, long sinceMillis) {}
 
-    // Kafka makes each assignor of its list from the name of a class, and gives all the same settings. So each place
-    // needs a class.
+    // Kafka creates each assignor in its list from a class name, and gives all the same settings. So each position in
+    // the list needs its own subclass.
     public static final class Second extends ReadingAssignor {}
 
     public static final class Third extends ReadingAssignor {}
@@ -69,7 +70,8 @@ public sealed class ReadingAssignor implements ConsumerPartitionAssignor, Config
                         .limit(Math.max(1, chosen.size()))
                         .map(Class::getName)
                         .toList());
-        // Kafka gives a static member that returns its last assignment again, and asks no assignor.
+        // Turn static membership off. Kafka gives a returning static member its last assignment without asking any
+        // assignor, which would skip the check.
         if (config.remove(ConsumerConfig.GROUP_INSTANCE_ID_CONFIG) != null) {
             LOG.warn(
                     "The source ignores group.instance.id, since Kafka would let it rejoin without a check of its fields");

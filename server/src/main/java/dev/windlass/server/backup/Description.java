@@ -22,18 +22,19 @@ import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * All of a backup but its partitions' pages and its watchlists' files. The names of the components are part of the stored form.
+ * All of a backup except its partitions' pages and its watchlists' files. The names of the components are part of the stored form.
  *
  * @param format the version of the whole backup
- * @param watchlists as many as fit in 900,000 bytes and 50,000 accounts
- * @param savedWatchlists the names of the others, each of which has a file
- * @param columns all that the cluster's jobs have had. None for a job without records, and before format 4
- * @param revokedTokens the hashes of revoked first tokens. In any format it may be missing, and 0.3.0 passes over it
- * @param firstTokens the hashes of all first tokens that the cluster has known. Before format 7 it is empty, and tells nothing
- * @param ids the doubtful ids that the cluster took, which were all before format 5
+ * @param watchlists as many watchlists as fit in 900,000 bytes and 50,000 accounts
+ * @param savedWatchlists the names of the other watchlists, each of which has a file
+ * @param columns all columns that the cluster's jobs have had. Empty for a job without records, and before format 4
+ * @param revokedTokens the hashes of the revoked <em>first tokens</em>, those that came with the cluster's credentials. It may be
+ *     missing in any format, and 0.3.0 ignores it
+ * @param firstTokens the hashes of all first tokens that the cluster has known. Before format 7 it is empty, which means unknown
+ * @param ids which doubtful ids the cluster accepted. Before format 5 it accepted all
  * @param topics how far Kafka sources had read, which is not known before format 6
- * @param writers the names of those that were registered. None before format 7
- * @param limits the cluster's other settings by their options, such as {@code --keep}. None before format 6
+ * @param writers the names of the registered writers. Empty before format 7
+ * @param limits the cluster's other settings by their options, such as {@code --keep}. Empty before format 6
  * @param settingWarnings where nodes had other options than the cluster had stored. It may be missing
  */
 public record Description(
@@ -175,12 +176,15 @@ public record Description(
                 settingWarnings);
     }
 
-    /** Returns nothing if the backup does not tell. */
+    /** Returns the hashes of the tokens that came with the cluster's credentials, or nothing for a backup that is too old to list them. */
     public Optional<List<String>> knownFirstTokens() {
         return format < 7 ? Optional.empty() : Optional.of(firstTokens);
     }
 
-    /** Returns the writers that a restored cluster waits for. Format 6 lists only Kafka groups, among their places. */
+    /**
+     * Returns the names of the writers that a restored cluster waits for. A backup of format 6 has no list of writers, so those of
+     * its Kafka sources are used.
+     */
     public List<String> awaitedWriters() {
         return format < 7 ? topics.writersAwaitedBy(window() + 1) : writers;
     }

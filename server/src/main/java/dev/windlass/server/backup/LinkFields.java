@@ -16,18 +16,20 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Saves with which fields of {@code --link} a Kafka group has read each partition, so that a source can still make up for a mistyped
- * name after a restore. The keys {@code PREFIX PARTITION-parts-N} hold a partition's lists of fields in order, and
- * {@code PREFIX parts-DIGEST} proves that the group has seen all fields of a list.
+ * Saves in a backup which fields of {@code --link} a Kafka group has used for each partition, so that after a restore a source can
+ * still recover the links that a mistyped field name made it skip. The source has stored that under idempotency keys:
+ * {@code PREFIX PARTITION-parts-N} holds a partition's lists of fields in order, and {@code PREFIX parts-DIGEST} proves that the
+ * group has seen all fields of one list in some record.
  *
- * <p>A backup has them under {@code PREFIX parts}, as {@code PARTITION:TURN:PROVEN:LIST;} for each. That is empty if all are proven.
+ * <p>A backup has them under the name {@code PREFIX parts}, as {@code PARTITION:TURN:PROVEN:LIST;} for each list. That text is empty
+ * if all lists are proven.
  */
 record LinkFields(Function<String, KeyState> keys, String prefix) {
     private static final int PARTITIONS_AT_ONCE = 32;
 
     private record Listed(String partition, long turn, String fields) {}
 
-    /** The lists of this cluster's own backup come first. */
+    /** Returns the entry for a backup. If this cluster was itself restored, the lists that it has {@code inherited} come before its own. */
     Saved save(int partitions, SavedTurns inherited, long window) {
         String name = prefix + "parts";
         Stream<Listed> own = IntStream.range(0, partitions)

@@ -21,7 +21,7 @@ public record SavedTurns(boolean complete, List<Saved> turns) {
 
     static final String UNKNOWN_PLACE = "?";
 
-    /** Starts the names under which groups are listed. Each memo is {@code PREFIX/WRITER}. */
+    /** The prefix of the names under which Kafka consumer groups are listed. Each such entry's memo is {@code PREFIX/WRITER}. */
     static final String READERS = "kafka-readers-";
 
     /** Is among them if the cluster's windows closed as time passed. */
@@ -58,7 +58,10 @@ public record SavedTurns(boolean complete, List<Saved> turns) {
         return backup.commit().watermarkAt() == due ? backup.topics().ofLiveCluster() : backup.topics();
     }
 
-    /** Returns the writers of the groups that need a window of the restored cluster. Only a backup of format 6 lists them here. */
+    /**
+     * Returns the writer names of the Kafka groups that still have links to send for {@code window} or a later one. Only a backup of
+     * format 6 lists them here.
+     */
     public List<String> writersAwaitedBy(long window) {
         return turns.stream()
                 .filter(saved -> saved.name().startsWith(READERS) && saved.window() >= window)

@@ -10,16 +10,19 @@ import java.util.stream.Gatherers;
 
 /** The named writers in a backup. A restored cluster waits for each of them, even before it has called. */
 public final class SavedWriters {
-    /** The Java and Python clients make up such a name for each run, so no program could come back under it. */
+    /**
+     * Matches the random writer names that the Java and Python clients make up for each run. They are not saved, since no program
+     * could come back under such a name.
+     */
     private static final Pattern OF_ONE_RUN =
             Pattern.compile("(java|python)-\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
 
-    /** Registrations that come together share their writes to the voters. */
+    /** How many writers are registered in parallel. Registrations that arrive together share their writes to the voters. */
     private static final int AT_ONCE = 256;
 
     private SavedWriters() {}
 
-    /** Returns the names that a backup lists. */
+    /** Returns the names to save in a backup: those of the registered writers, except names that were made up for one run. */
     public static List<String> of(List<WriterMark> registered) {
         return registered.stream()
                 .map(WriterMark::name)
@@ -27,7 +30,10 @@ public final class SavedWriters {
                 .toList();
     }
 
-    /** Registers a backup's writers at the end of its window. Whatever they had sent for later windows is not in the backup. */
+    /**
+     * Registers a backup's writers with their marks at the end of the backup's window, since whatever they had sent for later
+     * windows is not in the backup.
+     */
     public static void restore(List<String> names, long end, Engine engine, Requester requester) {
         var _ = names.stream()
                 .gather(Gatherers.mapConcurrent(

@@ -22,21 +22,22 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
- * Finds how far Kafka sources had read each partition when a window closed. They leave these keys that last:
+ * Finds how far Kafka sources had read each partition when a window closed, so that a backup can save it. Sources store their
+ * progress in the cluster, under idempotency keys that never expire. Each key holds a number, its <em>turn</em>, and a text, its
+ * <em>memo</em>. A <em>place</em> is a position in a partition, which only a source can interpret. The keys with a number N are
+ * reused in rotation.
  *
  * <ul>
  *   <li>{@code kafka-readers-N} lists a group as {@code PREFIX/WRITER}. Its turn is one more than the number of partitions.
- *   <li>{@code PREFIX PARTITION-N} is a ring of batches. Each memo ends with {@code #} and the place behind its batch.
- *   <li>{@code PREFIX PARTITION-milestone-N} is a ring of places. Each one's turn is the window that the cluster chose for the next records.
- *   <li>{@code PREFIX PARTITION-reach-N} is another. Each one's turn is the latest window in which the next batch had a link.
+ *   <li>{@code PREFIX PARTITION-N} is a batch. Its memo ends with {@code #} and the place after that batch.
+ *   <li>{@code PREFIX PARTITION-milestone-N} is a place. Its turn is the window that the cluster chose for the next records.
+ *   <li>{@code PREFIX PARTITION-reach-N} is a place too. Its turn is the latest window in which the next batch had a link.
  *   <li>{@code PREFIX fields} tells which fields the group has seen in any record.
- *   <li>{@link LinkFields} has the keys that tell with which fields each partition was read.
+ *   <li>{@link LinkFields} describes the keys that tell with which fields each partition was read.
  * </ul>
  *
- * Only a source understands a place.
- *
- * @param keys tells what a key holds
- * @param window a published one
+ * @param keys returns what a key holds
+ * @param window a published window
  */
 public record TopicPlaces(Function<String, KeyState> keys, long window, long windowMillis) {
     private static final String LATER_REACH = "-later-reach";
@@ -79,7 +80,7 @@ public record TopicPlaces(Function<String, KeyState> keys, long window, long win
 
     private record Partition(String name, boolean readsTags) {}
 
-    /** Tells whether any source has listed its group, which is the first thing that it stores. */
+    /** Tells whether any Kafka source has run against the cluster. Listing its group is the first thing that a source stores. */
     public static boolean hasAnyReader(Function<String, KeyState> keys) {
         return Stream.of(READERS + 0, Submission.orderedKey(READERS + 0))
                 .anyMatch(key -> keys.apply(key).turn().number() > 0);
@@ -88,8 +89,8 @@ public record TopicPlaces(Function<String, KeyState> keys, long window, long win
     /**
      * Returns what a backup of the window keeps: each partition's place, and a group of each topic.
      *
-     * @param inherited what this cluster's own backup kept
-     * @param writers the names of those that are registered
+     * @param inherited what the backup from which this cluster was restored had kept, if any
+     * @param writers the names of the registered writers
      */
     public SavedTurns save(SavedTurns inherited, Set<String> writers) {
         List<Reader> readers = Stream.concat(readers(/* ofTags= */ false), readers(/* ofTags= */ true))
@@ -127,7 +128,8 @@ public record TopicPlaces(Function<String, KeyState> keys, long window, long win
                 .forEach(saved -> all.putIfAbsent(saved.name(), saved));
         List<Saved> fitting = new ArrayList<>();
         long chars = 0;
-        // No record is lost without the later reaches and stamps, so they are left out first.
+        // If not all entries fit, drop the LATER_REACH and LATER_STAMPS ones first, since no record is lost without
+        // them.
         Map<Boolean, List<Saved>> byNeed = all.values().stream()
                 .collect(Collectors.partitioningBy(saved ->
                         !saved.name().endsWith(LATER_REACH) && !saved.name().endsWith(LATER_STAMPS)));
@@ -246,7 +248,7 @@ public record TopicPlaces(Function<String, KeyState> keys, long window, long win
                     .toString();
         }
 
-        /** Returns the latest of them, or another window if that is later. */
+        /** Returns the latest window among these entries, or {@code other} if that is later or there are no entries. */
         long lastWindow(long other) {
             return count == 0 ? other : Math.max(other, at(count - 1).number());
         }

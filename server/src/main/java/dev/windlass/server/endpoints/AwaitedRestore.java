@@ -6,18 +6,18 @@ import dev.windlass.server.http.Route;
 import java.util.List;
 
 /**
- * Refuses all writes in a cluster that was created for a restore, until that has begun. From then on the engine refuses them, until the
- * restore has ended. A write that came first would either make the restore impossible, or outlast it and contradict the backup.
+ * Refuses all writes in a cluster that was created for a restore, until the restore has begun. From then on the engine refuses them,
+ * until the restore has ended. An earlier write would either make the restore impossible, or survive it and contradict the backup.
  */
 final class AwaitedRestore {
     static final String REASON = "This cluster takes no writes until 'windlass restore' has loaded its backup";
 
-    /** These calls are the restore itself, or change no data. */
+    /** The paths that are allowed meanwhile: the restore itself, and those that change no data. */
     private static final List<String> ALLOWED = List.of("/v1/restore", "/v1/nodes/", "/v1/tokens/");
 
     private final Backend backend;
 
-    /** Spares a cluster that waits for nothing, as nearly all do, any further question. */
+    /** Is set once the cluster is known not to be waiting for a restore, so that later calls skip the check. */
     private volatile boolean isOver;
 
     AwaitedRestore(Backend backend) {

@@ -146,7 +146,7 @@ public final class Backend {
         return onceStarted(stored);
     }
 
-    /** Returns the fields that the job adds to the status, which are not known while the node starts. */
+    /** Returns the fields that the job adds to the status. There are none while the node is starting. */
     Map<String, @Nullable Object> statusOfServices(@Nullable Long published) {
         Map<String, @Nullable Object> fields = new LinkedHashMap<>();
         if (stored != null) {

@@ -189,7 +189,7 @@ public record BackupParts(Backend backend) {
     void finishRestore(Call call, Reply reply) throws InterruptedException {
         Description description = description(call);
         if (backend.isRestoring()) {
-            // One may have got in just as the restore began.
+            // Check again, since a Kafka source may have stored its progress just as the restore began.
             requireNoSource();
             lists().ifPresent(kept -> kept.requireRestored(description.lists()));
             if (!description.revokedTokens().isEmpty()) {
@@ -201,7 +201,10 @@ public record BackupParts(Backend backend) {
         reply.json(Map.of("window", description.window()));
     }
 
-    /** What a source has stored here would be taken for its progress, in place of the backup's. */
+    /**
+     * Refuses a restore if a Kafka source has run against this cluster. The source would go on from the progress that it has stored
+     * here, instead of the backup's.
+     */
     private void requireNoSource() {
         if (TopicPlaces.hasAnyReader(backend.engine()::stateOf)) {
             throw new Problem(

@@ -32,7 +32,10 @@ record Clocks(Backend backend) {
         reply.json(Map.of("time", time));
     }
 
-    /** The writers are listed first, since one that registers after the word may come too late. */
+    /**
+     * Confirms that all senders of a restored cluster have registered, and replies with the writers. It lists them first, since one
+     * that registers after the confirmation may be too late.
+     */
     void replay(Call call, Reply reply) {
         Map<String, ?> found = new Writing(backend).listing(call);
         backend.engine().confirmSenders();

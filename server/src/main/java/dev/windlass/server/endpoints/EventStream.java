@@ -43,7 +43,7 @@ public final class EventStream {
     public EventStream(Backend backend, Call call, Reply reply) {
         this.backend = backend;
         place = new ReaderPlace(backend, call);
-        // The standard says UTF-8, but common clients read any text without a charset as Latin-1.
+        // Name the charset. The standard says UTF-8 anyway, but common clients read a text without one as Latin-1.
         out = reply.stream(MEDIA_TYPE + "; charset=utf-8");
     }
 

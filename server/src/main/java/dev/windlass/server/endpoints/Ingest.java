@@ -42,7 +42,7 @@ public record Ingest(Backend backend) {
 
     private static final String PARTITIONS_HEADER = "Windlass-Partitions";
 
-    /** Proxies limit the size of a reply's headers. */
+    /** The most partitions that a reply's header lists, since proxies limit the size of headers. */
     private static final int MAX_TOLD_PARTITIONS = 256;
 
     private static final int MAX_KEY_BYTES = 128;
@@ -61,7 +61,10 @@ public record Ingest(Backend backend) {
     /** The commands and the Kafka source send no more than this at once. */
     private static final long SMALLEST_LIMIT_BYTES = 4 << 20;
 
-    /** The memory that every call without a thread has covers this much of a body and its batch. */
+    /**
+     * A body and its decoded batch need no reservation up to this size, since every call that is served without a thread already has
+     * that much memory.
+     */
     private static final int COVERED_BYTES = 26 << 10;
 
     private record Received(long fingerprint, Batch batch) {}
@@ -111,13 +114,16 @@ public record Ingest(Backend backend) {
         reply.writeJson(verdicts);
     }
 
-    /** Like {@link #submit}, without a thread. Returns null if the screen would have to wait, or the batch for its memory. */
+    /**
+     * Like {@link #submit}, but without blocking a thread. Returns null if the screen or the batch's memory would have to be waited
+     * for, and the call then takes the ordinary way.
+     */
     public <O extends Screen.Outcome> @Nullable CompletableFuture<QuickReply> submitQuickly(
             QuickCall call, Encoding encoding, Function<byte[], Batch> decoder, Screen<O> screen) {
         BatchTerms terms = BatchTerms.of(call);
         long fingerprint = encoding.fingerprint(call.body());
         Batch batch = decode(call.body(), terms.checking(decoder));
-        // The body, the rows, and their frame on its way to another node.
+        // Count the body, the decoded rows, and a second copy of those in the frame that takes them to another node.
         long bytes = call.body().length + 2 * batch.rows().encodedBytes() + batch.invalidBytes();
         O now = bytes <= COVERED_BYTES || call.tryTake(bytes - COVERED_BYTES)
                 ? screen.applyAtOnce(batch.rows()).orElse(null)
@@ -136,7 +142,10 @@ public record Ingest(Backend backend) {
                 .thenApply(verdict -> QuickReply.json(verdictsOn(terms, batch, screen, now, verdict)));
     }
 
-    /** Lets a client send each batch straight to its key's owner. */
+    /**
+     * Adds a reply header with the partitions that this node owns, so that a client can send each batch straight to the owner of its
+     * key.
+     */
     private void tellPartitions(BatchArrival arrival, BiConsumer<String, String> header) {
         int[] own = arrival.ownPartitions();
         int all = backend.settings().partitions();

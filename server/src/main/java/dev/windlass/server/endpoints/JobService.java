@@ -35,7 +35,7 @@ public interface JobService {
         return Map.of();
     }
 
-    /** Returns the fields that it adds to the status. It is not asked before the node has its cluster's settings. */
+    /** Returns the fields that the job adds to the status. It is called only once the node has its cluster's settings. */
     default Map<String, @Nullable Object> status(@Nullable Long published) {
         return Map.of();
     }

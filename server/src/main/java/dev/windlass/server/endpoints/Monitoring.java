@@ -150,7 +150,10 @@ record Monitoring(Backend backend) {
                 .orElse(null);
     }
 
-    /** The engine does not know that its cluster waits for a restore. */
+    /**
+     * Returns what the next window is waiting for. The engine does not know that a cluster awaits a restore, so that reason is added
+     * here.
+     */
     private String blockedBy(ClusterStatus cluster) {
         return cluster.ready() && AwaitedRestore.isAwaitedBy(backend) ? AwaitedRestore.REASON : cluster.blockedBy();
     }

@@ -8,14 +8,15 @@ import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The last window that the reader of a stream has seen, and whether that was this cluster's. A new cluster at the same address makes
- * the same windows again, as a restored one does those after its backup's, so a window's number alone does not tell.
- * A reader that resumes gets a gap unless it names this cluster, in the header {@code Windlass-Cluster} or in its id.
+ * The last window that the reader of an event stream has seen, and whether it saw that in this cluster. A window's number alone does
+ * not tell: a new cluster at the same address has windows with the same numbers, and so does a restored one after its backup's
+ * window. So a reader that resumes is told of a gap unless it names this cluster, in the header {@code Windlass-Cluster} or in its
+ * last event id.
  *
- * <p>A browser's {@code EventSource} sends back nothing but the last id, and programs take an event's id for its window. So each
- * event is followed by a <em>stamp</em>: a block with only the id {@code WINDOW@CLUSTER}, which raises no event.
- * Other readers may take every id for a number, so they get stamps only from a restored cluster, and only if they ask for
- * {@code text/event-stream}. A program that knows this cluster, but not where its stored window is from, sends {@code WINDOW@}.
+ * <p>A browser's {@code EventSource} sends back nothing but the last id, while programs take an event's id for its window. So each
+ * event is followed by a <em>stamp</em>: a block with only the id {@code WINDOW@CLUSTER}, which raises no event. Other readers may
+ * parse every id as a number, so they get stamps only from a restored cluster, and only if they ask for {@code text/event-stream}. A
+ * program that knows this cluster, but not which cluster its stored window is from, sends {@code WINDOW@}.
  */
 final class ReaderPlace {
     private static final String LAST_ID = "Last-Event-ID";
@@ -73,8 +74,8 @@ final class ReaderPlace {
         }
         boolean isForeign = seen.cluster() == null || !seen.cluster().equals(clusterId());
         long restored = restoredWindow().orElse(-1);
-        // An id that the backup covers may be of a sibling that was restored from an earlier one, or of any other
-        // cluster.
+        // A reader past the backup's window is assumed to come from the original cluster. One that is not may come from
+        // any cluster, so its gap starts at window 0.
         long lastShared = seen.window() <= restored ? -1 : restored;
         unproven = null;
         return isForeign ? Optional.of(new EventStream.Gap(lastShared + 1, seen.window())) : Optional.empty();

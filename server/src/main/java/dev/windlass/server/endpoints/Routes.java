@@ -39,7 +39,10 @@ public final class Routes {
                 backend, Stream.concat(routes, ofJobs).flatMap(List::stream).toList());
     }
 
-    /** Returns routes that take no call which was given up, comes before an awaited restore, or was meant for another cluster. */
+    /**
+     * Wraps routes so that they refuse a call that its client has given up, that comes before an awaited restore, or that was meant
+     * for another cluster.
+     */
     public static List<Route> guarded(Backend backend, List<Route> routes) {
         return routes.stream()
                 .map(new Changes(backend)::guarding)

@@ -37,7 +37,10 @@ record Writing(Backend backend) {
     /** A writer in the list, as it arrives from the coordinator. */
     private static final int BYTES_PER_WRITER = 384;
 
-    /** With the cluster's time, the window's length and the grace, a writer can keep its marks without reading the status. */
+    /**
+     * The reply to a writer's mark. It includes the cluster's time, the window's length and the grace, so that a writer need not
+     * read the status.
+     */
     record Shown(
             String name,
             long mark,

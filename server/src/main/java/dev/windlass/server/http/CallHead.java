@@ -83,7 +83,7 @@ public abstract sealed class CallHead permits Call, QuickCall {
         }
     }
 
-    /** One that is given twice has no single meaning. */
+    /** Refuses a call with a 400 if it gives a parameter more than once, since that would be ambiguous. */
     private void requireAtMostOnce(String name) {
         if (parameters(name).size() > 1) {
             throw Problem.badRequest("The parameter " + Excerpts.quote(name) + " is given more than once");

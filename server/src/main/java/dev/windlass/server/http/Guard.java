@@ -90,7 +90,10 @@ public interface Guard {
         /** Comes before the body has any effect, and may throw a {@link Problem} to stop that. */
         default void onJsonBody(byte[] body) {}
 
-        /** Says that it stands for several lookups, whose ids are to be recorded in full if at all. */
+        /**
+         * Says that this visit stands for {@code count} lookups. {@code json} supplies all their ids, for an audit log that records
+         * them.
+         */
         default void onLookups(int count, Supplier<byte[]> json) {}
 
         /** May come just before {@link #beforeSending}, for many visits in a row, which can then share its work. It never throws. */

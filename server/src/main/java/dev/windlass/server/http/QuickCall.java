@@ -41,7 +41,7 @@ public final class QuickCall extends CallHead {
         parseJson(body(), readers, /* hasLongList= */ false);
     }
 
-    /** Counts further bytes in the node's memory until the reply, and tells whether there was room at once. */
+    /** Reserves further bytes of the node's memory until the reply is sent, without waiting. Returns false if there is no room. */
     public boolean tryTake(long bytes) {
         return room.tryResize(room.bytes() + bytes);
     }

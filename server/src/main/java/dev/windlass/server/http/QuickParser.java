@@ -68,7 +68,10 @@ final class QuickParser implements HttpParser.RequestHandler {
         }
     }
 
-    /** It reads no more at once than fits Jetty's buffer, which may have to take the bytes over. */
+    /**
+     * Creates a parser whose buffer has the size of Jetty's, since Jetty has to take the bytes over if the request turns out to be
+     * unusual.
+     */
     QuickParser(RouteTable routes, HttpConfiguration http) {
         this.buffer = BufferUtil.allocate(http.getInputBufferSize());
         this.routes = routes;

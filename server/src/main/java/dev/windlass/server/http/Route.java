@@ -56,12 +56,12 @@ public record Route(
         this(method, pattern, access, lane, endpoint, _ -> List.of(), false, null, Map::of);
     }
 
-    /** Marks the name of a parameter that may be given several times. */
+    /** Returns a parameter's name with a suffix which declares that the parameter may be given several times. */
     public static String repeatable(String name) {
         return name + REPEATABLE;
     }
 
-    /** Returns a parameter's name without that mark. */
+    /** Returns a declared parameter's name, without the suffix that {@link #repeatable} adds. */
     static String nameOf(String parameter) {
         return parameter.endsWith(REPEATABLE)
                 ? parameter.substring(0, parameter.length() - REPEATABLE.length())

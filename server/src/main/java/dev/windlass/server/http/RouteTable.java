@@ -12,7 +12,10 @@ import org.jspecify.annotations.Nullable;
 final class RouteTable {
     private final List<Entry> entries;
 
-    /** The entries that fit each path which some route spells out, in their order. */
+    /**
+     * For each path without a placeholder that some route has, all entries that match it, in order. It saves searching for the
+     * common calls.
+     */
     private final Map<String, List<Entry>> ofFixedPaths = new HashMap<>();
 
     /**

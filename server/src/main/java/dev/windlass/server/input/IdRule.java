@@ -14,11 +14,13 @@ import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * Which ids a cluster takes although they raise a {@link Doubt}. The names of the components are part of the stored form.
+ * Which ids a cluster accepts although they look like accidents (see {@link Doubt}). The names of the components are part of the
+ * stored form.
  *
- * @param literal whether it takes them all
- * @param strict whether it heeds every doubt. Otherwise it refuses only plain {@link Placeholders}, as 0.5.0 and 0.6.0 did.
- * @param allowed those that it takes in any case
+ * @param literal whether it accepts all ids
+ * @param strict whether it refuses an id for any doubt. Otherwise it refuses only plain {@link Placeholders}, as 0.5.0 and 0.6.0
+ *     did.
+ * @param allowed the ids that it accepts in any case
  */
 public record IdRule(
         boolean literal,
@@ -50,7 +52,10 @@ public record IdRule(
                 && !allowed.contains(new String(utf8, offset, length, UTF_8));
     }
 
-    /** Gives a stored object the rule that its release had, if that stored none, or no {@code strict}. */
+    /**
+     * Fills in the field {@code ids} of JSON that an older release has stored: a missing rule accepts all ids, and a rule without
+     * {@code strict} is not strict.
+     */
     public static void completeIn(ObjectNode holder) {
         if (!holder.has("ids")) {
             holder.set("ids", JsonMapper.shared().valueToTree(LITERAL));

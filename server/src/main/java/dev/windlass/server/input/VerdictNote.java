@@ -8,11 +8,13 @@ import java.util.List;
 /**
  * What is stored with a batch's verdict, so that a retry gets the same reply.
  *
- * @param accounts the denied ones that the batch named
- * @param prefixes likewise
+ * @param accounts the denied accounts that the batch named
+ * @param prefixes the denied prefixes that its ids had
  * @param invalidRecords a hash of the indexes of a job's invalid records, or 0
- * @param placeholders a set of bits, two for each row, of the ends that were refused as placeholders, or for another doubt about their ids
- * @param rejected a set of the indexes of all invalid and denied links, if a key is to tell them or a job has judged them
+ * @param placeholders a bit set with two bits for each link, which say whether its ids were refused as placeholders or otherwise
+ *     doubtful
+ * @param rejected a bit set of all invalid and denied links. It is stored only if they can be asked for by key, or a job has judged
+ *     them.
  */
 @SuppressWarnings("ArrayRecordComponent") // Notes are compared as bytes.
 public record VerdictNote(

@@ -30,7 +30,10 @@ public record JobSpec(String name, String jar, SortedMap<String, String> paramet
     /** Counts the ways in which the API has laid out a loop's state. A loop that was saved in another starts again. */
     private static final int LOOP_STATE_VERSION = 2;
 
-    /** The same for the state and the messages of the built-in jobs' loops. It was 0 up to release 0.6.0. */
+    /**
+     * The version of the state and the messages of the built-in jobs' loops. Nodes with different versions never share a window. It
+     * was 0 up to release 0.6.0.
+     */
     private static final int BUILT_IN_LOOP_VERSION = 1;
 
     private static final SequencedMap<String, BuiltInJobs> BUILT_IN = new LinkedHashMap<>();

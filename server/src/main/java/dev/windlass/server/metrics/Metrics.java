@@ -71,7 +71,7 @@ public final class Metrics {
             .withoutExemplars()
             .register(registry);
 
-    /** Finding a series by its labels costs more than counting in it. */
+    /** Caches each outcome's series, since finding a series by its labels costs more than counting in it. */
     private final Map<Outcome, Series> byOutcome = new ConcurrentHashMap<>();
 
     private final Histogram requestSeconds = Histogram.builder()

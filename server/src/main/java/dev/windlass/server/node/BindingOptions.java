@@ -19,19 +19,25 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** Which links make rings. These are parameters of the job, which checks them, so a backup has them too. */
+/**
+ * The options that say which links make rings. They are passed on as parameters of the job, which checks them, so a backup keeps
+ * them too.
+ */
 public final class BindingOptions {
     private static final String KINDS = "--bind-kinds";
     private static final String CAP = "--cap";
     private static final String KINDS_PARAMETER = "bind-kinds";
     private static final String CAPS_PARAMETER = "caps";
 
-    /** The {@link Choice}s that they make. */
+    /** The names of the {@link Choice}s, or stored settings, that these options set. */
     static final List<String> CHOICES = List.of(Choice.PARAMETER + KINDS_PARAMETER, Choice.PARAMETER + CAPS_PARAMETER);
 
     private static final Pattern BETWEEN_KINDS = Pattern.compile("(?<!\\\\),");
 
-    /** A space or quotes around it would give a kind that no link has, and so would a wildcard. */
+    /**
+     * Matches a kind that is surely a mistake, and that no link would have: one with a space or a quote at either end, or a lone
+     * {@code *}.
+     */
     private static final Pattern MISTYPED_KIND = Pattern.compile("^[\\s'\"]|[\\s'\"]$|^\\*$");
 
     /**
@@ -66,7 +72,10 @@ public final class BindingOptions {
         return hasCaps() || !kindLists.isEmpty();
     }
 
-    /** Returns a job with these options, or throws an {@link IllegalArgumentException}. */
+    /**
+     * Returns the job with these options added as its parameters. Throws an {@link IllegalArgumentException} if they are not valid
+     * for it.
+     */
     public JobSpec over(JobSpec job, Map<String, @Nullable String> alsoGiven) {
         if (!areGiven()) {
             return job;
@@ -87,13 +96,16 @@ public final class BindingOptions {
         return new JobSpec(job.name(), job.jar(), parameters);
     }
 
-    /** Returns what a job has for each of the two options, in words. */
+    /** Maps {@code --bind-kinds} and {@code --cap} to a job's values for them, as text to show to a user. */
     static SortedMap<String, String> of(JobSpec job) {
         return new TreeMap<>(
                 Map.of(KINDS, inWords(job, KINDS_PARAMETER, "(all)"), CAP, inWords(job, CAPS_PARAMETER, "(none)")));
     }
 
-    /** Throws an {@link IllegalArgumentException} for a cluster that could not tell which of its links bind. */
+    /**
+     * Throws an {@link IllegalArgumentException} if these options are combined with {@code --link-store off}, since they need the
+     * stored links.
+     */
     static void requireLinkStore(Settings settings) {
         Map<String, String> parameters = settings.job().parameters();
         if (settings.lacksLinkStore()
@@ -128,7 +140,10 @@ public final class BindingOptions {
         return kinds.stream();
     }
 
-    /** Spells the number in one way, since nodes and backups compare the text. */
+    /**
+     * Checks a rule {@code PREFIX=N}, and returns it without leading zeros in the number, since nodes and backups compare rules as
+     * text.
+     */
     private static String plainCap(String rule) {
         int sign = rule.lastIndexOf('=');
         if (sign <= 0 || !rule.substring(sign + 1).matches("[0-9]{1,9}")) {

@@ -4,8 +4,9 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * The flags that tell a node's JVM when to compile its code. Most of that runs once for a request, a message or a pass, and takes more
- * time than the loops over links until it is optimised. The figures are in journal/decisions/ingest/lukewarm-code.md.
+ * The flags that tell a node's JVM how soon to compile a method. Most of a node's code runs only once for each request, message or
+ * pass, and until it is optimised it takes more time than the loops over links. The figures are in
+ * journal/decisions/ingest/lukewarm-code.md.
  */
 final class Compiling {
     /** Compiles a method after 30 calls, and optimises it after 6,000. That makes a start a little slower, and the work after it faster. */
@@ -14,10 +15,10 @@ final class Compiling {
             "-XX:Tier3MinInvocationThreshold=10",
             "-XX:Tier3BackEdgeThreshold=5000",
             "-XX:Tier4InvocationThreshold=6000",
-            // The interpreter looks at a threshold after every 32 calls.
+            // Makes the interpreter check those thresholds every 32 calls (2^5).
             "-XX:Tier0InvokeNotifyFreqLog=5");
 
-    /** For a node that has no room for so much compiled code. */
+    /** Higher thresholds, for a node that has too little memory for all the code that {@link #SOON} would compile. */
     private static final List<String> LATE = List.of(
             "-XX:Tier3InvocationThreshold=250",
             "-XX:Tier3MinInvocationThreshold=125",

@@ -20,7 +20,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** When links expire, and whether their accounts go with them. These are parameters of the job, which checks them, so a backup has them too. */
+/**
+ * The options that say when links expire, and whether their accounts are forgotten with them. They are passed on as parameters of
+ * the job, which checks them, so a backup keeps them too.
+ */
 final class ExpiryOptions {
     static final String NAME = "--expire";
     private static final String AGES_PARAMETER = "expire";
@@ -56,8 +59,8 @@ final class ExpiryOptions {
     private @Nullable Duration every;
 
     /**
-     * It bounds the memory of ids that are seen once. It is off because it changes answers: such an id is unseen, where it would be alone.
-     * Turn it on wherever ids come and go. See journal/decisions/state/forgetting-accounts.md.
+     * It bounds the memory of ids that are seen only once. It is off because it changes answers: such an id no longer exists,
+     * instead of being a ring of one. Turn it on wherever ids come and go. See journal/decisions/state/forgetting-accounts.md.
      */
     @Option(
             names = "--forget-unlinked",
@@ -92,7 +95,10 @@ final class ExpiryOptions {
         return withAges(timed, ages);
     }
 
-    /** Returns a job in which each kind has the longer of its ages in both, and that forgets accounts only if both do. */
+    /**
+     * Combines two jobs' settings so that the least is removed: each kind gets the longer of its two ages, and accounts are
+     * forgotten only if both jobs do that.
+     */
     static JobSpec removingLeast(JobSpec job, JobSpec other) {
         if (job.builtIn().isEmpty()) {
             return job;

@@ -26,7 +26,10 @@ final class FirstSettings {
     /** What {@link #upgraded} gave when it was last asked. */
     private static final String UPGRADED_KEY = "server.settings-at-upgrade";
 
-    /** Exists if the cluster was founded for a restore. It is written before {@link #KEY}, so no node can miss it. */
+    /**
+     * A metadata key that exists if the cluster was created for a restore. It is written before {@link #KEY}, so a node that sees
+     * the settings sees it too.
+     */
     private static final String FOR_RESTORE_KEY = "server.for-restore";
 
     private FirstSettings() {}
@@ -36,8 +39,8 @@ final class FirstSettings {
     }
 
     /**
-     * Carries into the record what nodes of 0.5.0 have stored since it was begun, as after a trial of 0.6.0 on one node. They did not know the
-     * record. Returns false if another node has written first.
+     * Updates the {@link SettingsRecord} with settings that nodes of 0.5.0, which do not know that record, have stored since it was
+     * created. That happens if 0.6.0 was tried on one node and rolled back. Returns false if another node has written first.
      */
     static boolean followEarlierRelease(Metadata metadata, SettingsOptions options)
             throws ExecutionException, InterruptedException {

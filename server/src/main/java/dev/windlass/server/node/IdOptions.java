@@ -31,8 +31,9 @@ final class IdOptions {
     private @Nullable Boolean literal;
 
     /**
-     * An existing cluster may have accounts such as 7.0, whose next links it must not refuse. So it stays off there until its
-     * operator has looked. It bears on meaning, so there is no figure. See journal/decisions/files/one-judge-of-ids.md.
+     * Refuses more kinds of ids that look like accidents. It stays off in an existing cluster until its operator has checked, since
+     * that may have accounts such as 7.0, whose next links it must not refuse. It affects meaning and not speed. See
+     * journal/decisions/files/one-judge-of-ids.md.
      */
     @Option(
             names = "--strict-ids",

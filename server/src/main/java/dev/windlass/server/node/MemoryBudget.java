@@ -34,7 +34,10 @@ public record MemoryBudget(long totalBytes, long heapBytes) {
     /** Each core brings threads with stacks, buffers and malloc arenas, which the overhead must cover. */
     private static final long TOTAL_PER_CORE = 128 * MIB;
 
-    /** With less, passes are so small that a further partition's fixed costs outweigh its core. */
+    /**
+     * The heap that a node needs for each core that gets a partition. With less, passes are so small that a further partition's
+     * fixed costs outweigh the core.
+     */
     private static final long HEAP_PER_LOOP_CORE = 128 * MIB;
 
     /** The libraries' and the engine's own objects, and what a voter keeps for a cluster of some dozen nodes. */
@@ -167,7 +170,7 @@ public record MemoryBudget(long totalBytes, long heapBytes) {
         return Math.clamp(totalBytes / TOTAL_PER_CORE, 1, available);
     }
 
-    /** Returns how many of a node's cores are worth a partition each. */
+    /** Returns how many of a node's cores should get a partition each: as many as its heap is enough for. */
     public static int loopCores(int available, long heapBytes) {
         return Math.clamp(heapBytes / HEAP_PER_LOOP_CORE, 1, available);
     }

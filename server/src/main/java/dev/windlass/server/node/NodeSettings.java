@@ -230,11 +230,13 @@ final class NodeSettings implements ClusterSettings {
 
     @Override
     public SortedMap<String, String> parametersToSave() {
-        // Release 0.5.0 stored none, so after it there are none until every node has started and told its own.
+        // Release 0.5.0 did not store the job's parameters. After an upgrade they are missing until every node has
+        // started and reported its own.
         if (record().isUpgrading()) {
             return record().relaxed(wanted()).job().parameters();
         }
-        // A built-in job has the same on all nodes, while a user's job has each node's own.
+        // A built-in job has the same parameters on all nodes. A user's job may differ, so save those that most nodes
+        // have.
         return job().builtIn().isPresent() ? job().parameters() : parametersOfMost();
     }
 

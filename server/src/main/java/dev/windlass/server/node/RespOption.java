@@ -22,7 +22,7 @@ public final class RespOption {
         return state != State.OFF;
     }
 
-    /** Returns the option as it was given, to hand on to a node. */
+    /** Returns the option as command-line arguments for a node that this process starts, or none if it was not given. */
     public List<String> arguments() {
         return state == null ? List.of() : List.of("--resp", state.name().toLowerCase(Locale.ROOT));
     }

@@ -46,7 +46,10 @@ public record Settings(
         boolean keepsLinksApart,
         IdRule ids) {
 
-    /** From 4 on, a cluster has a {@link SettingsRecord}. From 5 on, its {@link IdRule} may be strict. */
+    /**
+     * The version of the stored settings. From 4 on, a cluster has a {@link SettingsRecord}. From 5 on, its {@link IdRule} may be
+     * strict.
+     */
     static final int FORMAT_VERSION = 5;
 
     static final Duration DEFAULT_GRACE = Duration.ofSeconds(5);
@@ -110,7 +113,7 @@ public record Settings(
         return with(allowances(), longest, job, ids);
     }
 
-    /** Returns these settings with the usual partitions for nodes whose loops can use so many cores each. */
+    /** Returns these settings with the default number of partitions for nodes that can each use {@code cores} cores. */
     Settings forLoopCores(int cores) {
         return new Settings(
                 nodes,

@@ -18,7 +18,8 @@ public record SettingsCopy(Path data) {
         if (2 * copies.size() <= nodes.size()) {
             return lastRun;
         }
-        // Nodes that have started since have taken the last run's options, or were given others by hand.
+        // If all nodes have started since the last run began, any difference between their copies and that run's
+        // options was made by hand.
         boolean areCurrent = nodes.stream().allMatch(node -> Files.exists(node.signOfStart()));
         Settings latest = lastRun;
         for (Choice change : Choice.between(lastRun, copies.getFirst())) {
@@ -61,7 +62,7 @@ public record SettingsCopy(Path data) {
         }
     }
 
-    /** Notes that a local cluster has begun a run, whose options this copy lacks until its node has started. */
+    /** Notes that a local cluster has been started with new options, which this copy lacks until its own node has started. */
     public void noteNewRun() throws IOException {
         if (Files.deleteIfExists(signOfStart())) {
             DurableFiles.sync(data);

@@ -133,7 +133,7 @@ public final class SettingsOptions {
         return forNewCluster(nodes, 1);
     }
 
-    /** Likewise, for nodes whose loops {@linkplain MemoryBudget#loopCores can use} so many cores each. */
+    /** Returns the settings for a new cluster whose nodes {@linkplain MemoryBudget#loopCores can each use} {@code loopCores} cores. */
     public Settings forNewCluster(int nodes, int loopCores) {
         Settings base = defaults(backup, nodes, loopCores);
         jobOptions.requireValues(base.job());
@@ -263,7 +263,10 @@ public final class SettingsOptions {
         return new JobSpec(spec.name(), spec.jar(), parameters);
     }
 
-    /** On the wall clock, a cluster that waits for a restore could neither get one nor take links. */
+    /**
+     * Checks a new cluster's settings. One that awaits a restore needs the manual clock, since on the wall clock it could neither be
+     * restored nor take links.
+     */
     private Settings checkedAsNew(Settings settings) {
         if (awaitsRestore() && settings.clock() != ClockMode.MANUAL) {
             throw new IllegalArgumentException(

@@ -8,11 +8,11 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Commands that have come together on one connection, until their replies are written. Their lookups are admitted, read and audited as one.
- * It is for the connection's thread.
+ * The commands that have arrived together on one connection, until their replies are written. Their lookups are authorised, read and
+ * audited as one. Only the connection's thread may use it.
  */
 final class Burst {
-    /** It takes no further command beyond any of these. */
+    /** A burst is full, and takes no further command, once it reaches any of these limits. */
     private static final int FULL_KEYS = 512;
 
     private static final int FULL_COMMANDS = 512;
@@ -25,13 +25,16 @@ final class Burst {
 
     private record Answered(byte[] reply) implements Command {}
 
-    /** {@code nil} is how the connection's protocol spells a missing value. */
+    /**
+     * A {@code GET}, or an {@code MGET} if {@code isArray}, of the burst's keys from {@code from} up to {@code to}. {@code nil} is
+     * the reply for a missing value.
+     */
     private record Lookup(int from, int to, boolean isArray, byte[] nil) implements Command {}
 
     final Keyspace.Keys keys;
     final Reservation room;
 
-    /** The header that the connection's token would be in HTTP. */
+    /** The connection's token, in the form of an HTTP {@code Authorization} header, or null if it has none. */
     final @Nullable String authorization;
 
     private final long beganNanos = System.nanoTime();
@@ -41,7 +44,7 @@ final class Burst {
     private Keyspace.@Nullable Values values;
     private @Nullable Problem refusal;
 
-    // How far the replies have been written.
+    // The next command, and the next key within it, whose reply has to be written.
     private int nextCommand;
     private int nextKey;
 
@@ -56,7 +59,7 @@ final class Burst {
         replyBytes += reply.length;
     }
 
-    /** Adds a command that has added the keys from one number on. */
+    /** Adds a lookup command. The caller has already added its keys, the first of them with the number {@code from}. */
     void addLookup(int from, boolean isArray, byte[] nil) {
         commands.add(new Lookup(from, keys.size(), isArray, nil));
         lookups++;
@@ -70,13 +73,13 @@ final class Burst {
         return lookups;
     }
 
-    /** Returns the heap that it holds, or may come to hold while its keys are read. */
+    /** Returns the bytes of heap that this burst holds, or the most that it may hold while its keys are still being read. */
     long bytes() {
         long ofKeys = refusal != null ? 0 : values != null ? values.bytes() : keys.mostBytes();
         return ofKeys + replyBytes + (long) commands.size() * BYTES_PER_COMMAND;
     }
 
-    /** With null it waits for values again. */
+    /** Sets the values that were read. Passing null makes the burst wait for another read. */
     void setValues(Keyspace.@Nullable Values found) {
         values = found;
     }
@@ -90,12 +93,12 @@ final class Burst {
         return lookups == 0 || values != null || refusal != null;
     }
 
-    /** Returns the window of its values, or the largest number if it has none. */
+    /** Returns the window that the values were read from, or {@link Long#MAX_VALUE} if there are none. */
     long window() {
         return values == null ? Long.MAX_VALUE : values.window();
     }
 
-    /** Adds replies until the buffer is full, and tells whether all are written. */
+    /** Writes further replies until the buffer is full, and tells whether all of this burst's replies are now written. */
     boolean writeTo(ReplyBuffer out, RequestObserver observer) {
         long nanos = System.nanoTime() - beganNanos;
         while (nextCommand < commands.size() && !out.isFull()) {

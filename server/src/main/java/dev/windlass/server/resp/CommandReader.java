@@ -7,26 +7,26 @@ import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
 
 /**
- * Cuts one connection's bytes into commands, each an array of strings. It leaves them where they are, and looks at each byte once, however a
- * command is cut up on its way.
+ * Parses one connection's bytes into commands, each an array of strings. It does not copy the strings, and looks at each byte only
+ * once, however a command is split into packets.
  */
 final class CommandReader {
     static final int MAX_COMMAND_BYTES = 1 << 20;
 
-    /** The places of further strings are not kept, since no command takes so many. */
+    /** The most strings of one command whose positions are recorded. No valid command has more. */
     static final int MAX_STRINGS = 1_002;
 
-    /** A buffer of up to this size is kept between commands. */
+    /** A buffer of up to this size is kept between commands. A larger one is freed. */
     static final int KEPT_BYTES = 8 << 10;
 
-    /** Health checks send this line, which is the only command that is taken without an array. */
+    /** The only command that is accepted as a plain line and not as an array, since health checks send it that way. */
     private static final byte[] PING_LINE = "PING\r\n".getBytes(US_ASCII);
 
     private static final int MAX_DIGITS = 9;
     private static final int INCOMPLETE = -1;
     private static final int FIRST_STRINGS = 8;
 
-    /** Bytes that are no command. Nothing after them can be trusted to begin one. */
+    /** The input is not a valid command. The connection must end, since there is no telling where the next command begins. */
     static final class Malformed extends Exception {
         Malformed(String message) {
             super(message, null, /* enableSuppression= */ false, /* writableStackTrace= */ false);
@@ -38,7 +38,7 @@ final class CommandReader {
     private int position;
     private int end;
 
-    /** The strings of the command that is being read, or {@link #INCOMPLETE} before its head. */
+    /** How many strings the command that is being read has, or {@link #INCOMPLETE} until its first line has said so. */
     private int wanted = INCOMPLETE;
 
     private int count;
@@ -52,7 +52,8 @@ final class CommandReader {
         int length = more.readableBytes();
         if (length > bytes.length - end) {
             int needed = end - commandStart + length;
-            // Moving a backlog that still fills most of the buffer would soon have to be done again.
+            // Reuse the buffer only if half of it will be free. Otherwise grow it, or the unread bytes would soon have
+            // to be moved again.
             moveTo(needed <= bytes.length / 2 ? bytes : new byte[Math.max(needed, needed + (end - commandStart) / 2)]);
         }
         more.readBytes(bytes, end, length);
@@ -68,7 +69,7 @@ final class CommandReader {
         return bytes.length;
     }
 
-    /** Forgets the last command, and frees what a burst has taken. */
+    /** Forgets the last command, and shrinks the buffer if many commands at once have made it grow. */
     void trim() {
         forgetWholeCommand();
         if (bytes.length > KEPT_BYTES && end - commandStart <= KEPT_BYTES) {
@@ -78,7 +79,7 @@ final class CommandReader {
         }
     }
 
-    /** Moves on to the next command, and tells whether all of it has come. */
+    /** Moves on to the next command, and tells whether all of it has arrived. */
     boolean next() throws Malformed {
         forgetWholeCommand();
         while (wanted == INCOMPLETE) {
@@ -94,7 +95,7 @@ final class CommandReader {
         return true;
     }
 
-    /** Returns the number of the command's strings, with its name. */
+    /** Returns how many strings the command has, counting its name. */
     int count() {
         return count;
     }
@@ -115,7 +116,7 @@ final class CommandReader {
         return new String(bytes, offset(string), length(string), UTF_8);
     }
 
-    /** Compares a string with a word of capital letters, in any case. */
+    /** Tells whether the command's string with a given index equals a word, ignoring case. The word must be in capital letters. */
     boolean is(int string, String word) {
         if (string >= count || length(string) != word.length()) {
             return false;
@@ -136,7 +137,10 @@ final class CommandReader {
         }
     }
 
-    /** Tells whether it has got any further. Empty lines and empty arrays are passed over, as Redis does. */
+    /**
+     * Reads a command's first line, and returns false if more bytes are needed. Empty lines and empty arrays are skipped, as Redis
+     * does.
+     */
     private boolean readHead() throws Malformed {
         if (position == end) {
             return false;
@@ -203,7 +207,10 @@ final class CommandReader {
         position = offset + length + 2;
     }
 
-    /** Reads a line of a sign and digits without moving on, and notes where it ends. */
+    /**
+     * Parses a line such as {@code *3} or {@code $5}, whose first character must be {@code sign}. It notes where the line ends, but
+     * does not move past it.
+     */
     private int readNumber(char sign, String otherwise) throws Malformed {
         if (position == end) {
             return INCOMPLETE;

@@ -4,7 +4,10 @@ import dev.windlass.text.Excerpts;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** What each command means, and what one connection's commands have set. It is for the connection's thread. */
+/**
+ * Interprets one connection's commands, and keeps the state that they set, such as the protocol's version. Only the connection's
+ * thread may use it.
+ */
 final class Commands {
     static final int MAX_KEYS = 1_000;
 
@@ -14,16 +17,19 @@ final class Commands {
 
     /** What a command needs of its connection. */
     interface Effects {
-        /** Returns the burst that takes the command's reply. */
+        /** Returns the {@link Burst} to which the present command's reply is to be added. */
         Burst burst();
 
         /** Tells whether the connection has a token that was valid when it was given, or needs none. */
         boolean isSignedIn();
 
-        /** Takes no further command until a token has been checked. If it is valid, the connection keeps it, and gives that reply. */
+        /**
+         * Checks a token, and takes no further command until that is done. If the token is valid, the connection keeps it, and
+         * replies with {@code onSuccess}.
+         */
         void signIn(String token, Supplier<byte[]> onSuccess);
 
-        /** Sends a last reply. */
+        /** Sends a last reply, and then closes the connection. */
         void end(byte[] reply);
     }
 
@@ -36,7 +42,7 @@ final class Commands {
         this.connection = connection;
     }
 
-    /** Takes the command that the reader has just read. */
+    /** Carries out the command that the reader has just parsed. */
     void take() {
         boolean isMany = command.is(0, "MGET");
         byte[] reply = isMany || command.is(0, "GET") ? lookUp(isMany) : answerOther();
@@ -45,7 +51,10 @@ final class Commands {
         }
     }
 
-    /** Like the others, this returns null if the reply comes later. The token is checked for the whole burst. */
+    /**
+     * Adds a {@code GET} or {@code MGET} to the burst, and returns null since its reply comes later. If the command is not valid, it
+     * returns the error. The token is checked once for the whole burst.
+     */
     private byte @Nullable [] lookUp(boolean isMany) {
         int count = command.count() - 1;
         if (count == 0 || (!isMany && count > 1)) {
@@ -105,7 +114,10 @@ final class Commands {
                 "unknown command " + Excerpts.quote(command.text(0)) + ". Only GET and MGET read, and nothing writes");
     }
 
-    /** {@code HELLO [VERSION [AUTH NAME TOKEN] [SETNAME NAME]]}. */
+    /**
+     * Handles {@code HELLO [VERSION [AUTH NAME TOKEN] [SETNAME NAME]]}. Returns the reply, or null if that has to wait for the
+     * token's check.
+     */
     private byte @Nullable [] hello() {
         int count = command.count();
         String version = count == 1 ? Integer.toString(protocol) : command.text(1);
@@ -137,7 +149,10 @@ final class Commands {
         return connection.isSignedIn() ? greet.get() : Replies.NEEDS_TOKEN;
     }
 
-    /** The name before a token is ignored, since the token has its own. */
+    /**
+     * Starts to check the token in the command's string number {@code token}. A user name before it is ignored, since the token
+     * identifies its user.
+     */
     private byte @Nullable [] signIn(int token, Supplier<byte[]> onSuccess) {
         connection.signIn(command.length(token) > MAX_TOKEN_BYTES ? "" : command.text(token), onSuccess);
         return null;

@@ -11,15 +11,21 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Takes lookups past the guard of HTTP, so that tokens, their revocation and the audit log are the same for both. Any thread may use this. */
+/**
+ * Sends lookups of the Redis protocol through the same {@link Guard} as HTTP calls, so that tokens, their revocation and the audit
+ * log are the same for both. Any thread may use this.
+ */
 final class GuardedReads implements AutoCloseable {
-    /** More than the guard lets wait for the voters, so that a known token never queues behind those. */
+    /**
+     * The threads that check tokens. They are more than the guard lets wait for the voters at once, so a known token never queues
+     * behind unknown ones.
+     */
     private static final int CHECKING_THREADS = 10;
 
     private final Guard guard;
     private final AuditedReplies auditedReplies = new AuditedReplies();
 
-    /** Each connection has at most one task here. */
+    /** Runs the checks that may block. Each connection has at most one task here, which bounds the queue. */
     private final ExecutorService checks;
 
     GuardedReads(Guard guard) {
@@ -39,7 +45,10 @@ final class GuardedReads implements AutoCloseable {
         return !guard.knows(null);
     }
 
-    /** Lets a command in, or fails with a {@link Problem}. The future is done at once, unless the voters or the audit log have to be waited for. */
+    /**
+     * Authorises a command, or fails with a {@link Problem}. The future is already complete, unless the voters or the audit log have
+     * to be waited for.
+     */
     CompletableFuture<Guard.Visit> admit(String command, String address, @Nullable String authorization) {
         Guard.Arrival arrival = new Guard.Arrival(Access.READ, address, command, "", authorization, null);
         Guard.Visit atOnce = guard.tryAdmit(arrival);
@@ -57,7 +66,7 @@ final class GuardedReads implements AutoCloseable {
                 checks);
     }
 
-    /** Reads some keys, and hands over their values once the audit log has them. */
+    /** Reads some keys. The future completes only once the audit log has recorded the read. */
     CompletableFuture<Keyspace.Values> read(Guard.Visit visit, Keyspace.Keys keys, int lookups) {
         CompletableFuture<Keyspace.Values> found =
                 CompletableFuture.completedFuture(lookups).thenCompose(keys::read);

@@ -12,29 +12,32 @@ public interface Keyspace {
     interface Keys {
         int size();
 
-        /** Throws {@link IllegalArgumentException} if the bytes are no key. */
+        /** Adds a key, or throws {@link IllegalArgumentException} if the bytes are not a valid one. */
         void add(byte[] bytes, int offset, int length);
 
         void truncate(int size);
 
-        /** Returns the most heap that reading them can take. */
+        /** Returns the most bytes of heap that reading these keys can take. */
         long mostBytes();
 
-        /** Returns them as the audit log shows them. */
+        /** Returns the keys as JSON, for the audit log. */
         byte[] toJson();
 
-        /** Reads them from one window, for so many commands. It never waits, and the future may complete on any thread. */
+        /**
+         * Reads all keys from one window. {@code lookups} is how many commands they belong to. It never blocks, and the future may
+         * complete on any thread.
+         */
         CompletableFuture<Values> read(int lookups);
     }
 
-    /** The answer, by the keys' numbers. */
+    /** The values of some {@link Keys}, by the keys' numbers. */
     interface Values {
         long window();
 
-        /** Returns the heap that it holds. */
+        /** Returns the bytes of heap that these values hold. */
         long bytes();
 
-        /** Returns why any key from one number up to another could not be read, or null if all could. */
+        /** Returns why a key with a number from {@code from} up to {@code to} could not be read, or null if all could. */
         @Nullable
         RuntimeException failureIn(int from, int to);
 

@@ -9,7 +9,7 @@ import java.util.concurrent.CompletionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Spells the replies that hold no values. */
+/** Encodes the replies of the Redis protocol that hold no looked-up values, such as errors. */
 final class Replies {
     static final byte[] OK = bytesOf("+OK\r\n");
     static final byte[] PONG = bytesOf("+PONG\r\n");
@@ -22,7 +22,10 @@ final class Replies {
 
     private Replies() {}
 
-    /** The text may quote a client's, whose line ends would otherwise begin a further reply. */
+    /**
+     * Encodes an error. Line ends are replaced by spaces, since the text may quote a client's input, and a line end would start a
+     * further reply.
+     */
     static byte[] error(String code, String text) {
         return bytesOf("-" + code + " " + text.replace('\r', ' ').replace('\n', ' ') + "\r\n");
     }
@@ -37,7 +40,10 @@ final class Replies {
                 .array();
     }
 
-    /** Clients choose what they send by the server's name and version, so those are of a Redis that has all our commands. */
+    /**
+     * Encodes the reply to {@code HELLO}. It claims to be Redis 6.0.0, which has all our commands, since clients choose what they
+     * send by the server's name and version.
+     */
     static byte[] hello(int protocol) {
         return bytesOf((protocol == 3 ? "%7\r\n" : "*14\r\n")
                 + strings("server", "redis", "version", "6.0.0", "proto") + ":" + protocol + "\r\n"
@@ -45,7 +51,10 @@ final class Replies {
                 + strings("mode", "standalone", "role", "master", "modules") + "*0\r\n");
     }
 
-    /** Says why a lookup has failed. A window that is not published yet, or has just expired, is a reason to try again too. */
+    /**
+     * Translates a failed lookup's HTTP problem into a Redis error. A window that is not published yet, or has just expired, counts
+     * as {@code TRYAGAIN} too.
+     */
     static byte[] of(Problem problem) {
         String detail = String.valueOf(problem.getMessage());
         return switch (problem.status()) {

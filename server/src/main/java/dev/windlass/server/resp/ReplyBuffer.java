@@ -9,9 +9,9 @@ import tools.jackson.core.ObjectWriteContext;
 import tools.jackson.core.io.NumberOutput;
 import tools.jackson.core.json.JsonFactory;
 
-/** The next piece that one thread sends on any of its connections. */
+/** Collects replies into one <em>piece</em> to write to a socket. Each thread has one buffer, which serves all its connections. */
 final class ReplyBuffer {
-    /** A piece ends with the first value past this size, which is that of a record of TLS. */
+    /** A piece ends with the first value that takes it past this size, which is that of a TLS record. */
     static final int PIECE_BYTES = 16 << 10;
 
     private static final int MAX_HEAD_BYTES = 16;
@@ -23,7 +23,10 @@ final class ReplyBuffer {
     private byte[] bytes = new byte[2 * PIECE_BYTES];
     private int size;
 
-    /** A string's length comes before it, so each is first written here. */
+    /**
+     * A scratch buffer for one value. The protocol puts a string's length before it, so the value is written here first and then
+     * copied.
+     */
     private final class Value extends ByteArrayOutputStream {
         void moveToPiece() {
             addHead('$', count);
@@ -51,7 +54,7 @@ final class ReplyBuffer {
         value.moveToPiece();
     }
 
-    /** Returns the piece, and is then empty. */
+    /** Returns the collected bytes in a new network buffer, and empties this one. */
     ByteBuf take(ByteBufAllocator allocator) {
         ByteBuf piece = allocator.directBuffer(size).writeBytes(bytes, 0, size);
         size = 0;

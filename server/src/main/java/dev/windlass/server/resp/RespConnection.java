@@ -26,10 +26,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One client's commands, from their bytes to their replies, in order. All of it runs on the connection's thread.
+ * Serves one client's commands, from their bytes to their replies, in order. All of it runs on the connection's thread.
  *
- * <p>Commands are gathered into a {@link Burst}, which waits for memory and for its token's check, is read beside the earlier ones, and is
- * written once those have been. Each stage holds up the one before it, so a flood or a slow reader ends up waiting in its own socket.
+ * <p>Commands are gathered into a {@link Burst}. That waits for memory and for its token's check, is read in parallel with earlier
+ * bursts, and is written after them. A stage that is full stops the one before it, so a client that floods or reads slowly ends up
+ * blocked at its own socket.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A write that fails closes the channel.
 final class RespConnection extends ChannelInboundHandlerAdapter implements Commands.Effects {
@@ -38,18 +39,25 @@ final class RespConnection extends ChannelInboundHandlerAdapter implements Comma
     private static final int MOST_BURSTS = 64;
 
     /**
-     * A connection gets so many keys answered in the time that one read takes. That must cover its rate also while a slow network makes reads take
-     * 100 ms. Within these bounds it may fill about a third of the memory for reads.
+     * The bounds on how many keys of one connection are read at once. That limits its rate to this many keys for each read, which
+     * must be enough even when a slow network makes a read take 100 ms. Within the bounds, it may use about a third of the memory
+     * for reads.
      */
     private static final int FEWEST_KEYS_AT_ONCE = 4_096;
 
     private static final int MOST_KEYS_AT_ONCE = 32_768;
     private static final int MEMORY_PER_KEY_AT_ONCE = 16 << 10;
 
-    /** Many clients send a whole pipeline before they read any reply, and both sides would wait for ever if its rest were not taken. */
+    /**
+     * The most unprocessed bytes that are buffered for a connection. Many clients send a whole pipeline before they read any reply,
+     * so with a small buffer both sides would wait for ever.
+     */
     private static final int MOST_BACKLOG_BYTES = 16 << 20;
 
-    /** Closing with unread bytes resets the connection, and the client might then never see the last reply. */
+    /**
+     * How long to keep reading after the last reply. Closing a socket with unread bytes resets the connection, and the client might
+     * then never see that reply.
+     */
     private static final int LINGER_SECONDS = 2;
 
     private static final FastThreadLocal<ReplyBuffer> BUFFERS = new FastThreadLocal<>() {
@@ -67,7 +75,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter implements Comma
     private final Reservation backlog;
     private final int keysAtOnce;
 
-    /** Those that have begun, in order. The one that is {@link #filling} comes after them. */
+    /** The bursts that have been started, in order. The one that is still {@link #filling} comes after them. */
     private final Queue<Burst> bursts = new ArrayDeque<>();
 
     private @Nullable Burst filling;
@@ -152,7 +160,10 @@ final class RespConnection extends ChannelInboundHandlerAdapter implements Comma
         return authorization != null || !server.reads().needsToken();
     }
 
-    /** The commands before it keep the token that they came under, and the reply goes with them. */
+    /**
+     * Checks a new token. Earlier commands keep the token that they came under, and the reply is added to their burst, so that the
+     * order is kept.
+     */
     @Override
     public void signIn(String token, Supplier<byte[]> onSuccess) {
         String offered = "Bearer " + token;
@@ -183,7 +194,10 @@ final class RespConnection extends ChannelInboundHandlerAdapter implements Comma
         isEnding = true;
     }
 
-    /** Takes every step that it can. A write may call this again, and so may a future that is done at once. */
+    /**
+     * Parses, starts and writes bursts until nothing can advance. It guards against being called recursively, by a write or by a
+     * future that is already complete.
+     */
     private void advance() {
         if (isAdvancing || !channel.isOpen()) {
             return;
@@ -201,7 +215,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter implements Comma
             endIfDone();
             readOnIfThereIsRoom();
         } catch (RuntimeException e) {
-            // The buffer may hold half a value.
+            // Discard this thread's reply buffer, since it may hold half a value, and other connections share it.
             BUFFERS.remove();
             channel.pipeline().fireExceptionCaught(e);
         } finally {
@@ -224,7 +238,10 @@ final class RespConnection extends ChannelInboundHandlerAdapter implements Comma
         return filling != null && (filling.isFull() || filling.authorization != authorization);
     }
 
-    /** Tells whether it has begun the burst that was filling. Without memory that waits for the earlier ones, and is refused if there are none. */
+    /**
+     * Starts the burst that was being filled, and tells whether it did. If memory is short, the burst waits for the earlier ones to
+     * end, or is refused if there are none.
+     */
     private boolean beginBurst() {
         Burst burst = filling;
         if (burst == null || isCheckingToken || bursts.size() >= MOST_BURSTS || keysUnderWay >= keysAtOnce) {
@@ -278,7 +295,10 @@ final class RespConnection extends ChannelInboundHandlerAdapter implements Comma
                 channel.eventLoop());
     }
 
-    /** Tells whether it has finished any burst. Each keeps its memory until its last reply has left. */
+    /**
+     * Writes the replies that are ready, and tells whether that has finished any burst. A burst keeps its memory until its last
+     * reply has been sent.
+     */
     private boolean writeReplies() {
         boolean hasFinished = false;
         while (channel.isWritable() && isNextReady()) {
@@ -298,7 +318,10 @@ final class RespConnection extends ChannelInboundHandlerAdapter implements Comma
         return hasFinished;
     }
 
-    /** Bursts that are read side by side need not have found their windows in order. One that is behind is read again. */
+    /**
+     * Tells whether the oldest burst can be written. Bursts are read in parallel, so it may have got an earlier window than replies
+     * already sent. It is then read again.
+     */
     private boolean isNextReady() {
         Burst next = bursts.peek();
         if (next == null || !next.isReady()) {
@@ -313,7 +336,10 @@ final class RespConnection extends ChannelInboundHandlerAdapter implements Comma
         return true;
     }
 
-    /** The bytes are here already, so they are counted in any case. */
+    /**
+     * Charges the input buffer to the node's memory. Its bytes have already arrived, so they are counted even if there is no room,
+     * which is then noted.
+     */
     private void countBacklog() {
         long bytes = Math.max(0, reader.capacity() - CommandReader.KEPT_BYTES);
         if (bytes != backlog.bytes()) {
@@ -339,7 +365,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter implements Comma
             return;
         }
         if (isShortOfMemory && !isEnding) {
-            // What is left is a part of one large command, and no reply is to come that would free any memory.
+            // The buffer holds only part of one large command, and no pending reply would free any memory, so give up.
             channel.write(channel.alloc()
                     .buffer()
                     .writeBytes(Replies.error("TRYAGAIN", "This node's memory for reads is in use for now")));
@@ -359,7 +385,10 @@ final class RespConnection extends ChannelInboundHandlerAdapter implements Comma
         channel.eventLoop().schedule(() -> channel.close(), LINGER_SECONDS, TimeUnit.SECONDS);
     }
 
-    /** A connection may lie idle for ever, as in a pool, but not while it holds memory or lacks a token. */
+    /**
+     * Is called periodically, and closes a connection that has sent no reply for a whole period while it was busy or not signed in.
+     * An idle one may stay for ever, as in a pool.
+     */
     private void endIfStuck() {
         boolean isResting = isIdle() && reader.unreadBytes() == 0 && channel.isWritable() && isSignedIn();
         if (!isResting && !hasReplied && wasStuck) {
@@ -369,7 +398,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter implements Comma
         hasReplied = false;
     }
 
-    /** A burst that is still being read keeps its memory until that has ended. */
+    /** Frees the connection's memory. A burst that is still being read keeps its own until that read has ended. */
     private void release() {
         backlog.close();
         bursts.stream().filter(Burst::isReady).forEach(burst -> burst.room.close());

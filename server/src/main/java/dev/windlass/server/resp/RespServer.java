@@ -42,12 +42,12 @@ public final class RespServer implements AutoCloseable {
     private static final int MAX_THREADS = 4;
     private static final int MAX_READ_BYTES = 64 << 10;
 
-    /** What a connection keeps between its commands, without and with TLS. */
+    /** The memory that a connection keeps between its commands, without and with TLS. */
     private static final int CONNECTION_BYTES = CommandReader.KEPT_BYTES + (12 << 10);
 
     private static final int TLS_CONNECTION_BYTES = CONNECTION_BYTES + (16 << 10);
 
-    /** A connection that has got nowhere for this long, or up to twice that, is ended. */
+    /** A connection that is stuck for this long, or up to twice that, is closed. */
     private static final Duration PATIENCE = Duration.ofSeconds(30);
 
     /** What all connections use. */
@@ -82,7 +82,7 @@ public final class RespServer implements AutoCloseable {
         this.shared = shared;
         this.tls = tls;
         this.connectionBytes = tls.isPresent() ? TLS_CONNECTION_BYTES : CONNECTION_BYTES;
-        // The other half is left for HTTP.
+        // Use at most half of the node's memory for connections, and leave the rest for HTTP.
         this.maxConnections =
                 Math.min(MAX_CONNECTIONS, shared.memory().limitBytes(Use.CONNECTIONS) / 2 / connectionBytes);
         ChannelFuture binding = bootstrap().bind(address).awaitUninterruptibly();
@@ -132,7 +132,8 @@ public final class RespServer implements AutoCloseable {
             tls.ifPresent(context -> channel.pipeline().addLast(new SslHandler(engineOf(context))));
             channel.pipeline().addLast(new RespConnection(shared, channel));
         } else if (tls.isPresent()) {
-            // A handshake would take the memory that is lacking.
+            // Close without an error reply, since the TLS handshake for that would take the very memory that is
+            // lacking.
             channel.close();
         } else {
             channel.writeAndFlush(Unpooled.wrappedBuffer(

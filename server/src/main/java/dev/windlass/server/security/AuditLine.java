@@ -17,8 +17,8 @@ import tools.jackson.core.util.JsonRecyclerPools;
  * What an audit log says of one call.
  *
  * @param status null for a call that has no reply, or none yet
- * @param maxBodyChars how much of the body is shown
- * @param calls how many lookups of the Redis protocol it stands for, and otherwise 1
+ * @param maxBodyChars how many characters of the body are shown
+ * @param calls how many lookups of the Redis protocol the line stands for, and otherwise 1
  */
 record AuditLine(
         Arrival call,
@@ -77,7 +77,7 @@ record AuditLine(
         return line.toByteArray();
     }
 
-    /** Returns the line that stands for a token's reads in one minute. */
+    /** Returns the log line that gives the number of a token's reads in one minute. */
     static byte[] ofCount(Instant minute, String token, long reads) {
         ByteArrayOutputStream line = new ByteArrayOutputStream(USUAL_BYTES);
         try (JsonGenerator json = JSON.createGenerator(ObjectWriteContext.empty(), line)) {

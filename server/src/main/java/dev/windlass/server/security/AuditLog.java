@@ -90,17 +90,20 @@ final class AuditLog {
         files = new AuditFiles(directory, kind.word(), fileBytes, clock);
     }
 
-    /** Tells whether it keeps only each token's number of calls in each minute. */
+    /** Tells whether this log keeps only each token's number of calls in each minute, instead of a line for each call. */
     boolean countsOnly() {
         return kind == Kind.READ && options.reads == AuditOptions.Reads.COUNTS;
     }
 
-    /** Writes all counts, also those of this minute. That is for the end of the process. */
+    /** Writes all pending counts, including those of the present minute. Call it when the process ends. */
     void finish() {
         writeCountsUpTo(clock.instant().plus(Duration.ofMinutes(1)));
     }
 
-    /** While counts cannot be written, further reads are refused, as they are when a line cannot. */
+    /**
+     * Writes the counts of the minutes that have ended by a time. If that fails, further reads are refused until it works, as they
+     * are when an ordinary line cannot be written.
+     */
     private void writeCountsUpTo(Instant time) {
         try {
             counts.writeUpTo(time, this::appendCounts);

@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
-/** How many reads each token has made in each minute that is not in the audit log yet. Any thread may use it. */
+/** Counts each token's reads by minute, until those counts have been written to the audit log. Any thread may use it. */
 final class ReadCounts {
     private record Key(Instant minute, String token) {}
 

@@ -9,8 +9,9 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a restore from reviving a first token, which a new cluster with the old credentials takes in again. A backup carries the
- * revocations that came before it. Of later ones only the operator knows.
+ * Keeps a restore from reviving a revoked <em>first token</em>, one that comes with a cluster's credentials. A new cluster with the
+ * old credentials would accept it again. A backup carries the revocations that came before it, but only the operator knows of later
+ * ones.
  */
 public final class Revocations {
     private final TokenRegister register;
@@ -25,16 +26,20 @@ public final class Revocations {
         return register.read().revokedFirst();
     }
 
-    /** Returns the hashes of all first tokens that the cluster has known, by which a restore recognizes its credentials. */
+    /**
+     * Returns the hashes of all tokens that have ever come with this cluster's credentials. A restore uses them to recognise those
+     * credentials.
+     */
     public List<String> firstTokens() throws InterruptedException {
         return register.read().adopted();
     }
 
     /**
-     * Refuses a restore if a first token works here that the original may have revoked after the backup. One that the backup does not
-     * list counts too if it has replaced a listed one, since that may have happened in the original.
+     * Refuses a restore if a token from the credentials works here, and the backed-up cluster may have revoked it after the backup.
+     * A token that the backup does not list counts too if it has replaced a listed one, since the same replacement may have happened
+     * in that cluster.
      *
-     * @param ofOriginal null if the backup does not tell
+     * @param ofOriginal the hashes of the backed-up cluster's first tokens, or null if the backup does not list them
      */
     public void requireOtherCredentials(@Nullable List<String> ofOriginal, List<String> revoked)
             throws InterruptedException {

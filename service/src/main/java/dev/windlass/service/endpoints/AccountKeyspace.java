@@ -12,10 +12,10 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** Accounts as the keys of the Redis protocol. Each one's value is the reply of {@code GET /v1/accounts/ID}. */
 record AccountKeyspace(Backend backend, Components components) implements Keyspace {
-    /** A ring's label and its counts of 64 tags with the longest names, in a message. */
+    /** The most bytes of one account's answer in a message: a ring's label, and its counts of 64 tags with the longest names. */
     private static final int MOST_BYTES_PER_ANSWER = 5 << 10;
 
-    /** An id in a batch, its rows in messages, and its part of a reply that is being written. */
+    /** The heap for one key: its id in a batch, its rows in messages, and its part of a reply that is being written. */
     private static final int BYTES_PER_KEY = 3 * AccountId.MAX_BYTES;
 
     @Override
@@ -83,7 +83,7 @@ record AccountKeyspace(Backend backend, Components components) implements Keyspa
             return share.window();
         }
 
-        /** It holds the whole batch, so a slow reader is charged for that. */
+        /** Counts the whole shared batch, and not only this caller's part, since a slow reader keeps all of it in the heap. */
         @Override
         public long bytes() {
             int all = share.all().tags().size();

@@ -80,7 +80,7 @@ record Accounts(Backend backend, Components components) {
     private static final SerializableString SIZE = new SerializedString("size");
     private static final SerializableString TAGS = new SerializedString("tags");
 
-    /** The accounts of an answer from one place up to another. The rest may be other callers'. */
+    /** One caller's accounts in a shared answer: those with the indices from {@code from} up to {@code to}. */
     private record Slice(TaggedLabels all, int from, int to) {
         Slice(TaggedLabels all) {
             this(all, 0, all.tags().size());

@@ -190,7 +190,10 @@ public final class Components implements JobService {
         return Optional.of(new AccountKeyspace(backend, this));
     }
 
-    /** Looks up the accounts of so many lookups, together with all others that this node has just got. */
+    /**
+     * Looks accounts up in the latest window, in one read with the node's other lookups of the moment. {@code count} is how many
+     * requests they stand for.
+     */
     CompletableFuture<LookupBatches.Share> lookUpLatest(AccountIds accounts, int count) {
         ComponentsJob job = requireJob();
         return lookups.lookUp(backend.engine(), job, accounts, count);

@@ -157,7 +157,7 @@ record Exports(Backend backend, Components components) {
         }
     }
 
-    /** A cluster that keeps no links has no caps, and so no rows. */
+    /** Streams the accounts that have exceeded their caps. A cluster without a link store cannot have caps, so its export has no rows. */
     private void fullAccounts(Call call, Reply reply) {
         components.requireJob();
         long window = backend.windowFor(call);

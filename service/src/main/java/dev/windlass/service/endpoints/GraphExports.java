@@ -88,7 +88,10 @@ record GraphExports(Backend backend, Components components) {
         };
     }
 
-    /** As for a backup, the nodes keep the window's last sightings for as long as somebody keeps asking for its description. */
+    /**
+     * Makes the nodes keep each link's last sighting as of this window, which merges would otherwise overwrite. They do that while a
+     * backup keeps asking for the window, so this asks like one.
+     */
     private void holdLastSightings(long window) {
         var _ = backend.backups().head(window);
     }

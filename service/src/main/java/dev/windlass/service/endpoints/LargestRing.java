@@ -9,14 +9,15 @@ import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Knows the largest ring's size in a recent window, for the status and the metrics. Finding it asks every partition, and those two must answer
- * when partitions do not. So it is measured on a thread of its own, only when somebody asks, and for a small part of the time.
+ * Keeps the largest ring's size in a recent window, for the status and the metrics. Finding it asks every partition, but the status
+ * and the metrics must answer even when partitions do not. So it is measured on a thread of its own, only when somebody asks, and
+ * for a small part of the time.
  */
 final class LargestRing {
-    /** So long after a measurement has begun, callers go on with the one before. */
+    /** Callers wait at most this long after a measurement has begun, and then use the previous result. */
     private static final long WAIT_MILLIS = 150;
 
-    /** The pause after a measurement is this many times its length, up to the bound below. */
+    /** The pause after a measurement is this many times as long as the measurement took, up to the maximum below. */
     private static final int PAUSE_FACTOR = 20;
 
     private static final long MAX_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -26,10 +27,10 @@ final class LargestRing {
     private boolean isMeasuring;
     private long nextAtNanos = System.nanoTime();
 
-    /** Ends with the measurement under way, or when that has been waited for long enough. */
+    /** Completes when the running measurement ends, or {@link #WAIT_MILLIS} after it began. */
     private CompletableFuture<Boolean> waited = CompletableFuture.completedFuture(true);
 
-    /** {@code share} is of all accounts in that window. */
+    /** One measurement. {@code share} is the ring's fraction of all accounts in that window. */
     record Sample(long window, long size, double share) {}
 
     LargestRing(LongFunction<RingReader> readers) {
@@ -62,7 +63,7 @@ final class LargestRing {
                     .sum();
             found = new Sample(window, size, (double) size / Math.max(1, reader.accounts()));
         } catch (EngineException _) {
-            // The last sample names its window, and so stays true.
+            // Keep the previous sample. It names its own window, and so is still true.
         } finally {
             end(found, System.nanoTime() - startNanos);
         }

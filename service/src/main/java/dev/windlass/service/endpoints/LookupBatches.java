@@ -11,22 +11,26 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gathers a node's lookups in the latest window, by HTTP and by the Redis protocol. All that come before the node next asks the voters
- * are one read: they share that question, and one message to each other node. Any thread may use this.
+ * Gathers a node's lookups in the latest window, by HTTP and by the Redis protocol. All that arrive before the node next asks the
+ * voters which window is the latest become one read. They share that question, and one message to each other node. Any thread may
+ * use this.
  */
 final class LookupBatches {
-    /** A batch is worked on in one piece, on a network thread. */
+    /** The most accounts in one batch. A network thread handles a batch in one go, so a larger one would hold that thread up. */
     private static final int MOST_ACCOUNTS = 4_096;
 
     private @Nullable Batch open;
 
-    /** One caller's part of an answer: the accounts from one place on. */
+    /** One caller's part of a batch's answer. Its accounts start at the index {@code from}. */
     record Share(long window, LabelBatch batch, int from) {
         TaggedLabels all() {
             return batch.found();
         }
 
-        /** Takes places among the caller's own accounts. */
+        /**
+         * Returns why any of the caller's accounts from index {@code first} up to {@code end} is unanswered, or null. The indices
+         * count from the caller's first account.
+         */
         @Nullable
         RuntimeException failureIn(int first, int end) {
             return batch.failureIn(from + first, from + end);
@@ -35,7 +39,10 @@ final class LookupBatches {
 
     private record Answer(long window, LabelBatch labels) {}
 
-    /** Takes the accounts of so many lookups. The future may complete on a network thread. */
+    /**
+     * Adds accounts to the open batch, or starts a new one. {@code lookups} is how many requests they stand for. The future may
+     * complete on a network thread.
+     */
     CompletableFuture<Share> lookUp(Engine engine, ComponentsJob job, AccountIds accounts, int lookups) {
         Batch batch;
         int from;

@@ -18,19 +18,22 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
-/** Looks each of many accounts up as it was before a time of its own, as features for training. Their windows share each round of questions. */
+/**
+ * Looks up many accounts, each as it was at a time of its own, to give features for training a model. Queries for different windows
+ * share their messages.
+ */
 record PastLookups(Backend backend, Components components) {
-    /** A query as objects, with its id. */
+    /** The heap that one parsed query takes, with its id. */
     private static final int BYTES_PER_QUERY = 120 + AccountId.MAX_BYTES;
 
-    /** Bounds the memory that questions and answers take at once, and the time for which a partition's next pass waits for one. */
+    /** How many queries are read at once. That bounds their memory, and the time for which a partition's next pass waits for them. */
     private static final int SLICE_QUERIES = 4_096;
 
     private static final class Query {
         final AccountId account;
         final long window;
 
-        /** It stays null if the window cannot be read. */
+        /** The result, which stays null if the query's window cannot be read. */
         @Nullable
         TaggedLabels answer;
 

@@ -9,7 +9,7 @@ import java.util.function.Consumer;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 
-/** Asks about an account in the last window that ends by some time. */
+/** Asks about an account as of the last window that ends at or before the time {@code before}. */
 record PastQuery(AccountId account, long before) {
     /** Reads the field {@code queries} of a body. */
     static void readAll(JsonParser array, int most, Consumer<PastQuery> consumer) {

@@ -8,7 +8,7 @@ import java.util.function.ObjLongConsumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 
-/** The windows that a call of many {@link PastQuery queries} can read. */
+/** The range of windows, both included, that a call of many {@link PastQuery queries} can read. */
 record PastWindows(long firstKept, long latest) {
     static PastWindows of(Backend backend) {
         long latest = backend.engine().latestWindow().orElse(-1);
@@ -19,12 +19,15 @@ record PastWindows(long firstKept, long latest) {
         return window >= firstKept && window <= latest;
     }
 
-    /** Returns the status of a query whose window was not read. */
+    /** Returns the status for a query whose window could not be read: 404 if that is not published, and 410 if it is no longer kept. */
     int statusOf(long window) {
         return window < 0 || window > latest ? 404 : 410;
     }
 
-    /** Gives some queries to a reader, with the newest of their windows. Those whose windows have expired meanwhile are found by halving, and left out. */
+    /**
+     * Passes some queries to a reader, along with the newest of their windows. If a window expires meanwhile, it splits the queries
+     * in halves and retries, and so leaves out just those of expired windows.
+     */
     static <T> void readTogether(List<T> queries, ToLongFunction<T> windowOf, ObjLongConsumer<List<T>> reader) {
         if (queries.isEmpty()) {
             return;

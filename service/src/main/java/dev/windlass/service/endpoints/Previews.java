@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Shows which rings a retraction would take apart, and changes nothing. */
 record Previews(Backend backend, Components components) {
-    /** An id as objects. The body's own count has room for its text. */
+    /** The heap for one parsed id, without its text, for which the memory that is reserved for the body is enough. */
     private static final int BYTES_PER_ENTRY = 80;
 
     private static final int BYTES_PER_ID = 60 + AccountId.MAX_BYTES;

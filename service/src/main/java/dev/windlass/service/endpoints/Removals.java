@@ -47,16 +47,19 @@ record Removals(Backend backend, Components components) {
         private final Backend backend;
         private final CsvWriter csv;
 
-        /** Those of published windows, by number. */
+        /** The retractions of published windows, by their numbers. */
         private final NavigableMap<Long, Retraction> logged = new TreeMap<>();
 
-        /** The published ones that the job's state tells in full. */
+        /** The published retractions for which the job's state has all the accounts and pairs that they name. */
         private final Set<RetractionId> written = new HashSet<>();
 
-        /** The state lacks what those of release 0.5.0 name, so their input is read for as long as it is kept. */
+        /**
+         * The retractions that release 0.5.0 logged. The state lacks what they name, so that is read from the input, for as long as
+         * it is kept.
+         */
         private final Map<RetractionId, Retraction> unwritten = new LinkedHashMap<>();
 
-        /** The one whose rows of input are being read, or null if those are to be skipped. */
+        /** The retraction whose rows of input are being read, or null if those rows are to be skipped. */
         private @Nullable Retraction current;
 
         Listing(Backend backend, CsvWriter csv) {

@@ -43,7 +43,7 @@ final class RetractionBody {
     /** No more than the deny-list takes. */
     private final List<String> firstAccounts = new ArrayList<>();
 
-    /** Gets each entry of the two lists, besides. */
+    /** Is also told of each account and each pair in the body's two lists, as they are parsed. */
     private final Entries entries;
 
     interface Entries {
@@ -89,7 +89,7 @@ final class RetractionBody {
         return denies;
     }
 
-    /** Tells whether it has a field that goes beyond its two lists. */
+    /** Tells whether the body has a field {@code seen} or {@code deny}, besides its lists of accounts and pairs. */
     boolean hasSeenOrDeny() {
         return times != null || hasDeny;
     }

@@ -207,7 +207,8 @@ record Rings(Backend backend, Components components) {
                 .sorted(Comparator.comparingLong(merge -> -merge.link().time()))
                 .toList();
         Long formed = ring.formedWindow();
-        // With a link from before that window among its merges, nobody can tell which part the ring began with.
+        // If a merge is older than the window in which the ring was said to be formed, that window is wrong, and the
+        // true one is unknown.
         if (formed != null && !merges.isEmpty() && merges.getLast().window() < formed) {
             formed = null;
         }

@@ -14,7 +14,7 @@ import java.util.function.Consumer;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 
-/** How far a search over the links goes, as a query or a body says. What that leaves out has its default. */
+/** The limits of a search over the links, as given in a URL's query or in a body. Whatever is left out has its default. */
 final class SearchSettings {
     private enum Bound {
         HOPS("hops", 0, NearSearch.MAX_HOPS, 2),
@@ -58,7 +58,7 @@ final class SearchSettings {
         return settings.bounds();
     }
 
-    /** Adds the readers of a body's fields, which fill these settings in. */
+    /** Adds a parser for each of these settings' fields in a JSON body to {@code readers}. Running the parsers fills this object in. */
     void addReaders(Map<String, Consumer<JsonParser>> readers) {
         for (Bound bound : Bound.values()) {
             readers.put(bound.field, value -> given.put(bound, bound.read(value)));

@@ -33,21 +33,21 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 
-/** The searches over the link store: what is near an account, the same for many as features for training, and shortest paths. */
+/** The endpoints that search the link store: what is near an account, the same for many accounts at past times, and shortest paths. */
 record Searches(Backend backend, Components components) {
     static final String KIND = Route.repeatable("kind");
 
     private static final int MAX_QUERIES = 10_000;
 
-    /** Bounds a call's number of queries times their limit. */
+    /** The most that a call's number of queries, times their limit on accounts, may be. */
     private static final long MAX_REACHED = 10_000_000;
 
-    /** A query as objects, and its place in a map. */
+    /** The heap that one parsed query takes, with its entry in a map. */
     private static final int BYTES_PER_QUERY = 200 + AccountId.MAX_BYTES;
 
     private static final int BYTES_PER_LINK = 500;
 
-    /** Its links are the fewest, so they need not be those that joined first. */
+    /** The reply for a shortest path. Its links need not be those that first joined the ring, so {@code earliest} is false. */
     record Path(
             long window,
             @Nullable Boolean connected,
@@ -55,7 +55,10 @@ record Searches(Backend backend, Components components) {
             boolean earliest,
             @JsonInclude(JsonInclude.Include.NON_EMPTY) List<AccountId> unseen) {}
 
-    /** {@code binds} is false or left out, as among an account's own links. */
+    /**
+     * A link in a reply. {@code binds} is false for a link that makes no ring, and is otherwise left out, as in the list of an
+     * account's links.
+     */
     record MarkedLink(
             AccountId src,
             AccountId dst,
@@ -100,7 +103,7 @@ record Searches(Backend backend, Components components) {
         near(call.argument(AccountId::parse), call, reply);
     }
 
-    /** Not every id can be part of a path. */
+    /** Searches from the account in the parameter {@code account}. That form exists because some ids cannot be written in a URL's path. */
     private void byQuery(Call call, Reply reply) {
         near(call.requiredParameter("account", AccountId::parse), call, reply);
     }

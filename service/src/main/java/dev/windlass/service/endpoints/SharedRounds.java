@@ -19,15 +19,16 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets the small searches that a node serves at one time go in step, and share their questions to the partitions. A message costs more than a
- * search's few rows in it. The searches of one window are a <em>party</em>. Its next round leaves once every member has added its request, and
- * the first of them sends it and hands out the answers. So a lone search never waits, and the busier the node is, the more each round carries.
+ * Lets the small searches that a node is serving at the same time advance together, and share their messages to the partitions,
+ * since a message costs more than one search's few rows in it. The searches of one window are a <em>party</em>. Its next round is
+ * sent once every member has added its request. The first member sends it, and hands out the answers. So a lone search never waits,
+ * and the busier the node is, the more each round carries.
  */
 final class SharedRounds {
-    /** A member that takes longer may be waiting for a node that has stopped. */
+    /** How long a round waits for the other searches' requests. A search that takes longer may be waiting for a node that has stopped. */
     static final Duration USUAL_WAIT = Duration.ofMillis(50);
 
-    /** A larger request is worth messages of its own, and its search would hold the others up. */
+    /** A request with more rows is sent by itself. It is worth its own messages, and would hold the other searches up. */
     private static final int MAX_REQUEST_ROWS = 256;
 
     private final Duration maxWait;
@@ -37,7 +38,7 @@ final class SharedRounds {
         int members;
         Round next = new Round();
 
-        /** Tells the sender to go if nobody is missing. */
+        /** Lets the next round be sent if every member has added its request. */
         void checkAttendance() {
             if (!next.requests.isEmpty() && next.requests.size() >= members) {
                 next.isFull.complete(true);
@@ -49,7 +50,7 @@ final class SharedRounds {
         final List<Rows> requests = new ArrayList<>();
         final CompletableFuture<Boolean> isFull = new CompletableFuture<>();
 
-        /** Each request's answers, or none if the round has failed. */
+        /** The answers to each of the round's requests, or an empty list if the round has failed. */
         final CompletableFuture<List<List<Rows>>> answers = new CompletableFuture<>();
     }
 
@@ -58,7 +59,10 @@ final class SharedRounds {
         this.maxWait = maxWait;
     }
 
-    /** Runs a search on the calling thread. It must put no other query than the {@link NeighbourQuery}. */
+    /**
+     * Runs a search on the calling thread, and shares its rounds with others. The search must send no query but the
+     * {@link NeighbourQuery}.
+     */
     <T> T run(PublishedWindow window, Function<PublishedWindow, T> search) {
         Member member = new Member(window);
         try {
@@ -103,7 +107,8 @@ final class SharedRounds {
                 return send(round, joined, query);
             }
             List<List<Rows>> answers = round.answers.join();
-            // The failure may have been the sender's own, such as a client that has left.
+            // If the shared round has failed, ask again alone. The cause may have concerned only the search that sent
+            // it, such as its client leaving.
             return answers.isEmpty() ? own.ask(query, request) : answers.get(place);
         }
 
@@ -125,7 +130,7 @@ final class SharedRounds {
             try {
                 var _ = round.isFull.get(maxWait.toMillis(), TimeUnit.MILLISECONDS);
             } catch (TimeoutException | ExecutionException _) {
-                // Those that are missing take a later round.
+                // Send the round without the missing searches. They will join a later one.
             } catch (InterruptedException _) {
                 Thread.currentThread().interrupt();
             }

@@ -38,7 +38,10 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 
-/** Gives accounts a tag, or takes it away. A change is input, as links are, and shows from the window that the engine gives it, or from that of its own time if this is later. */
+/**
+ * Gives accounts a tag, or takes it away. Such a change is input, as links are. It shows from the window that the engine gives it,
+ * or from the window of its own time if that is later.
+ */
 record Tagging(Backend backend, Components components) {
     /** The rows, and their frame on its way to another node. */
     private static final int COPIES = 2;

@@ -15,8 +15,8 @@ import java.util.Locale;
 import java.util.Optional;
 
 /**
- * The links of a batch that are kept out, because they are denied or have an id that raises a {@link Doubt}. Both rules can change while a
- * batch is retried, so what they found is stored with its verdict.
+ * The links of a batch that are rejected because they are on the deny-list, or have an id that raises a {@link Doubt}. Both rules
+ * can change between retries of a batch, so their findings are stored with its verdict.
  */
 public final class ScreenedLinks implements Screen.Outcome {
     private static final List<LinkEnd> ENDS = List.of(LinkEnd.values());

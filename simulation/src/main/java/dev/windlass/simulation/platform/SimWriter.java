@@ -19,7 +19,7 @@ final class SimWriter extends SimReader implements Ledgers.Writer {
     /** How long a copy may be silent before the writer looks for a spare. */
     private static final int COPY_TIME_OUT_MICROS = 1_500_000;
 
-    /** The real store looks this often whether the coordinator has given up a node for which an append waits. */
+    /** How often a waiting append checks whether the coordinator has given up the node that it waits for, as in the real store. */
     private static final int LOOK_MICROS = 100_000;
 
     private final World world;

@@ -18,15 +18,18 @@ import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 
-/** Works out which ids are full and which links bind, from all that is left in one window after the other. It uses none of the job's code. */
+/**
+ * A reference model that works out which ids are full and which links bind, window by window, from the links that are not removed.
+ * It uses none of the job's code.
+ */
 final class BindingModel {
     private static final int MOST_LINKS = 10_000;
 
-    /** No {@code kinds} means all. {@code caps} go by prefix. */
+    /** The rules for binding. An empty list of {@code kinds} means all kinds. {@code caps} maps a prefix of ids to its cap. */
     record Rules(List<String> kinds, Map<String, Integer> caps) {
         static final Rules NONE = new Rules(List.of(), Map.of());
 
-        /** Draws caps that some accounts of a small graph pass at once, some late, and some never. */
+        /** Draws random rules, with caps that some accounts of a small graph exceed at once, some late, and some never. */
         static Rules draw(RandomGenerator random) {
             List<List<String>> kinds = List.of(List.of(), List.of(), List.of("", "card"), List.of("card", "device"));
             int[] sizes = {0, 1, 2, 3, 3, 4, 4, 6, 15, 60};
@@ -83,14 +86,17 @@ final class BindingModel {
     private final Rules rules;
     private final Map<AccountId, Long> fullFrom = new TreeMap<>();
 
-    /** Each link that is left, from both ends. */
+    /** Whether each link that is not removed binds. Every link is there twice, once from each of its accounts. */
     private final Map<Distinct, Boolean> binds = new HashMap<>();
 
     BindingModel(Rules rules) {
         this.rules = rules;
     }
 
-    /** Reads the full accounts, and what lookups and own links say of some. */
+    /**
+     * Reads from the cluster which accounts are full, and what lookups and lists of links say of the {@code listed} accounts. Each
+     * finding is one line of text.
+     */
     static List<String> read(PublishedWindow window, List<AccountId> listed) {
         List<String> facts = new ArrayList<>();
         LinkReader links = Contraction.linkReader(window);
@@ -107,7 +113,10 @@ final class BindingModel {
         return facts;
     }
 
-    /** Moves on to a window, given the sightings that are left in it and the accounts that exist. No window that changes either may be passed over. */
+    /**
+     * Moves on to a window, given the sightings that remain in it and the accounts that exist. It must be called for every window
+     * that changes either.
+     */
     void advance(long window, List<Seen> left, Set<AccountId> existing) {
         fullFrom.keySet().retainAll(existing);
         Map<AccountId, Set<AccountId>> neighbours = new HashMap<>();
@@ -135,12 +144,12 @@ final class BindingModel {
                         && first < fullFrom.getOrDefault(link.neighbour, Long.MAX_VALUE)));
     }
 
-    /** For a link that is left. */
+    /** Tells whether a link binds. The link must not have been removed. */
     boolean binds(Link link) {
         return binds.getOrDefault(new Distinct(link), false);
     }
 
-    /** Returns what {@link #read} must. */
+    /** Returns the lines that {@link #read} must return if the cluster is right. */
     List<String> facts(List<AccountId> listed) {
         List<String> facts = new ArrayList<>();
         fullFrom.forEach((account, window) -> facts.add(isFull(account, window)));

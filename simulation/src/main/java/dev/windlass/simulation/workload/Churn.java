@@ -26,11 +26,12 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * {@link RetractedLinks} over ids that keep coming and going, so that new ones take the rows of those that are gone. The ids in use are a range
- * of numbers that moves on with each link. Those that it leaves behind are retracted, and a few come back. One instance serves one run.
+ * The workload {@link RetractedLinks} over ids that keep coming and going, so that new ones reuse the rows of those that are gone.
+ * The ids in use are a range of numbers that moves up with each link. The ids that fall below it are retracted, and a few come back.
+ * One instance serves one run.
  */
 public final class Churn implements Workload {
-    /** From a partition to the address and the key of each of its ids. */
+    /** Asks a partition for the address and the key of each of its ids. */
     private static final Query IDS = new Query("ids-by-slot", Routing.BY_ADDRESS, Churn::ids);
 
     private static final int IDS_IN_USE = 16;
@@ -68,7 +69,7 @@ public final class Churn implements Workload {
         return List.of(this::retraction);
     }
 
-    /** Retracts the ids that have been left behind since the last call, and a pair that may be an old id's last link. */
+    /** Returns a retraction of the ids that have gone out of use since the last call, and of a pair that may be an old id's last link. */
     public Rows retraction(RandomGenerator random) {
         RetractionRows names = new RetractionRows();
         IntStream.range(retractedBefore, first).forEach(number -> names.addAccount(idOf(number)));
@@ -102,7 +103,7 @@ public final class Churn implements Workload {
         return links.newModel();
     }
 
-    /** Returns how many slots reads have shown with two different ids. */
+    /** Returns how many slots have been seen with two different ids, which shows that they were reused. */
     public int reusedSlots() {
         return reused.size();
     }

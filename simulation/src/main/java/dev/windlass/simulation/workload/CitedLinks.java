@@ -11,7 +11,10 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 
-/** Paths and histories after retractions. Which links they cite is the cluster's choice, so the model lists all that they may. */
+/**
+ * Checks the links that paths and histories cite after retractions. Which those are is the cluster's choice, so the model lists all
+ * that would be allowed.
+ */
 final class CitedLinks {
     private static final int MERGES = 20;
 
@@ -39,7 +42,7 @@ final class CitedLinks {
         return facts.stream().distinct().toList();
     }
 
-    /** Takes the sightings that are left of the links that bind. */
+    /** Returns a line for each link that may be cited, given the remaining sightings of the links that bind. */
     static List<String> facts(Rows links) {
         return IntStream.range(0, links.size())
                 .mapToObj(row -> isCited(Link.FORMAT.read(links, row)))
@@ -47,7 +50,7 @@ final class CitedLinks {
                 .toList();
     }
 
-    /** A link that was chosen anew may be either way round. */
+    /** Describes a cited link, with its accounts in sorted order, since after a retraction the cluster may give it either way round. */
     private static String isCited(Link link) {
         Link ordered = link.src().compareTo(link.dst()) < 0
                 ? link

@@ -80,13 +80,13 @@ public final class RetractedLinks implements Workload {
         return this;
     }
 
-    /** Has each read also follow some paths and a history. */
+    /** Makes each read also fetch some paths and a history, and returns this workload. */
     public RetractedLinks withPaths() {
         readsPaths = true;
         return this;
     }
 
-    /** Returns one with caps, or with only some kinds that bind, in which a seed decides those and all sizes. */
+    /** Returns a workload with caps, or in which only some kinds bind. The seed decides those rules and all sizes. */
     public static RetractedLinks withBindingRules(long seed) {
         RandomGenerator random = new SplittableRandom(seed);
         var workload = new RetractedLinks(
@@ -99,7 +99,7 @@ public final class RetractedLinks implements Workload {
                 : workload.with(new Effort(Effort.LEAST_SMALL_RING, random.nextBoolean() ? 60 : 400, 200));
     }
 
-    /** Returns one whose links soon expire, and whose accounts go with their last. A seed decides all else. */
+    /** Returns a workload whose links soon expire, and whose accounts are forgotten with their last link. The seed decides all else. */
     public static RetractedLinks forgetting(long seed) {
         RandomGenerator random = new SplittableRandom(seed);
         var workload = new RetractedLinks(
@@ -213,7 +213,10 @@ public final class RetractedLinks implements Workload {
         return mostForgotten;
     }
 
-    /** Returns how many of the windows that were read have ended with a prepared removal that waited for the next. */
+    /**
+     * Returns how many of the windows that were read ended with a large removal fully prepared, and waiting for the next window to
+     * take effect.
+     */
     public int windowsBeforeMoves() {
         return beforeMoves.size();
     }
@@ -310,7 +313,7 @@ public final class RetractedLinks implements Workload {
         private final List<Request> requests = new ArrayList<>();
         private final Set<RetractionId> expired = new HashSet<>();
 
-        /** For each sighting that an expiry which forgets has been the first to remove: that expiry. */
+        /** Maps a sighting to the retraction that first removed it, if that was an expiry which forgets unlinked accounts. */
         private final IdentityHashMap<Sighting, RetractionId> forgetters = new IdentityHashMap<>();
 
         private final BindingModel binding = new BindingModel(rules);
@@ -379,7 +382,7 @@ public final class RetractedLinks implements Workload {
                     .collect(Collectors.toSet());
         }
 
-        /** Returns the accounts that had no link in a window in which an expiry took one, and that have got none since. */
+        /** Returns the accounts that are forgotten: an expiry has taken their last link, and they have got no new one since. */
         private Stream<AccountId> forgotten() {
             Map<AccountId, Long> unlinkedFrom = new HashMap<>();
             for (Sighting sighting : forgetters.isEmpty() ? List.<Sighting>of() : sightings) {

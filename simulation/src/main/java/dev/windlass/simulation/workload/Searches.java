@@ -34,7 +34,7 @@ public record Searches(int accounts) implements Workload {
     private static final List<AccountId> STARTS =
             IntStream.range(0, 4).mapToObj(AccountId::of).toList();
 
-    /** Beside the hub, a preview names the cards between any two accounts below this. */
+    /** Besides the hub, the previewed retraction names the card links between any two accounts with numbers below this. */
     private static final int PAIRED_BELOW = 40;
 
     private static final List<RetractionPreview.Pair> PAIRS = IntStream.range(1, PAIRED_BELOW)

@@ -93,7 +93,7 @@ public final class Machine {
         return cores;
     }
 
-    /** For the processes that start from now on. */
+    /** Sets the number of cores that processes see which start on this machine from now on. */
     public void setCores(int cores) {
         this.cores = cores;
     }

@@ -171,7 +171,7 @@ public final class RetractCommands {
                             : client.retractions().submit(removal, ownKey));
         }
 
-        /** The other options play no part, so that the same command can then be run without this one. */
+        /** Carries out {@code --dry-run}. Options such as {@code --deny} are ignored, so that the same command can then be run for real. */
         private int preview(WindlassClient client, Removal removal) {
             if (to != null) {
                 throw new CommandFailure("--dry-run goes only with --account and --link");
@@ -201,8 +201,8 @@ public final class RetractCommands {
             try {
                 return client.retractions().submit(removal, ownKey);
             } catch (WindlassException e) {
-                // After any other failure the retraction may have been made. A command that has taken the key meanwhile
-                // may have denied the same accounts.
+                // Undo the denials only if the retraction was surely refused, and no other command has made one under
+                // this key, which may have denied the same accounts.
                 if (!REFUSALS.contains(e.status())
                         || client.retractions().madeUnder(ownKey).isPresent()) {
                     throw new CommandFailure(e.getMessage() + ". The accounts stay on the deny-list", e);

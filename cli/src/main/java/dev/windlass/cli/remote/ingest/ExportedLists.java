@@ -31,7 +31,10 @@ final class ExportedLists {
         this.export = export;
     }
 
-    /** The tags count from the first open window. This comes after the links, some of which the deny-list may name. */
+    /**
+     * Sends the tags, which count from the first open window, and the deny-list. Call it after the links, since the deny-list would
+     * reject some of them.
+     */
     void send() throws IOException {
         Map<Change, List<String>> gathered = new LinkedHashMap<>();
         for (int part = 0; part < export.parts(); part++) {
@@ -58,7 +61,10 @@ final class ExportedLists {
                 accountsSent, denials.accounts().size() + denials.prefixes().size());
     }
 
-    /** The key lasts, so a second run does not undo what has been changed by hand since the first. */
+    /**
+     * Sends one change of a tag. The cluster keeps its key for good, so a second run does not undo what has been changed by hand
+     * since the first.
+     */
     private void send(Change change, List<String> accounts) {
         String key = "export-"
                 + Hashing.murmur3_128().hashString(export.checksums().toString(), UTF_8) + "-" + changesSent++;

@@ -96,7 +96,8 @@ public final class IngestCommand extends RemoteCommand {
 
     @Override
     protected int run(WindlassClient impatient) throws InterruptedException {
-        // The writer registers even during a restore, so that it is there before anybody can say that all are.
+        // Register the writer even while a restore is running, so that it is there before an admin can confirm that all
+        // senders are.
         Status cluster = statusOnce(_ -> true, impatient, new Tally(err()));
         export().ifPresent(_ -> requireFitForExport(cluster));
         Optional<String> name = nameOfWriter(impatient, cluster);
@@ -108,13 +109,17 @@ public final class IngestCommand extends RemoteCommand {
         }
     }
 
-    /** On the wall clock the client is a writer by itself, unless this resumes a run that was killed during a replay. */
+    /**
+     * Returns the name under which this run registers as a writer. On the wall clock it needs none, since the client registers by
+     * itself, unless it resumes a run that was killed during a replay.
+     */
     private Optional<String> nameOfWriter(WindlassClient client, Status cluster) {
         if (!cluster.isOnManualClock() && !cluster.restored()) {
             return Optional.empty();
         }
         if (cluster.restored()) {
-            // A mistyped name would leave a writer that no run resumes.
+            // Check the files first. The writer's name depends on them, so a mistyped path would leave a writer that no
+            // later run resumes.
             Stream.concat(files.stream(), tags.files().stream())
                     .filter(file -> !file.equals("-") && !new File(file).exists())
                     .findFirst()
@@ -132,7 +137,10 @@ public final class IngestCommand extends RemoteCommand {
                                 .anyMatch(writer -> writer.name().equals(name)));
     }
 
-    /** A second writer, with a name that no later run has, would hold a restored cluster's windows for good. */
+    /**
+     * Turns the client's automatic writer off if this run has a named one. No later run could resume the automatic one, so it could
+     * hold a restored cluster's windows for good.
+     */
     @Override
     protected ClientOptions adjust(ClientOptions given) {
         return given.withAutomaticHolds(!isNamedWriter);
@@ -281,12 +289,18 @@ public final class IngestCommand extends RemoteCommand {
         return new WatermarkLimit(cluster, System.currentTimeMillis(), keepOpen, tally::say);
     }
 
-    /** Waits out a restore too, since until its end the cluster cannot tell what the backup has. */
+    /**
+     * Waits until the cluster can take links. That includes the end of any restore, since until then the cluster cannot tell what
+     * the backup has.
+     */
     private Status statusOnceReady(WindlassClient client, Tally tally) {
         return statusOnce(status -> !status.restored() || status.published() != null, client, tally);
     }
 
-    /** A node that cannot be sure of the first open window may also be wrong about the clock. */
+    /**
+     * Waits for a status that passes a test. It ignores one without a first open window, since such a node may also be wrong about
+     * the clock.
+     */
     private Status statusOnce(Predicate<Status> wanted, WindlassClient client, Tally tally) {
         long start = System.nanoTime();
         while (true) {

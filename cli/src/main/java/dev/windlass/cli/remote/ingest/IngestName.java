@@ -25,7 +25,7 @@ public final class IngestName {
     private static final Pattern ANY = Pattern.compile("ingest-.*\\.\\p{XDigit}{16}");
     private static final int MAX_LABEL_CHARS = 60;
 
-    /** The writer must register at once, so only this much is read at either end of a file. */
+    /** The name depends on only this many bytes at each end of a file, since the writer must register before the files are read. */
     private static final int SAMPLE_BYTES = 64 << 10;
 
     private IngestName() {}
@@ -34,7 +34,7 @@ public final class IngestName {
         return ANY.matcher(writer).matches();
     }
 
-    /** {@code reading} has the options that say how rows become links, in a fixed order. The order of the files does not matter. */
+    /** Returns the name for some files, in any order. {@code reading} has the options that say how rows become links, in a fixed order. */
     static String of(List<String> files, List<String> reading) {
         Hasher all = Hashing.sha256().newHasher();
         Stream.concat(files.stream().map(IngestName::fingerprintOf).sorted(), reading.stream())
@@ -49,7 +49,10 @@ public final class IngestName {
         return last.substring(0, Math.min(last.length(), MAX_LABEL_CHARS));
     }
 
-    /** A pipe cannot be read ahead, so nothing shows that a later run has the same rows. */
+    /**
+     * Returns a fingerprint of a file or a folder. A pipe gets a random one, since it cannot be read ahead to show that a later run
+     * has the same rows.
+     */
     private static String fingerprintOf(String file) {
         try (Stream<Path> found = Files.walk(Path.of(file).toRealPath())) {
             List<String> samples = new ArrayList<>();
@@ -58,7 +61,7 @@ public final class IngestName {
             }
             return samples.isEmpty() ? UUID.randomUUID().toString() : String.join(",", samples);
         } catch (IOException | InvalidPathException _) {
-            // If this is not standard input, the reading will say what is wrong with it.
+            // This is standard input, or else a bad path, which the later reading will report.
             return UUID.randomUUID().toString();
         }
     }

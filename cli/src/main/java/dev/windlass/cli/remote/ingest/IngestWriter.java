@@ -12,9 +12,9 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /**
- * The named writer of an {@code ingest} whose rows close windows. Its mark follows their verdicts. In a backfill it moves the watermark
- * too, and the mark keeps its windows open if the clock is switched. In a restored cluster the mark is all that it gives, and a run
- * that fails leaves the writer for the next.
+ * The named writer of an {@code ingest} on the manual clock or in a restored cluster. Its mark advances as rows get their verdicts.
+ * In a backfill it also moves the watermark, and the mark keeps its windows open if somebody switches to the wall clock. In a
+ * restored cluster it only sends the mark, and a run that fails leaves the writer registered for the next run.
  */
 final class IngestWriter implements AutoCloseable {
     private static final Duration TIMEOUT = Duration.ofSeconds(20);
@@ -58,7 +58,7 @@ final class IngestWriter implements AutoCloseable {
         }
     }
 
-    /** Says that every row has its verdict. */
+    /** Says that every row has its verdict. In a replay that ends the writer, so that windows stop waiting for it. */
     void finish() {
         if (isReplaying) {
             renewals.close();
@@ -68,7 +68,7 @@ final class IngestWriter implements AutoCloseable {
     }
 
     private Receipt tell(WindlassClient client) {
-        // Outside a replay the mark matters only to the wall clock.
+        // Outside a replay the mark matters only if the cluster goes live, so keep it from passing the present.
         long time = isReplaying ? mark.get() : Math.min(mark.get(), System.currentTimeMillis());
         Receipt receipt = client.writers().mark(name, time, TIMEOUT);
         isReplaying = receipt.replaying();
@@ -79,7 +79,7 @@ final class IngestWriter implements AutoCloseable {
         try {
             var _ = tell(impatient);
         } catch (WindlassException _) {
-            // The batches report what is wrong with the cluster, and the next renewal tries again.
+            // Ignore it. The batches will report what is wrong with the cluster, and the next renewal tries again.
         }
     }
 
@@ -98,7 +98,7 @@ final class IngestWriter implements AutoCloseable {
         try {
             impatient.writers().end(name);
         } catch (WindlassException _) {
-            // It lapses.
+            // The writer could not be ended, but the cluster will forget it after its time-out.
         }
     }
 }

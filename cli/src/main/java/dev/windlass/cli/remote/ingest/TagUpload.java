@@ -24,8 +24,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends the rows of one {@code --tags} file. A batch holds many windows, and its lasting key follows from its rows. So a second run changes
- * nothing, and does not bring back a tag that was taken away in between.
+ * Sends the rows of one {@code --tags} file. A batch holds many windows. Its idempotency key is derived from its rows, and the
+ * cluster keeps it for good. So a second run changes nothing, and does not bring back a tag that was taken away in between.
  */
 final class TagUpload {
     private static final int MAX_ROWS = 10_000;
@@ -36,10 +36,10 @@ final class TagUpload {
     private final Tally tally;
     private final Status cluster;
 
-    /** That of the backup from which the cluster was restored, or -1. */
+    /** The window of the backup from which the cluster was restored, or -1 if it was not restored. */
     private final long restoredWindow;
 
-    /** The rows that count from a later window than their own, and the last such window. */
+    /** How many rows count from a later window than that of their own time, and the last such window. */
     private final LongAdder moved = new LongAdder();
 
     private final LongAccumulator lastMovedTo = new LongAccumulator(Math::max, -1);
@@ -87,7 +87,10 @@ final class TagUpload {
         });
     }
 
-    /** A restored cluster has no keys. To send these rows again would bring back the tags that were taken away before its backup. */
+    /**
+     * Refuses the next window's rows, which the backup already covers. A restored cluster has no idempotency keys, so sending them
+     * again would bring back tags that were taken away before the backup.
+     */
     private void refuseNextWindow(Rows batch) {
         rows.take(batch, MAX_ROWS);
         for (int row = 0; row < batch.size(); row++) {
@@ -98,7 +101,10 @@ final class TagUpload {
         }
     }
 
-    /** A key keeps its verdict, so rows that were too far ahead for an earlier run go again under a key of their own. */
+    /**
+     * Sends a batch. A repeated key returns its old verdict, so rows that were too far ahead for an earlier run are sent again under
+     * a new key.
+     */
     private Verdict send(Rows batch, @Nullable Long from, @Nullable Long until) {
         List<Integer> refused = new ArrayList<>();
         for (List<Integer> left = IntStream.range(0, batch.size()).boxed().toList(); !left.isEmpty(); ) {
@@ -108,7 +114,7 @@ final class TagUpload {
             left = future.stream()
                     .filter(row -> until != null && TagFile.time(batch, row) < until)
                     .toList();
-            // If none of them got in, they have this very key.
+            // If all rows were refused, a retry would have the same rows and so the same key. Stop then.
             left = left.size() == sent.size() ? List.of() : left;
             refused.addAll(future);
             refused.removeAll(Set.copyOf(left));
@@ -116,7 +122,7 @@ final class TagUpload {
         return Verdicts.rejecting(refused.stream().sorted().toList(), "future", batch);
     }
 
-    /** Returns the places among those sent of the rows that were too far ahead. */
+    /** Sends the rows {@code some} of a batch, and returns the indices within {@code some} of those that were too far in the future. */
     private List<Integer> sendOnce(Rows batch, List<Integer> some, @Nullable Long from, @Nullable Long until) {
         List<Tag.Dated> accounts = some.stream()
                 .map(row -> new Tag.Dated(TagFile.account(batch, row), TagFile.time(batch, row)))
@@ -135,7 +141,10 @@ final class TagUpload {
         return dating.future();
     }
 
-    /** On the wall clock the times do not count. The key may be from a run before the cluster went live. */
+    /**
+     * Adds the tag now, since on the wall clock the rows' times are ignored. It skips a key that is already used, perhaps by a run
+     * before the cluster went live.
+     */
     private void addNow(String key, List<Tag.Dated> accounts) {
         if (tag.turnOf(key).number() == 0) {
             noteMoved(

@@ -83,8 +83,8 @@ final class TagUploads implements AutoCloseable {
     }
 
     /**
-     * Shows the watermark's limit all rows, of links and of tags, before any is sent. A batch of tags may reach months past the links beside it, and
-     * only the rows in between tell whether its last ones are strays.
+     * Shows all rows, of links and of tags, to the {@link WatermarkLimit} before any is sent. A batch of tags may reach months past
+     * the links beside it, and only the rows in between tell whether its last rows have mistaken times.
      */
     void survey(SortedRows links, WatermarkLimit watermarkLimit) {
         record Source(SortedRows rows, Rows taken) {}

@@ -106,9 +106,9 @@ public final class BackupCommands {
         private Path folder;
 
         /**
-         * Lets programs go on with the tokens that came with the original's credentials. It is off because such a token
-         * works again although it was revoked after the backup. Turn it on once any such token has been revoked here
-         * too. See journal/bugs/security/restore-revives-first-tokens.md.
+         * Lets programs keep using the tokens that came with the backed-up cluster's credentials. It is off because such a token
+         * would work again even if it was revoked after the backup. Turn it on once any such token has been revoked here too. See
+         * journal/bugs/security/restore-revives-first-tokens.md.
          */
         @Option(
                 names = "--keep-tokens",

@@ -85,19 +85,22 @@ public final class ClockCommands {
             description =
                     "End a backfill or a replay: switch to the wall clock for good, and wait until history is published.")
     public static final class GoLive extends RemoteCommand {
-        /** The cluster refuses for now while its watermark is up to a minute ahead of the present. */
+        /** How long to keep trying. The cluster refuses the switch for a while if its watermark is up to a minute ahead of the present. */
         private static final Duration PATIENCE = Duration.ofSeconds(90);
 
         private static final Duration POLL = Duration.ofMillis(200);
         private static final Duration BETWEEN_REPORTS = Duration.ofSeconds(3);
-        /** A running sender sees the switch, and moves its mark, within a second. */
+        /**
+         * How long a sender must keep a window open before this command stops waiting for that window. A running sender moves its
+         * mark within a second of the switch.
+         */
         private static final Duration LEAST_HOLD = Duration.ofSeconds(3);
 
         private static final Pattern KEPT_OPEN_BY_A_SENDER = Pattern.compile("held open .*\\b(hold|writer) '");
 
         @Override
         protected int run(WindlassClient client) throws InterruptedException {
-            // A wrong URL should not take that long to fail.
+            // Try the impatient client first, so that a wrong URL fails quickly.
             var _ = client.recentStatus();
             try (WindlassClient patient = connect(PATIENCE)) {
                 awaitBackfills(patient);
@@ -107,7 +110,10 @@ public final class ClockCommands {
             return 0;
         }
 
-        /** After the switch, an {@code ingest} that is interrupted could not be run again. A restored cluster sees to that itself. */
+        /**
+         * Waits until no {@code ingest} is running, since one that is interrupted after the switch could not be run again. A
+         * restored cluster enforces that itself.
+         */
         private void awaitBackfills(WindlassClient client) throws InterruptedException {
             for (boolean isTold = false; hasBackfill(client); isTold = true) {
                 if (!isTold) {
@@ -122,7 +128,10 @@ public final class ClockCommands {
                     && !sureStatus(client).restored();
         }
 
-        /** A restored cluster refuses while its writers are behind, and names them. */
+        /**
+         * Switches to the wall clock. It keeps trying while a restored cluster refuses because its writers are behind, and reports
+         * their names.
+         */
         private void switchOnceAllowed(WindlassClient client) throws InterruptedException {
             long reportAtNanos = System.nanoTime();
             while (true) {
@@ -150,7 +159,7 @@ public final class ClockCommands {
                     > Objects.requireNonNull(cluster.clusterTime());
         }
 
-        /** A node that is starting or cut off does not know whether the cluster was restored. */
+        /** Waits for a status that can be trusted. A node that is starting or cut off does not know whether the cluster was restored. */
         private static Status sureStatus(WindlassClient client) {
             long start = System.nanoTime();
             while (true) {
@@ -165,7 +174,7 @@ public final class ClockCommands {
             }
         }
 
-        /** Until the windows that are due at the switch are published, a read would call loaded accounts unseen. */
+        /** Waits until the windows that became due at the switch are published. Until then, a read would not find the loaded accounts. */
         private void awaitHistory(WindlassClient client) throws InterruptedException {
             Long last = null;
             Long open = null;
@@ -181,7 +190,8 @@ public final class ClockCommands {
                     throw new CommandFailure(
                             "The clock is switched, but history is not published. " + status.jobFailure());
                 }
-                // Whoever keeps them open may be waiting for this command to end before sending their links.
+                // Stop waiting if a sender keeps the windows open. It may itself be waiting for this command to end
+                // before it sends its links.
                 if (!Objects.equals(open, status.firstOpenWindow())) {
                     open = status.firstOpenWindow();
                     openSinceNanos = System.nanoTime();

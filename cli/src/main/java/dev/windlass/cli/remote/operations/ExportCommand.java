@@ -33,10 +33,10 @@ public final class ExportCommand extends RemoteCommand {
     private static final Duration PATIENCE = Duration.ofMinutes(10);
     private static final int PARTS_FOR_A_NODE = 2;
 
-    /** A cluster runs at most 40 exports at a time. */
+    /** The most files that are fetched at once. It stays below the 40 exports that a cluster runs at a time. */
     private static final int MOST_AT_ONCE = 24;
 
-    /** A file that is cut short so often has a lasting cause. */
+    /** How often a file is tried. One that is cut short this often has a lasting problem. */
     private static final int ATTEMPTS = 5;
 
     private static final int RETRACTIONS_IN_A_PAGE = 1_000;
@@ -80,7 +80,10 @@ public final class ExportCommand extends RemoteCommand {
         }
     }
 
-    /** An export has no retractions, so the new cluster would keep for good what a pending one is to remove. */
+    /**
+     * Stops the command if a retraction has not taken effect by the window. An export holds no retractions, so the new cluster would
+     * keep those links for good.
+     */
     private static void requireRetractionsApplied(Retractions retractions, long window) {
         String cursor = null;
         do {
@@ -113,7 +116,7 @@ public final class ExportCommand extends RemoteCommand {
         return new ExportFolder(root);
     }
 
-    /** Starts the file again if a node fails half-way through it. */
+    /** Downloads one file of the export, and starts it again if a node fails half-way through. */
     private void copy(WindowReader window, ExportTable table, int part, int parts, ExportFolder folder)
             throws IOException {
         Path file = folder.fileOf(table, part);

@@ -20,7 +20,7 @@ import picocli.CommandLine.ExitCode;
 public final class StatusCommand extends RemoteCommand {
     private static final int LATEST_FAILURES = 5;
 
-    // The same bounds as in the alert.
+    // When to warn that one ring holds too many of the accounts. The monitoring alert uses the same bounds.
     private static final double GIANT_SHARE = 0.1;
     private static final long GIANT_ACCOUNTS = 1_000;
 

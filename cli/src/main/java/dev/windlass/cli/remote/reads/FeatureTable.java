@@ -12,11 +12,14 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The columns that {@code lookup} prints. With several accounts in a row, or with a search, each has its own, whose names start with that of its column. */
+/**
+ * The columns that {@code lookup} prints. If a row has several accounts, or a search is asked for, each account gets its own
+ * columns, whose names start with that of its input column.
+ */
 final class FeatureTable {
     /** What is known of one id. {@code near} is there only with {@code --hops}. */
     record Answer(PastLookup ring, @Nullable PastNear near) {
-        /** Returns the status that tells why its window could not be read, or null if it could. */
+        /** Returns the HTTP status that tells why this id's window could not be read, or null if it could. */
         @Nullable
         Integer status() {
             return ring.status() != null || near == null ? ring.status() : near.status();
@@ -28,7 +31,7 @@ final class FeatureTable {
     private final @Nullable Integer hops;
     private final int columnsOfAnAccount;
 
-    /** {@code accounts} are the columns of accounts, as the user has named them. */
+    /** {@code accounts} are the names of the input columns that hold accounts, as the user gave them. */
     FeatureTable(List<String> accounts, List<String> tags, @Nullable Integer hops) {
         this.accounts = accounts.isEmpty() ? List.of("account") : accounts;
         this.tags = tags;
@@ -75,7 +78,10 @@ final class FeatureTable {
         return columns;
     }
 
-    /** Takes the answers for those of the entry's accounts that are not empty, in their order, and at least one. */
+    /**
+     * Builds the output row for an input row. {@code answers} has one answer for each of its accounts that is not empty, in order,
+     * and at least one in any case.
+     */
     List<@Nullable Object> row(Entry entry, List<Answer> answers) {
         List<@Nullable Object> row = new ArrayList<>((1 + accounts.size()) * columnsOfAnAccount);
         row.add(entry.line());

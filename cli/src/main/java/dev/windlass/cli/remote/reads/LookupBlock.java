@@ -13,16 +13,19 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
-/** Some rows of a file whose ids are being looked up. They are asked for in the order of time, so that a call has few windows. */
+/**
+ * Some rows of a file whose ids are being looked up. They are asked for in the order of their times, so that each call concerns few
+ * windows.
+ */
 final class LookupBlock {
-    /** A row without any id still has a window, which a question about any account tells. */
+    /** The account to ask about for a row without any id. Such a row still needs its window's number, which any lookup returns. */
     static final String ANY_ACCOUNT = "0";
 
     private final List<Entry> entries;
     private final int[] byTime;
     private final List<CompletableFuture<List<Answer>>> calls = new ArrayList<>();
 
-    /** Starts the calls. */
+    /** Starts the calls for the entries, with {@code callRows} rows in each. It does not wait for them. */
     LookupBlock(
             List<Entry> entries, int callRows, Function<List<PastLookup.Query>, CompletableFuture<List<Answer>>> call) {
         this.entries = entries;
@@ -42,7 +45,10 @@ final class LookupBlock {
         return entries;
     }
 
-    /** Returns, for each entry, the answers about those of its accounts that are not empty, and at least one. */
+    /**
+     * Waits for the calls. Returns, for each entry, one answer for each of its accounts that is not empty, and at least one in any
+     * case.
+     */
     List<List<Answer>> awaitAnswers() {
         List<List<Answer>> answers = new ArrayList<>(Collections.nCopies(entries.size(), List.of()));
         int done = 0;

@@ -42,22 +42,22 @@ import picocli.CommandLine.Parameters;
         modelTransformer = LookupCommand.WithoutOptionsOfLinks.class)
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class LookupCommand extends RemoteCommand {
-    /** An id in its entry, its query and its answer, as objects, with room to spare. */
+    /** The heap that one id takes in its entry, its query and its answer, with room to spare. */
     private static final int HEAP_BYTES_PER_ID = 2_000;
 
-    /** A count of a tag in an answer. A search has one for each distance. */
+    /** The heap for one count of a tag in an answer. A search has one such count for each distance. */
     private static final int HEAP_BYTES_PER_COLUMN = 50;
 
-    /** Larger blocks only make the heap grow, which costs more than it saves. */
+    /** The most ids in a block of rows. Larger blocks only make the heap grow, which costs more than it saves. */
     private static final int MOST_BLOCK_IDS = 1 << 17;
 
-    /** So many ids share a node's rounds of questions. */
+    /** The ids in one call. A node looks them all up with the same messages. */
     private static final int CALL_IDS = 4_096;
 
     private static final int CALL_IDS_WITH_SEARCH = 1_024;
     private static final int CALLS_AT_ONCE = 12;
 
-    /** A large file takes minutes, and one failure of a node must not waste them. */
+    /** How long to retry a call. A large file takes minutes, and one failure of a node must not waste them. */
     private static final Duration PATIENCE = Duration.ofMinutes(10);
 
     @Parameters(paramLabel = "FILE", description = LinkFile.DESCRIPTION)
@@ -120,7 +120,8 @@ public final class LookupCommand extends RemoteCommand {
         }
         Search search = search();
         if (search != null) {
-            // The cluster names a wrong bound now, and not after the whole file has been read.
+            // Make a trial search, so that the cluster reports a limit that is out of range now, and not after the
+            // whole file has been read.
             var _ = impatient.nearEach(List.of(new PastLookup.Query(LookupBlock.ANY_ACCOUNT, 0)), search);
         }
         Tally tally = new Tally(err());
@@ -128,7 +129,7 @@ public final class LookupCommand extends RemoteCommand {
         ExecutorService callers = Executors.newFixedThreadPool(CALLS_AT_ONCE);
         try (WindlassClient client = connect(PATIENCE);
                 LookupFile entries = LookupFile.read(file, options, columns, prefix, table.namesEachAccount(), tally)) {
-            // From this it learns the other nodes.
+            // Fetching the status tells the client of the cluster's other nodes.
             client.recentStatus();
             TableWriter out = TableWriter.of(format, table.columns(), System.out);
             int blockRows = blockRows(table);
@@ -201,7 +202,10 @@ public final class LookupCommand extends RemoteCommand {
         }
     }
 
-    /** A row without a window is reported and left out, since empty features would look like those of an unseen account. */
+    /**
+     * Tells whether a row's window could be read. If not, the row is reported and left out, since empty features would look like
+     * those of an account that does not exist.
+     */
     private static boolean hasWindow(Entry entry, List<Answer> answers, Tally tally) {
         for (Answer answer : answers) {
             Integer status = answer.status();

@@ -19,15 +19,15 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The kinds of link that may bind, and the caps on the neighbours of ids. A cluster keeps those that it was made with. */
+/** The kinds of link that may bind, and the caps on how many neighbours an id may have. They are fixed when a cluster is created. */
 public final class BindingRules {
     /** The job's parameter that {@code --bind-kinds} sets: the kinds, percent-encoded, with commas between them. */
     public static final String KINDS = "bind-kinds";
 
-    /** The job's parameter that {@code --cap} sets: each {@code PREFIX=N} in the same form. */
+    /** The job's parameter that {@code --cap} sets: rules of the form {@code PREFIX=N}, percent-encoded, with commas between them. */
     public static final String CAPS = "caps";
 
-    /** In place of a prefix, for all ids that have no other. */
+    /** The prefix of a cap for all ids that match no other prefix. */
     public static final String ALL_OTHERS = "*";
 
     public static final int MAX_CAP = 10_000;
@@ -38,7 +38,7 @@ public final class BindingRules {
     private final List<String> kinds;
     private final SortedMap<String, Integer> caps = new TreeMap<>();
 
-    // The longest prefix comes first.
+    // The caps' prefixes, longest first, so that the first match is the most specific one.
     private final byte[][] prefixes;
     private final int[] capsOfPrefixes;
 
@@ -46,10 +46,10 @@ public final class BindingRules {
     private final boolean mayPrefixIntegers;
 
     /**
-     * Throws {@link IllegalArgumentException} for a rule that is not valid.
+     * Parses the rules, and throws {@link IllegalArgumentException} for one that is not valid.
      *
-     * @param kinds none means all
-     * @param capRules each {@code PREFIX=N}
+     * @param kinds the kinds of link that may bind, or an empty list for all
+     * @param capRules rules of the form {@code PREFIX=N}
      */
     public BindingRules(List<String> kinds, List<String> capRules) {
         this.kinds = kinds.stream().distinct().sorted().toList();
@@ -98,7 +98,7 @@ public final class BindingRules {
         return !caps.isEmpty();
     }
 
-    /** Comes before a pass's first link, and gives {@link Binding} the rules if it lacks them. */
+    /** Stores the rules where {@link Binding} reads them, unless they are there already. Call it before a pass's first link. */
     public void store(LoopPhase phase, long windowMillis) {
         if (isRestricted() && !Binding.of(phase).isRestricted()) {
             Binding.store(phase, kinds.stream().map(LinkRows::kindOf).toList(), hasCaps(), windowMillis);
@@ -133,7 +133,7 @@ public final class BindingRules {
         return capOfOthers;
     }
 
-    /** A prefix may have equals signs of its own. */
+    /** Parses one rule {@code PREFIX=N}. It splits at the last equals sign, since the prefix may contain others. */
     private void addCap(String rule) {
         int sign = rule.lastIndexOf('=');
         String number = rule.substring(sign + 1);

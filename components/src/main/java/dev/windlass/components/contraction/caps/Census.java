@@ -31,26 +31,35 @@ import java.util.BitSet;
  * </pre>
  */
 public final class Census {
-    /** An account, its neighbour, the window, and an address that has the sender's partition and the cap. */
+    /**
+     * Reports a link of a capped account to its owner. A row has the account, its neighbour, the window, and the sender's partition
+     * and the cap packed as an address.
+     */
     public static final Channel SIGHTINGS = Channel.byAddress("capped-sightings", 4);
 
-    /** A partition's address, an account that is full, and from which window. */
+    /**
+     * Tells a partition that an account is full. A row has an address in that partition, the account, and the window from which it
+     * is full.
+     */
     public static final Channel VERDICTS = Channel.byAddress("full-verdicts", 3).asTrailing();
 
-    /** Is above 0 while further sightings are to be sent. */
+    /** Is above 0 while some partition still has links to report, or is still counting. */
     public static final Aggregate MORE_TO_COME = Aggregate.sum("sightings-to-come");
 
-    /** A partition's address, an account of which that keeps some links, and the cap. */
+    /** Asks a partition for its share of a hub's stored links. A row has an address in that partition, the hub, and the hub's cap. */
     private static final Channel QUESTIONS = Channel.byAddress("neighbour-questions", 3);
 
     private static final int NEIGHBOUR = 1;
     private static final int WINDOW = 2;
     private static final int SENDER_AND_CAP = 3;
 
-    /** In place of the neighbour, from a partition that only wants the verdict. */
+    /** Stands in a report's {@link #NEIGHBOUR} field if the sender has no new link, and only wants to know whether the account is full. */
     private static final long NO_NEIGHBOUR = -1;
 
-    /** In place of the sender and the cap, for a neighbour from the store. */
+    /**
+     * Stands in a report's {@link #SENDER_AND_CAP} field if the neighbour was read from the link store, so that nobody waits for an
+     * answer.
+     */
     private static final long STORED = -1;
 
     private static final long NOT_FULL = Long.MAX_VALUE;
@@ -66,7 +75,7 @@ public final class Census {
     private final FullAccounts full;
     private final Variables<Progress> progress;
 
-    /** Rows of {@link #SIGHTINGS}, of the accounts that are not decided yet. */
+    /** The rows received on {@link #SIGHTINGS} for the accounts that have not been judged yet. */
     private final Rows heard;
 
     public Census(LoopContext context, BindingRules rules, FullAccounts full) {
@@ -82,17 +91,20 @@ public final class Census {
         flow.declare(MORE_TO_COME, Finish.AWAITING_CLOSE);
     }
 
-    /** Tells the owner of an account that {@linkplain Standing#mayFill may fill} of a neighbour. */
+    /** Reports a neighbour to the owner of an account that has a cap and {@linkplain Standing#mayFill is not known to be full}. */
     public static void tell(Outbox sightings, int sender, long account, long neighbour, long window) {
         sightings.send(Handle.address(account), neighbour, window, Keys.address(sender, Standing.capIn(account)));
     }
 
-    /** Asks for the verdict on such an account. */
+    /** Asks a capped account's owner whether the account is full, without reporting a neighbour. */
     public static void ask(Outbox sightings, int sender, long account) {
         tell(sightings, sender, account, NO_NEIGHBOUR, 0);
     }
 
-    /** Comes in each superstep after the entry. Tells whether all verdicts have arrived. */
+    /**
+     * Runs one superstep of the count, and tells whether this partition now knows of all full accounts. Call it in each superstep
+     * but the first.
+     */
     public boolean advance(Superstep step) {
         boolean hasHeardAll = step.number() >= FIRST_TO_COUNT && step.aggregated(MORE_TO_COME) == 0;
         long countedIn = progress.get(Progress.COUNTED_IN);
@@ -114,7 +126,10 @@ public final class Census {
         return countedIn != 0 && hasHeardAll;
     }
 
-    /** Decides what needs no read. Of the other accounts, only those with links elsewhere stay among the {@link #heard}. */
+    /**
+     * Judges each reported account by its bound, and reads the link store for those where that is not enough. Accounts with links in
+     * other partitions stay in {@link #heard} until those have answered.
+     */
     private void count(Superstep step) {
         if (heard.isEmpty()) {
             return;
@@ -183,7 +198,7 @@ public final class Census {
         });
     }
 
-    /** The rows have all neighbours of their accounts, or else more than the cap. */
+    /** Judges each account in some reports. Those must have all of the account's neighbours, or at least more than its cap. */
     private void decideAll(Superstep step, Rows rows) {
         if (rows.isEmpty()) {
             return;
@@ -194,7 +209,10 @@ public final class Census {
         }
     }
 
-    /** The bound is stored at once. It stays a bound if the later windows do not share the pass after all. */
+    /**
+     * Counts an account's distinct neighbours, stores that as its bound, and reports the account if it is full. The count may
+     * include later windows that end up not sharing this pass, but is an upper bound even then.
+     */
     private void decide(Superstep step, NeighbourBounds bounds, Sightings own) {
         long window = own.windowOfFilling();
         bounds.set(own.slot, own.distinct);
@@ -209,7 +227,7 @@ public final class Census {
         private final Rows rows;
         private final int[] order;
 
-        /** Each with the first window that has it. */
+        /** The present account's distinct neighbours, each with the first window in which it was seen. */
         private final KeyedRows neighbours = new KeyedRows(2);
 
         private final BitSet senders = new BitSet();
@@ -220,10 +238,10 @@ public final class Census {
         int cap;
         boolean isAskedAbout;
 
-        /** Its rows that name a neighbour. */
+        /** How many of the present account's rows name a neighbour, repeats included. */
         int count;
 
-        /** Those neighbours, up to one more than the cap, once {@link #windowOfFilling} has counted them. */
+        /** How many distinct neighbours the present account has, up to one more than its cap. {@link #windowOfFilling} sets it. */
         int distinct;
 
         Sightings(Rows rows) {
@@ -246,13 +264,13 @@ public final class Census {
             for (; to < order.length && rows.get(order[to], 0) == account; to++) {
                 count += rows.get(order[to], NEIGHBOUR) == NO_NEIGHBOUR ? 0 : 1;
             }
-            // Neighbours from the store come after all that were sent.
+            // The first row has the cap: rows read from the link store, which lack it, come after all reported ones.
             cap = Keys.addressIndex(rows.get(order[from], SENDER_AND_CAP));
             isAskedAbout = count < to - from;
             return true;
         }
 
-        /** Returns the first window in which these neighbours are more than the cap, or {@link #NOT_FULL}. */
+        /** Returns the first window by which the present account has more distinct neighbours than its cap, or {@link #NOT_FULL}. */
         long windowOfFilling() {
             neighbours.truncate(0);
             for (int place = from; place < to; place++) {

@@ -15,8 +15,9 @@ import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.Nodes;
 
 /**
- * Keeps one partition's {@link Binding#FULL} through one pass. An account stops being full only in a window in which it is unseen. So one
- * that a retraction has removed is full until its window has had its last link, which might bring it back.
+ * Updates one partition's table of full accounts, {@link Binding#FULL}, during one pass. An account stops being full only in a
+ * window in which it does not exist. So an account that a retraction has removed stays full until that window's last link, which
+ * might bring it back.
  */
 public final class FullAccounts {
     private static final int WINDOW = 1;
@@ -24,7 +25,7 @@ public final class FullAccounts {
     private final LoopContext context;
     private final BindingRules rules;
 
-    /** A slot, and the window in which it becomes full. */
+    /** The accounts that become full in this pass: each one's slot, and the window from which it is full. */
     private final Deferred filling;
 
     public FullAccounts(LoopContext context, BindingRules rules) {
@@ -33,7 +34,10 @@ public final class FullAccounts {
         filling = new Deferred(context.rows("filling-accounts", WINDOW + 1), WINDOW);
     }
 
-    /** For the entry. Tells whether this window's retractions have removed any full account. */
+    /**
+     * Notes the full accounts that this window's retractions have removed, and tells whether there are any. Call it in a pass's
+     * first superstep.
+     */
     public boolean noteGone(LoopPhase phase) {
         Checked checked = phase.memo(Checked.class, Checked::new);
         TableView accounts = phase.table(Forest.ACCOUNTS);
@@ -54,7 +58,10 @@ public final class FullAccounts {
         return gone(phase).size() > 0;
     }
 
-    /** Comes once the window has had its last link. Those that are still gone start afresh. */
+    /**
+     * Resets the removed full accounts that no link has brought back, so that they are not full if they return. Call it after the
+     * window's last link.
+     */
     public void forgetGone(Finish finish) {
         TableView gone = gone(finish);
         for (int row = 0; row < gone.size(); row++) {
@@ -66,7 +73,7 @@ public final class FullAccounts {
         }
     }
 
-    /** Stores those that become full in the pass's own window, or in one that shares it. */
+    /** Stores the accounts that become full in {@code window}, which is the pass's own or a later one that shares the pass. */
     public void store(Finish finish, long window) {
         Rows own = filling.take(window);
         for (int row = 0; row < own.size(); row++) {
@@ -87,7 +94,10 @@ public final class FullAccounts {
         return phase.windowTable("gone-full-accounts", 1);
     }
 
-    /** The retractions after which the full accounts were last gone through. */
+    /**
+     * Caches which retractions were in effect when the full accounts were last checked, so that they are checked again only after a
+     * new one.
+     */
     private static final class Checked {
         Cut cut = Cut.NONE;
     }

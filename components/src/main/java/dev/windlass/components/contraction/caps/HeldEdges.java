@@ -8,9 +8,12 @@ import dev.windlass.api.Table;
 import dev.windlass.components.contraction.store.Edge;
 import dev.windlass.components.contraction.store.HeapCosts;
 
-/** One partition's edges that wait on disk for the last of their window's input. None is left when the window is published. */
+/**
+ * One partition's edges with a capped account that wait on disk until their window has all its input, since a later link may still
+ * make that account full. None is left when the window is published.
+ */
 public final class HeldEdges {
-    /** {@link Edge}s whose accounts have their {@link Standing}. */
+    /** Rows of {@link Edge}. The accounts' addresses in them still carry their {@link Standing} bits. */
     public static final ArchiveSpec ARCHIVE = new ArchiveSpec("held-edges", Edge.WIDTH);
 
     private static final int COUNT = 1;
@@ -28,7 +31,7 @@ public final class HeldEdges {
         return all == 0 ? 0 : all - passed(phase);
     }
 
-    /** Reads the next ones, as far as they fit the heap. It reads more if so many passes would not do otherwise. */
+    /** Reads as many of the next edges as fit the heap, but at least enough to get through all of them in {@code passesLeft} passes. */
     public static void read(Superstep step, int passesLeft, Rows out) {
         int left = left(step);
         if (left == 0) {
@@ -44,7 +47,7 @@ public final class HeldEdges {
         }
     }
 
-    /** Moves on past so many that were read. */
+    /** Marks the next {@code count} edges as done, and clears the archive once all are. */
     public static void pass(LoopPhase phase, int count) {
         Table cursor = cursor(phase);
         int passed = passed(phase) + count;

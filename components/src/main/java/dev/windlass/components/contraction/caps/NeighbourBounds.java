@@ -6,8 +6,9 @@ import dev.windlass.api.Table;
 import dev.windlass.api.TableSpec;
 
 /**
- * For each account of a partition that has a cap and is not full, a number that its neighbours do not exceed. Each takes just the bits of
- * the largest cap plus one, so at least four share a row of 8 bytes. It is valid for one call of a loop.
+ * Keeps an upper bound on the number of neighbours of each account of a partition that has a cap and is not full. A bound takes only
+ * the bits needed for the largest cap plus one, so at least four share a row of 8 bytes. An instance is valid for one call of a
+ * loop.
  */
 final class NeighbourBounds {
     static final TableSpec TABLE =
@@ -51,7 +52,7 @@ final class NeighbourBounds {
         return slot % perRow * bits;
     }
 
-    /** Only a packed table can do without keys, so this one has a second value that is always 0. */
+    /** Packs a row whose second value is always 0. Only a packed table can omit its keys from memory, and a packing needs two values. */
     private static final class OneValue implements RowPacking {
         @Override
         public long pack(long first, long second) {

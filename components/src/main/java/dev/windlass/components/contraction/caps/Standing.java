@@ -5,20 +5,20 @@ import dev.windlass.components.contraction.store.Binding;
 import dev.windlass.components.contraction.store.Handle;
 
 /**
- * What an account's owner tells of its cap while a link is looked up: that it has none, which one it has, or that the account is full. That
- * travels in bits which an address leaves free, and they are 0 for an account without a cap.
+ * An account's <em>standing</em>: whether it has no cap, which cap it has, or that it is full. Its owner adds this to the account's
+ * address when a link looks the account up. It uses bits that an address leaves free, which are 0 for an account without a cap.
  */
 public final class Standing {
     private static final int SHIFT = Long.bitCount(Handle.ADDRESS_MASK);
 
-    /** In place of the cap plus one. */
+    /** The value of the bits for a full account. For any other they hold its cap plus one. */
     private static final long FULL = (1 << 14) - 1;
 
     private static final long MASK = FULL << SHIFT;
 
     private Standing() {}
 
-    /** Returns the bits for an account of this partition, given a row whose key is its id. */
+    /** Returns the standing of an account of this partition, to be ORed into its address. The key of the given row is the account's id. */
     public static long of(BindingRules rules, Binding binding, RowView ids, int row, int slot) {
         int cap = binding.hasCaps() ? rules.capOf(ids, row) : BindingRules.NO_CAP;
         return (cap != BindingRules.NO_CAP && binding.isFull(slot) ? FULL : cap + 1L) << SHIFT;
@@ -33,12 +33,12 @@ public final class Standing {
         return (account & MASK) != 0 && !isFull(account);
     }
 
-    /** Returns the cap of an account that may fill. */
+    /** Returns the cap from an address with a standing. {@link #mayFill} must be true for it. */
     public static int capIn(long account) {
         return (int) ((account & MASK) >>> SHIFT) - 1;
     }
 
-    /** Clears these bits, and no others. */
+    /** Returns an address without its standing. Any other flags in it are kept. */
     public static long without(long account) {
         return account & ~MASK;
     }

@@ -8,23 +8,23 @@ import dev.windlass.components.contraction.store.Binding;
 import dev.windlass.components.contraction.store.HeapCosts;
 import dev.windlass.components.contraction.store.LinkStore;
 
-/** Lists the neighbours that one partition's {@link LinkStore} has of some accounts, each up to one more than its cap. */
+/** Lists some accounts' distinct neighbours from one partition's {@link LinkStore}. For each account it stops at one more than the cap. */
 final class StoredNeighbours {
-    /** An account's key in this partition's store, and its cap. */
+    /** The width of a row that requests an account. Its fields are the account's key in this partition's link store, and its cap. */
     static final int WANTED_WIDTH = 2;
 
     private static final int CAP = 1;
 
-    /** An account mostly has few links beside those that count. */
+    /** The first read takes this many entries more than the cap, to allow for entries that do not count, such as removed links. */
     private static final int SPARE_ENTRIES = 32;
 
     private static final int MOST_ENTRIES_AT_ONCE = 1 << 16;
 
     interface Listener {
-        /** Is told once of each neighbour. */
+        /** Is called once for each distinct neighbour of an account. */
         void neighbour(long account, long neighbour);
 
-        /** Another partition has some of the account's links too. */
+        /** Is called for each other partition that stores some of the account's links. */
         void elsewhere(long account, int cap, int partition);
     }
 
@@ -34,7 +34,7 @@ final class StoredNeighbours {
     private final Binding binding;
     private final SetsView links;
 
-    // The account at hand.
+    // The account that is being listed, its cap, how many neighbours it has had so far, and the last of them.
     private long account;
     private int cap;
     private int found;
@@ -48,7 +48,7 @@ final class StoredNeighbours {
         links = step.sets(LinkStore.LINKS);
     }
 
-    /** Each key comes once among those that are wanted. */
+    /** Reports the neighbours of the accounts in {@code wanted} to a listener. No account may be there twice. */
     static void list(Superstep step, int partition, Rows wanted, Listener listener) {
         if (!wanted.isEmpty()) {
             new StoredNeighbours(step, partition, listener).listAll(wanted);
@@ -99,7 +99,10 @@ final class StoredNeighbours {
         }
     }
 
-    /** The kinds of one neighbour are side by side. */
+    /**
+     * Reports the neighbours in a range of entries. Links of several kinds to one neighbour are adjacent, so comparing with the last
+     * one removes repeats.
+     */
     private void take(Rows entries, int from, int to) {
         for (int row = from; row < to && found <= cap; row++) {
             long value = entries.get(row, SetsView.VALUE);

@@ -28,22 +28,30 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
- * Lists each distinct link once, from the end with the lower address.
+ * Lists each distinct link once, from its account with the lower address.
  *
- * <p>That end's sightings are in one or two <i>parts</i> of the {@link LinkStore}: with the account's owner, and, if the account is busy, in its
- * neighbour's partition. The owner lists the link, with the times of both parts. The neighbour's partition lists it only if the owner has no part.
+ * <p>The {@link LinkStore} keeps that account's sightings of the link in one or two <i>parts</i>: with the account's owner, and, if
+ * the account has very many links, in its neighbour's partition. The owner lists the link, with the times of both parts. The
+ * neighbour's partition lists it only if the owner has no part.
  */
 public final class DistinctLinks {
-    /** From (a partition, a key, a value) with a kind, to the entries from there on as below, and a last row that is the next request's. */
+    /**
+     * Reads a page of links. The request is a position in a partition's link store: partition, key, value and kind. The answer's
+     * last row is the position of the next page.
+     */
     static final Query PAGE = new Query("export-links", Routing.BY_ADDRESS, DistinctLinks::page);
 
-    /** From (a partition, a key, a value, a number) with a kind, to (number, 0, first time, last time) if that partition has this entry. */
+    /**
+     * Looks up single entries of a partition's link store. A request's row has partition, key, value, a number and a kind. Each
+     * entry that exists is answered by (number, 0, first time, last time).
+     */
     static final Query PARTS = new Query("export-link-parts", Routing.BY_ADDRESS, DistinctLinks::parts);
 
-    /** From (an address, a number) to (id, number). */
+    /** Looks up accounts' ids. It takes rows of (address, number), and answers with (id, number). */
     static final Query IDS = new Query("export-ids", Routing.BY_ADDRESS, DistinctLinks::ids);
 
-    // A page's rows have an account, its neighbour, the two times, and this.
+    // A page's row has an account, its neighbour, the first and last time, and 1 if another partition may store more
+    // sightings.
     private static final int ACCOUNT = KEY;
     private static final int NEIGHBOUR = VALUE;
     private static final int MAY_HAVE_OTHER_PART = SetsView.WIDTH;
@@ -59,7 +67,7 @@ public final class DistinctLinks {
 
     private DistinctLinks() {}
 
-    /** Hands over a partition's share of the links, a page at a time. */
+    /** Passes a partition's share of the distinct links to {@code pages}, a page at a time. */
     static void read(PublishedWindow window, int partition, Consumer<List<Sighted>> pages) {
         Rows request = new Rows(FROM_VALUE + 1);
         request.add(Keys.address(partition, 0), LinkStore.FIRST_LINK.key(), LinkStore.FIRST_LINK.value());
@@ -75,7 +83,7 @@ public final class DistinctLinks {
         }
     }
 
-    /** Adds the other parts' sightings to some links, and leaves out those that another partition lists. */
+    /** Widens some links' times by the sightings that other partitions store, and leaves out the links that another partition will list. */
     private static Rows withOtherParts(PublishedWindow window, int partition, Rows links) {
         Rows request = new Rows(NUMBER + 1);
         for (int link = 0; link < links.size(); link++) {
@@ -156,7 +164,8 @@ public final class DistinctLinks {
             long account = LinkStore.accountOf(key, state.partition());
             long neighbour = LinkStore.neighbourIn(value);
             if (account <= neighbour && entries.get(entry, FIRST_TIME) != SetsView.REMOVED) {
-                // The first account's mark may be on the page before.
+                // An entry that points to another partition may have been on the previous page, so assume that the
+                // page's first account has one.
                 boolean mayBeMarked = key == from.key()
                         || (key == markedKey && mark == LinkStore.markOf(LinkStore.partitionIn(value)));
                 boolean mayHaveOtherPart =
@@ -177,7 +186,7 @@ public final class DistinctLinks {
         return page;
     }
 
-    /** Reads all kinds of each pair, since the ranges of one read must lie apart. */
+    /** Answers {@link #PARTS}. It reads all kinds of link of each pair in one range, since the ranges of one read must not overlap. */
     private static Rows parts(Rows request, PartitionView state) {
         int[] inOrder = IntStream.range(0, request.size())
                 .boxed()

@@ -30,25 +30,34 @@ import java.util.stream.IntStream;
 
 /** Reads a window's links, its accounts without a link, and its tags, a partition and a page at a time. */
 public record GraphExport(PublishedWindow window) {
-    /** From a partition and a slot to (id, whether other partitions may have links of it), and a last row with the next slot. */
+    /**
+     * Reads a page of accounts without a link here, from a slot on. Each row has an id, and whether other partitions may store links
+     * of it. The last row has the next slot.
+     */
     private static final Query UNLINKED = new Query("export-unlinked", Routing.BY_ADDRESS, GraphExport::unlinked);
 
-    /** From a partition and a row of its marks to (id, tags added, tags removed), and a last row with the next. */
+    /**
+     * Reads a page of the tags that were changed by hand, from a row on. Each row has an id, the tags added and the tags removed.
+     * The last row says where to go on.
+     */
     private static final Query MARKS = new Query("export-marks", Routing.BY_ADDRESS, GraphExport::marks);
 
-    /** From a partition to the number of each tag, with its name. */
+    /** Asks a partition for each tag's number and name. */
     private static final Query NAMES = new Query("export-tag-names", Routing.BY_ADDRESS, GraphExport::names);
 
-    /** From a partition to one row if its store has every link since the cluster's first. */
+    /** Answers with one row if a partition's link store has every link since the cluster's first, and otherwise with none. */
     private static final Query COMPLETE = new Query("export-complete", Routing.BY_ADDRESS, GraphExport::complete);
 
     private static final int PAGE_ROWS = 8_192;
     private static final long END = -1;
 
-    /** An account's first entries nearly always have a link. A few may be marks, or have been removed. */
+    /**
+     * How many entries of an account are read to see whether it has a link. A few may be removed links or pointers to other
+     * partitions, but rarely all.
+     */
     private static final int FIRST_ENTRIES = 4;
 
-    /** A tag that was last added to an id by hand, or else last removed from it. */
+    /** The latest change by hand of one tag of an id: it was added if {@code added}, and otherwise removed. */
     public record TagMark(AccountId account, String tag, boolean added) {}
 
     public static void declareIn(Dataflow flow) {
@@ -56,7 +65,7 @@ public record GraphExport(PublishedWindow window) {
         flow.declare(DistinctLinks.PAGE, DistinctLinks.PARTS, COMPLETE);
     }
 
-    /** Tells whether the cluster has kept its links from the first on. */
+    /** Tells whether the link store has every link since the cluster's first. It may not if an early release created the cluster. */
     public boolean hasAllLinks() {
         return !ask(COMPLETE, 0, 0).isEmpty();
     }
@@ -65,7 +74,7 @@ public record GraphExport(PublishedWindow window) {
         DistinctLinks.read(window, partition, pages);
     }
 
-    /** Hands over the accounts whose links have all been retracted. */
+    /** Passes a partition's accounts that have no link left to {@code pages}, a page at a time. */
     public void readUnlinked(int partition, Consumer<List<AccountId>> pages) {
         LinkPages links = new LinkPages(window);
         forEachPage(UNLINKED, partition, page -> {
@@ -168,7 +177,10 @@ public record GraphExport(PublishedWindow window) {
         return names;
     }
 
-    /** A store that is still empty has missed nothing unless there are accounts from before it. */
+    /**
+     * Answers {@link #COMPLETE}. An empty link store counts as complete only if there are no accounts, which would have come from
+     * links before the store existed.
+     */
     private static Rows complete(Rows request, PartitionView state) {
         SetsView links = state.sets(LinkStore.LINKS);
         Rows answer = new Rows(1);

@@ -17,55 +17,66 @@ import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One partition's <em>ends</em>: its accounts that lose a link, because that is removed or because the other account leaves the ring. It
- * decides whether an end is <em>firm</em>, which means that it is in a tree that counts and keeps its link down.
+ * One partition's <em>ends</em>: its accounts that lose a link, because the link is removed or because the other account leaves the
+ * ring. This class decides whether an end is <em>firm</em>, that is, still connected: it is in one of its ring's valid
+ * {@link Trees}, and has not lost its link to the next lower account of that tree.
  */
 final class Ends {
-    /** An account, and the other account of a removed link, or the complement of a partition that has many of those. With itself, it has lost none. */
+    /**
+     * Tells an account's owner of a removed link. A row has the account and the link's other account. In place of the other account,
+     * {@code ~partition} means that many links to that partition are removed, and the account itself means that it only has to be
+     * checked.
+     */
     static final Channel REMOVED = Channel.byAddress("ends-of-removed", 2);
 
-    /** The most ends that any partition has yet to settle. */
+    /** The largest number of ends in any partition that are not yet known to be firm or leaving. */
     static final Aggregate UNSETTLED = Aggregate.max("unsettled-ends");
 
     enum State {
-        /** It is firm, or has yet to be searched from. */
+        /** No search is running for the end: it is firm, or its search has not started yet. */
         IDLE,
         SEARCHING,
-        /** Its search has stopped, until others or a flood have done their work. */
+        /** The end's search has stopped, and is tried again once other searches or a flood have got further. */
         PARKED,
-        /** The {@link Region} works for it, and unsettles it at its own end. */
+        /** The shared search of the {@link Region} is exploring from this end. When that finishes, the end is judged again. */
         IN_REGION,
         LEAVING;
 
         static final List<State> ALL = List.of(values());
     }
 
-    /** Its row of the {@link Rings}. */
+    /** The field with the row of {@link Rings} that describes the end's ring. */
     private static final int RING = 1;
 
     private static final int STATE = 2;
     private static final int IS_UNSETTLED = 3;
 
-    /** One more than the address of a neighbour to which its search has read a link that is left. */
+    /** The address, plus one, of a neighbour to which the end's search has found a link that is not removed. 0 if there is none. */
     private static final int CONFIRMED = 4;
 
     private static final int TIMES_PARKED = 5;
 
-    /** While it is parked: the {@linkplain Coverage#nextGoal goal} of the flood that it waits for, or 0 if it waits for other searches. */
+    /** For a parked end, how many accounts the flood must reach before it searches again, or 0 if it waits for other searches. */
     private static final int FLOOD_GOAL = 6;
 
-    /** 1 once it has been part of a {@link Region}. */
+    /** 1 once the end has been explored by a {@link Region}. */
     private static final int WAS_IN_REGION = 7;
 
-    /** 1 once a search of its own has got long and has been handed over to one. That happens only once. */
+    /** 1 once the end's own search has got too long and has been handed over to a {@link Region}. That happens only once for an end. */
     private static final int IS_FAR_REACHING = 8;
 
-    /** A link in doubt may have another kind or later sightings left. One to a leaving account is lost for certain. */
+    /**
+     * How sure it is that an end has lost a neighbour. After a removal it is in doubt, since the two may still be linked by another
+     * kind or by later sightings. A neighbour that leaves the ring is lost for certain.
+     */
     private static final long IN_DOUBT = 1;
 
     private static final long LOST = 2;
 
-    /** A hub's owner hears of so many links from each partition. */
+    /**
+     * A partition reports at most this many removed links of one account singly, and the rest in one message. That spares a hub's
+     * owner.
+     */
     private static final int MOST_SENT = 16;
 
     private final int partition;
@@ -75,10 +86,13 @@ final class Ends {
     private @Nullable Staged staged;
     private long mostUnsettled;
 
-    /** By slot. */
+    /** A row for each end, keyed by the account's slot. */
     private final KeyedRows ends;
 
-    /** The other account plus a hash of the end's slot, with that slot as the bytes, and how sure the loss is. */
+    /**
+     * A row for each pair of an end and a neighbour that it may have lost, with {@link #IN_DOUBT} or {@link #LOST}. The key is the
+     * neighbour's address plus a hash of the end's slot, and the row's bytes are that slot.
+     */
     private final KeyedRows losses;
 
     /** The rows of the ends that are not known to be firm or leaving. */
@@ -86,7 +100,7 @@ final class Ends {
 
     private final byte[] slotBytes = new byte[Integer.BYTES];
 
-    /** With {@code skipsStaged}, the {@link Staged} accounts count as leaving. */
+    /** If {@code skipsStaged}, accounts that are already {@link Staged} to leave their rings count as leaving, and do not become ends. */
     Ends(LoopContext context, Rings rings, boolean skipsStaged) {
         this.skipsStaged = skipsStaged;
         partition = context.partition();
@@ -97,21 +111,24 @@ final class Ends {
         unsettled = context.rows("unsettled-ends", 1);
     }
 
-    /** Comes first in each call of the loop. */
+    /** Refreshes what this object reads from the running superstep. Call it first in each superstep. */
     void open(LoopPhase phase) {
         staged = skipsStaged ? new Staged(phase) : null;
         mostUnsettled = phase.aggregated(UNSETTLED);
     }
 
-    /** Takes removed links, as an own account and the other one. That is negative if the own account is retracted itself. */
+    /**
+     * Makes both accounts of each removed link ends. A row has an account of this partition and the link's other account, or a
+     * negative number if the first account is itself retracted.
+     */
     void spread(Superstep step, Rows removed) {
         KeyedRows sent = new KeyedRows(2);
         for (int row = 0; row < removed.size(); row++) {
             long own = removed.get(row, 0);
             long other = removed.get(row, 1);
             if (other < 0) {
-                // A search would need two supersteps for each page of a hub's removed links, only to find that none is
-                // left.
+                // A retracted account is told to leave at once. A search from a retracted hub would need two supersteps
+                // for each page of its removed links, only to find that none is left.
                 step.outbox(Leavers.ORDERS).send(own);
                 continue;
             }
@@ -151,7 +168,10 @@ final class Ends {
         }
     }
 
-    /** Returns an account's row, or {@link KeyedRows#ABSENT} if it is gone or staged. */
+    /**
+     * Makes an account an end and returns its row, or returns {@link KeyedRows#ABSENT} if the account no longer exists or is staged
+     * to leave.
+     */
     int add(Superstep step, int slot) {
         return isStaged(slot) ? KeyedRows.ABSENT : addEvenIfStaged(step, slot);
     }
@@ -176,7 +196,10 @@ final class Ends {
         }
     }
 
-    /** Tells whether any account, end or not, leads down within these trees. */
+    /**
+     * Tells whether an account is the anchor of the current tree, or is in one of {@code trees} and still has its link to a lower
+     * account.
+     */
     boolean isFirm(Heights heights, Trees trees, int slot) {
         if (heights.heightIn(trees, slot) == Trees.UNRANKED) {
             return false;
@@ -197,7 +220,10 @@ final class Ends {
         ends.set(end, CONFIRMED, neighbour + 1);
     }
 
-    /** Returns the trees of an end's ring. Until the root has answered, it guesses from the end's own row. */
+    /**
+     * Returns the valid trees of an end's ring. Until the ring's root has answered, it assumes that the end's own tree is the valid
+     * one.
+     */
     Trees treesOf(Heights heights, int end) {
         return rings.isKnown(ringOf(end))
                 ? rings.treesOf(ringOf(end))
@@ -208,7 +234,7 @@ final class Ends {
         return coverageOf(heights, end, Math.max(1, mostUnsettled));
     }
 
-    /** Returns it as if each partition had so many ends to settle. */
+    /** Estimates how far the flood has got in an end's ring, assuming that each partition has {@code endsOfEach} unsettled ends. */
     Coverage coverageOf(Heights heights, int end, long endsOfEach) {
         int ring = ringOf(end);
         return new Coverage(
@@ -224,7 +250,7 @@ final class Ends {
         }
     }
 
-    /** Shows each unsettled end to a test, which tells whether it is settled now. */
+    /** Calls {@code isSettled} for each unsettled end, and takes those for which it returns true off the list. */
     void settle(IntPredicate isSettled) {
         int kept = 0;
         for (int row = 0; row < unsettled.size(); row++) {
@@ -259,7 +285,7 @@ final class Ends {
         return State.ALL.get((int) ends.get(end, STATE));
     }
 
-    /** Nothing takes an order to leave back. */
+    /** Sets an end's state, unless the end is leaving its ring, which is final. */
     void setState(int end, State state) {
         if (stateOf(end) != State.LEAVING) {
             ends.set(end, STATE, State.ALL.indexOf(state));
@@ -272,7 +298,7 @@ final class Ends {
         ends.set(end, WAS_IN_REGION, 1);
     }
 
-    /** Has it enter a region, even if it has been in one before. */
+    /** Marks an end whose search has got too long, so that a {@link Region} takes it on even if the end has been in one before. */
     void handOverToRegion(int end) {
         ends.set(end, IS_FAR_REACHING, 1);
         ends.set(end, WAS_IN_REGION, 0);

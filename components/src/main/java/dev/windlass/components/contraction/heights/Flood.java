@@ -24,24 +24,26 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Spreads trees over their rings, a slice in each superstep. An account that enters a tree joins a queue, and in its turn offers the next
- * level to its neighbours. It is valid for one call of a loop. The queues are carried state, so a failure costs only the running pass.
+ * Gives heights to a ring's accounts breadth first, some in each superstep. An account that enters a tree is queued. When its
+ * <em>turn</em> comes, its links are read, and its neighbours are offered the next level. The queues are stored, so a failure loses
+ * only the running pass. An instance is valid for one call of a loop.
  *
- * <p>An account offers itself to a few neighbours at first, and to each further page of them later and one level higher. So little hangs
- * on a hub, whose removal would otherwise leave a million searches on one level.
+ * <p>An account's first turn reads only a few links. Each further page of links gets a later turn and offers a higher level. So few
+ * accounts get their height through a hub, whose removal would otherwise start a million searches from one level.
  */
 final class Flood {
-    // The fields of a turn, after the address that it is sent to.
+    // The fields of a turn, which is a queued request to read a page of an account's links. Field 0 is where it is
+    // sent.
     private static final int ACCOUNT = 1;
     private static final int TREE = 2;
 
-    /** The partition whose share of the account's links is read. */
+    /** The partition whose link store is read. A hub's links are spread over many partitions. */
     private static final int PART = 3;
 
     private static final int CURSOR = 4;
     private static final int LIMIT = 5;
 
-    /** The lowest level that is offered. */
+    /** The lowest level that this turn offers to the account's neighbours. */
     private static final int LEVEL = 6;
 
     /** Only links from before this time are followed. */
@@ -49,30 +51,33 @@ final class Flood {
 
     private static final int WIDTH = 8;
 
-    /** A turn that goes to the partition which reads it, or back to the account's owner. */
+    /** For each forest, the channel that takes a turn to the partition which stores the links, or back to the account's owner. */
     private static final Map<Generation, Channel> TURNS = Generation.forEach(
             "flood-turns", name -> Channel.byAddress(name, WIDTH).asTrailing());
 
     private static final int LEAST_LARGE_CLASS = 17;
 
-    // The queues.
+    // The numbers of the queues: turns of small rings, turns of large rings, and large rings' turns sorted by slot.
     private static final int SMALL = 0;
     private static final int LARGE = 1;
     private static final int SORTED = 2;
 
-    /** A giant's turns are sorted for so many slices at once. The turns of one slice then share blocks of the link store, and do not fetch one each. */
+    /**
+     * A huge ring's turns are sorted by slot, for this many supersteps' work at once. The turns of one superstep then share blocks
+     * of the link store, instead of fetching one each.
+     */
     private static final int SORTED_SLICES = 32;
 
-    /** Two copies of a turn, and its place in their order. */
+    /** The heap needed to sort one turn: two copies of its row, and its sort key. */
     private static final int HEAP_BYTES_PER_SORTED = 192;
 
-    /** The entries that an account's first turn reads. */
+    /** How many entries of the link store an account's first turn reads. */
     static final int FIRST_LIMIT = 9;
 
-    /** The room above an anchor, into which the paths near it are stored. */
+    /** The level of the anchor's neighbours. It leaves free levels above the anchor's 0 for paths that searches store later. */
     private static final long FIRST_LEVEL = 16 * Heights.GAP;
 
-    /** A flood ends after about a thousand links. In a ring that is longer, the rest stays without heights. */
+    /** The flood stops at this level, about a thousand links from the anchor. Accounts that are further away get no height. */
     private static final long LAST_LEVEL = 1_024 * Heights.GAP;
 
     private final ForestPhase phase;
@@ -101,7 +106,7 @@ final class Flood {
         TURNS.values().forEach(flow::declare);
     }
 
-    /** Returns the {@link #bitOf} each of this partition's queues that has turns. */
+    /** Returns a bit mask of this partition's queues that are not empty: bit 0 for the small rings, and bit 1 for the large ones. */
     static long waiting(LoopPhase phase) {
         boolean hasLarge =
                 queue(phase, LARGE).size() > 0 || queue(phase, SORTED).size() > 0;
@@ -113,23 +118,27 @@ final class Flood {
                 .forEach(queue -> noteTaken(phase, queue, queue(phase, queue).size()));
     }
 
-    /** Tells whether some bits of {@link #waiting} have that of the large rings. */
+    /** Tells whether a mask from {@link #waiting} says that large rings have turns queued. */
     static boolean hasLargeRings(long waiting) {
         return (waiting & 1L << LARGE) != 0;
     }
 
-    /** Returns 1 or 2, which stands for the queue of a tree's turns. */
+    /** Returns the bit, in a mask from {@link #waiting}, of the queue that holds a tree's turns. */
     static long bitOf(long tree) {
         return 1L << queueOf(tree);
     }
 
-    /** For an own account that has just entered a tree. */
+    /** Queues the first turn of an account of this partition that has just entered a tree. */
     void enqueue(long account, long tree) {
         Rows queue = added.get(queueOf(tree));
         queue.add(0, account, tree, context.partition(), Pages.FIRST, FIRST_LIMIT);
     }
 
-    /** A hub's share in another partition links it to that one's accounts, so the offers from it need no message. */
+    /**
+     * Handles the turns that other partitions have sent. Those for this partition's accounts are queued. Those for another
+     * partition's hub are read at once: the hub's links that are stored here lead to accounts of this partition, so their offers
+     * need no message.
+     */
     void receive() {
         Rows shares = new Rows(WIDTH);
         for (Rows turns : phase.inbox(channel)) {
@@ -141,9 +150,10 @@ final class Flood {
     }
 
     /**
-     * Takes turns for up to about so many entries of the store, and returns how many that were. It follows only links from before a time.
+     * Works off queued turns until about {@code entries} entries of the link store are requested, and returns the number of turns.
+     * Only links from before {@code joinedBefore} are followed.
      *
-     * @param sorts whether to put a large ring's turns in the store's order first, which writes each a second time
+     * @param sorts whether to sort the large rings' turns into the link store's order first, which writes each turn a second time
      */
     int advance(int entries, long joinedBefore, boolean sorts) {
         store();
@@ -170,7 +180,7 @@ final class Flood {
         return count;
     }
 
-    /** Comes last. */
+    /** Appends the turns that this object has queued in the heap to the stored queues. Call it after all other calls. */
     void store() {
         for (int queue = 0; queue < added.size(); queue++) {
             if (!added.get(queue).isEmpty()) {
@@ -180,7 +190,10 @@ final class Flood {
         }
     }
 
-    /** Fills the sorted queue if it is empty, and the large rings have turns for several slices of so many. */
+    /**
+     * If the sorted queue is empty and the large rings have turns for several supersteps, moves those turns to it, sorted by slot.
+     * {@code slice} is the number of turns in one superstep.
+     */
     private void sortAhead(int slice) {
         int from = takenOf(phase, LARGE);
         long fitting = phase.headroom().heapBytes() / HEAP_BYTES_PER_SORTED;
@@ -200,7 +213,10 @@ final class Flood {
         noteTaken(phase, LARGE, from + count);
     }
 
-    /** Only the owner knows whether the account is still in the tree, so each turn passes through it. */
+    /**
+     * Routes a turn to the partition that stores its links. It goes by way of the account's owner, which alone knows whether the
+     * account is still in the tree.
+     */
     private void take(Rows turns, int row, long joinedBefore, Rows own) {
         long account = turns.get(row, ACCOUNT);
         int slot = Keys.addressIndex(account);
@@ -222,7 +238,10 @@ final class Flood {
         }
     }
 
-    /** It follows no link that any marked retraction removes. */
+    /**
+     * Reads each turn's page of links, and offers heights to the neighbours. It skips links that a pending retraction has marked as
+     * removed.
+     */
     private void read(Rows turns) {
         if (turns.isEmpty()) {
             return;
@@ -240,7 +259,8 @@ final class Flood {
                 if (page.isMark(entry)) {
                     goOn(turns, row, Keys.addressPartition(page.placeOf(entry)), Pages.FIRST, FIRST_LIMIT);
                 } else if (page.mayBind(entry, turns.get(row, BEFORE)) && neighbour != down && neighbour != account) {
-                    // The hash orders the accounts of one level, so that a search finds lower ones among them.
+                    // Adding a hash gives neighbours at the same distance different levels, so a later search can find
+                    // a lower account among them.
                     long level = turns.get(row, LEVEL) + (Keys.mix(neighbour) & (Heights.GAP - 1));
                     offers.offer(neighbour, turns.get(row, TREE), level, account, page.timeOf(entry));
                 }
@@ -272,7 +292,10 @@ final class Flood {
         }
     }
 
-    /** Nothing may come to hang on an account that will leave, since its neighbours may have been made firm already. */
+    /**
+     * Tells whether an account is staged to leave its ring. The flood must not give heights through such an account, since its
+     * neighbours may already have been proved connected without it.
+     */
     private boolean isStaged(int slot) {
         return staged != null && staged.has(slot);
     }

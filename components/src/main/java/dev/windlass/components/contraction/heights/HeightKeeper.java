@@ -26,19 +26,19 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /**
- * The part of a pass that writes one forest's {@link Heights} and {@link Plantings}, and runs the {@link Flood}. In each superstep it {@linkplain #receive
- * receives} before any {@link Proof} runs, and {@linkplain #send sends} after.
+ * The part of a pass that writes one forest's {@link Heights} and {@link Plantings}, and runs the {@link Flood}. In each superstep,
+ * call {@link #receive} before any {@link Proof} runs, and {@link #send} after.
  *
- * <p>Its messages never outlive their pass. So all offers of one path are stored together or not at all, even if the search that
- * found them is suspended and lost.
+ * <p>Its messages are always delivered within their pass. So the heights along one path are stored all together or not at all, even
+ * if the search that found the path is suspended and then lost.
  */
 public final class HeightKeeper {
-    // The fields of an offer, after the account.
+    // The fields of an offer, which proposes a height to an account. Field 0 is that account's address.
     private static final int TREE = 1;
     private static final int LEVEL = 2;
     private static final int DOWN = 3;
 
-    /** The first sighting of a flood's link, which the owner has to admit, or {@link #CHECKED}. */
+    /** When the link of a flood's offer was first seen, so that the account's owner can check it against the caps. Or {@link #CHECKED}. */
     private static final int TIME = 4;
 
     private static final long CHECKED = -1;
@@ -46,10 +46,10 @@ public final class HeightKeeper {
     private static final int NEWS_WIDTH = HeightParts.UNSENT_NEWS.width();
 
     /**
-     * What the keepers of one forest tell each other.
+     * The channels and the aggregate by which the partitions' keepers of one forest talk to each other.
      *
-     * @param news has a root, a kind of {@link News}, and that kind's fields
-     * @param state has the bits below from any partition
+     * @param news messages to a ring's root: its address, a kind of {@link News}, and that kind's fields
+     * @param state the flags below, such as {@link #IS_SENDING}, ORed over all partitions
      */
     private record Wires(Channel offers, Channel news, Aggregate state) {}
 
@@ -60,7 +60,7 @@ public final class HeightKeeper {
                     Channel.byAddress(name + "/news", NEWS_WIDTH).asTrailing(),
                     new Aggregate(name + "/state", 0, (left, right) -> left | right)));
 
-    /** One for each queue of the flood. */
+    /** The two bits of {@link Flood#waiting}, which say that the queue of the small rings or that of the large rings has work. */
     private static final long IS_FLOODING = 3;
 
     private static final long IS_SENDING = 4;
@@ -68,71 +68,89 @@ public final class HeightKeeper {
     private static final long IS_WORKING_HARD = 16;
     private static final long IS_OUT_OF_ROOM = 32;
 
-    /** Adding an empty row takes such a fraction of the time of reading an entry, and of a write's heap. */
+    /** Adding this many empty rows of heights takes about the time of reading one entry of the link store, and the heap of one write. */
     private static final int ROWS_PER_ENTRY = 8;
 
-    /** So many missing rows for each entry of a slice are added by the first write beyond them. */
+    /**
+     * If the table of heights lacks at most this many rows for each entry of {@code sliceEntries}, a write simply adds the rows it
+     * needs.
+     */
     private static final int FREE_ROWS_PER_ENTRY = 4;
 
     /**
-     * A superstep gets a whole slice only with so many to spare, and otherwise its share. Slices make supersteps longer, and so leave fewer to
-     * spare. That keeps them as small as the windows need.
+     * The flood does its full work in a superstep only if the pass has this many supersteps to spare, and otherwise proportionally
+     * less. Flooding makes supersteps longer and so leaves fewer to spare, which slows the flood down when windows need the time.
      */
     private static final int SPARE_FOR_WHOLE_SLICE = 16;
 
-    /** The same while a proof waits for the flood. */
+    /** Replaces {@link #SPARE_FOR_WHOLE_SLICE} while a removal waits for the flood, so that the flood gets more time. */
     private static final int SPARE_FOR_WANTED_SLICE = 8;
 
-    /** With up to so many accounts for each entry of a whole slice, its turns share blocks of the link store in any order. */
+    /**
+     * The flood sorts its reads only if the partition has more than this many accounts for each entry that a superstep reads. With
+     * fewer, the reads share blocks of the link store in any order.
+     */
     private static final int UNSORTED_ACCOUNTS_PER_ENTRY = 8;
 
-    /** A flood that a proof waits for reads so many entries in a pass, however little room there is. */
+    /**
+     * If a removal waits for the flood, a pass reads at least this many entries of the link store, however short of heap and disk it
+     * is.
+     */
     private static final int LEAST_ENTRIES = 256;
 
-    /** A flood that takes so many turns in one partition and superstep, or its whole slice, is held up by its size, and not by a long thin ring. */
+    /**
+     * A flood that reads the links of this many accounts in one partition and superstep, or of all that it may, counts as working
+     * hard: it is slow because the ring is large, and not because the ring is a long chain.
+     */
     private static final int MANY_TURNS = 64;
 
-    /** A changed row and its turn, in the pass's changes and in their two copies on the way to the journal. */
+    /** The heap that writing one height takes: the row and its queued turn, in the pass's changes and in two copies for the journal. */
     private static final int HEAP_BYTES_PER_WRITE = 256;
 
     private static final int DISK_BYTES_PER_WRITE = 64;
 
-    /** What the heights of one forest take for each account, once a large ring has a tree. */
+    /** The bytes of memory for one account's row of heights. All accounts get such a row once a large ring has a tree. */
     public static final int MEMORY_PER_ACCOUNT = 8;
 
-    /** Twice what a sparse row takes with its index, so that a pass leaves half of the spare memory to others. */
+    /**
+     * The bytes reckoned for a row of {@link HeightParts#SPARSE_ROWS}. That is twice its real size, so a pass leaves half the spare
+     * memory free.
+     */
     private static final int MEMORY_PER_SPARSE_ROW = 96;
 
-    /** So many need no spare memory, since a budget leaves more slack than that. */
+    /** This many sparse rows are allowed even without spare memory, since the memory budget leaves more slack than they take. */
     private static final int FREE_SPARSE_ROWS = 512;
 
-    /** With more sparse rows than that, all accounts get a row, though a proof has to wait for it. */
+    /** Once more than one account in this many has a sparse row, all accounts get a dense row, even if a removal has to wait for that. */
     private static final int ACCOUNTS_PER_SPARSE_ROW = 12;
 
     /**
-     * What a superstep allows a flood.
+     * What the flood may do in one superstep.
      *
-     * @param mayFlood false while a {@link Proof} needs the heights to stand still, or there is no time
-     * @param isWanted whether a proof waits for heights
-     * @param joinedBefore the time before which the forest has all stored links
-     * @param keptBytes the spare memory that it leaves to other work, for as long as removals do well enough without a row for every account
+     * @param mayFlood false while a {@link Proof} needs the heights to stay as they are, or if there is no time
+     * @param isWanted whether a proof is waiting for heights
+     * @param joinedBefore all stored links from before this time are in the forest, so only those may be followed
+     * @param keptBytes the spare memory to leave for other work, as long as sparse rows of heights are enough
      */
     public record Allowance(boolean mayFlood, boolean isWanted, long joinedBefore, long keptBytes) {
         public static final Allowance NONE = new Allowance(false, false, 0, 0);
     }
 
     private enum Count {
-        /** In this pass. */
+        /** How many heights this pass has written. */
         WRITES,
         LACKED_ROOM
     }
 
     private enum News {
-        /** The tree that the sender knew as the current one, the new anchor, and that one's present tree. */
+        /**
+         * Asks the root for a new tree. Fields: the tree that the sender believes is current, the new anchor, and the tree that the
+         * anchor is in now.
+         */
         PLANT,
-        /** A tree, and a stronger one that some of its accounts lead down into. */
+        /** Tells the root that a stronger tree has taken over some accounts of its tree. Fields: the root's tree, and the stronger one. */
         OVERRUN,
-        /** A tree, and how many ends of removed links it has had. */
+        /** Tells the root how many more accounts of its tree have lost a link. Fields: the tree, and that number. */
         WEAR;
 
         static final List<News> ALL = List.of(values());
@@ -147,7 +165,7 @@ public final class HeightKeeper {
     private final int sliceEntries;
     private final Variables<Count> counts;
 
-    // These are empty between two supersteps.
+    // Buffers that are filled during a superstep, and emptied by send() at its end.
     private final Rows offers = new Rows(TIME + 1);
     private final Rows news = new Rows(NEWS_WIDTH);
     private final Rows lowered = new Rows(1);
@@ -178,7 +196,7 @@ public final class HeightKeeper {
     }
 
     public void receive(ForestPhase step) {
-        // Nothing is known at the entry, so it assumes that there is work.
+        // In a pass's first superstep the other partitions have not reported yet, so assume that they have work.
         knowsOthers = step.number() > 0;
         stateOfAll = knowsOthers ? step.aggregated(wires.state) : IS_SENDING | IS_FLOODING;
         if (step.number() == 0 && step.archive(HeightParts.UNSENT_NEWS).size() > 0) {
@@ -195,15 +213,15 @@ public final class HeightKeeper {
         takeOffers(step);
     }
 
-    /** Returns whether this partition has a flood to go on with. */
+    /** Advances the flood as far as allowed, and sends this superstep's messages. Returns whether this partition's flood has more to do. */
     public boolean send(ForestPhase step, Allowance allowance) {
         Heights heights = new Heights(step, context.partition());
         counts.add(Count.WRITES, lowered.size());
         int allowed = allowance.mayFlood ? entriesFor(step.headroom(), allowance.isWanted) : 0;
         long missingBytes = missingBytes(step, heights);
         boolean needsRows = missingBytes > 0 && hasManySparseRows(step, heights);
-        // Adding rows takes as long as there are accounts, so a flood that a proof waits for makes do with sparse ones
-        // at first.
+        // Giving every account a dense row takes long, so while a proof waits for the flood, sparse rows are used as
+        // long as they are few.
         boolean wantsRows = needsRows || (missingBytes > 0 && !allowance.isWanted && hasLargeTree(step, heights));
         boolean grows = allowed > 0
                 && wantsRows
@@ -213,7 +231,8 @@ public final class HeightKeeper {
             heights.growTo(heights.size() + ROWS_PER_ENTRY * allowed);
             counts.add(Count.WRITES, allowed);
         } else if (missingBytes > 0) {
-            // Where those do not fit, a tree grows only until the searches meet it.
+            // The dense rows are not being added, so flood only as far as sparse rows fit. If dense rows are due, flood
+            // only for a waiting proof.
             entries = wantsRows && !allowance.isWanted
                     ? 0
                     : Math.clamp(sparseRoom(step, heights) - counts.get(Count.WRITES), 0, allowed);
@@ -261,23 +280,23 @@ public final class HeightKeeper {
         }
     }
 
-    /** Tells whether this partition wants further passes for a flood. */
+    /** Tells whether this partition needs further passes, because its flood has queued work or it has unsent news. */
     public static boolean hasWork(LoopPhase phase) {
         return Flood.waiting(phase) != 0
                 || phase.archive(HeightParts.UNSENT_NEWS).size() > 0;
     }
 
-    /** Tells whether a proof waits for a flood that has used up this pass's room in some partition. */
+    /** Tells whether a proof is waiting for a flood that some partition cannot continue in this pass, for lack of heap or disk. */
     public boolean needsAnotherPass() {
         return (stateOfAll & IS_OUT_OF_ROOM) != 0;
     }
 
-    /** Tells whether this pass has had no room for any of the flood. */
+    /** Tells whether this pass was allowed to flood, but had no room to write a single height. */
     public boolean lackedRoom() {
         return counts.is(Count.LACKED_ROOM);
     }
 
-    /** Returns the bytes that this partition lacks for its rows, if it has none for sparse ones either. */
+    /** Returns the bytes of memory that this partition lacks to give every account a row of heights, or 0 while sparse rows still fit. */
     long lackingMemory(Superstep step) {
         Heights heights = new Heights(step, context.partition());
         return sparseRoom(step, heights) > 0
@@ -285,13 +304,13 @@ public final class HeightKeeper {
                 : Math.max(0, missingBytes(step, heights) - step.headroom().memoryBytes());
     }
 
-    /** Returns how many further accounts of this partition have the memory for a height. */
+    /** Returns how many more accounts of this partition can be given a height with the memory that there is. */
     long roomForHeights(Superstep step) {
         Heights heights = new Heights(step, context.partition());
         return missingBytes(step, heights) == 0 ? Integer.MAX_VALUE : sparseRoom(step, heights);
     }
 
-    /** Tells whether it has heard from the other partitions in this pass. */
+    /** Tells whether the other partitions' flags have arrived, which is so from a pass's second superstep on. */
     boolean knowsOthers() {
         return knowsOthers;
     }
@@ -301,12 +320,15 @@ public final class HeightKeeper {
         return (stateOfAll & LACKS_MEMORY) != 0;
     }
 
-    /** Offers one step of a path, whose link is known to bind. */
+    /** Offers an account a level, as one step of a path that a search has found. Its link to {@code down} is already known to bind. */
     void offer(long account, long tree, long level, long down) {
         offers.add(account, tree, level, down, CHECKED);
     }
 
-    /** Asks a root for a new tree. That is ignored unless {@code known} is still the current one, so one of several requests counts. */
+    /**
+     * Asks a ring's root to start a new tree at {@code anchor}. The root ignores this unless {@code known} is still its current
+     * tree, so only the first of several requests has an effect.
+     */
     void plant(long root, long known, long anchor, long treeOfAnchor) {
         news.add(root, News.PLANT.code(), known, anchor, treeOfAnchor);
     }
@@ -315,7 +337,7 @@ public final class HeightKeeper {
         news.add(Tree.root(tree), News.WEAR.code(), tree, ends);
     }
 
-    /** Returns the slots whose rows have changed in this superstep. */
+    /** Returns the slots of the accounts whose heights have changed in this superstep. */
     Rows lowered() {
         return lowered;
     }
@@ -325,7 +347,7 @@ public final class HeightKeeper {
         return (stateOfAll & IS_SENDING) != 0;
     }
 
-    /** Returns the nodes of the own roots whose trees have changed in this superstep. */
+    /** Returns the nodes of this partition's roots whose valid trees have changed in this superstep. */
     Set<Integer> changedRoots() {
         return changedRoots;
     }
@@ -354,12 +376,15 @@ public final class HeightKeeper {
                 > Math.max(FREE_SPARSE_ROWS, phase.table(Forest.ACCOUNTS).size() / ACCOUNTS_PER_SPARSE_ROW);
     }
 
-    /** Returns how many sparse rows a pass may add. */
+    /** Returns how many rows a pass may add to {@link HeightParts#SPARSE_ROWS} with the memory that is spare. */
     private static long sparseRoom(Superstep step, Heights heights) {
         return Math.max(FREE_SPARSE_ROWS - heights.sparseRows(), step.headroom().memoryBytes() / MEMORY_PER_SPARSE_ROW);
     }
 
-    /** Returns what the rows of all further accounts would take, or 0 if they are so few that a write may simply add those up to its own. */
+    /**
+     * Returns the memory needed to give every account a dense row of heights, or 0 if so few rows are missing that writes may add
+     * them as needed.
+     */
     private long missingBytes(LoopPhase phase, Heights heights) {
         long missing = phase.table(Forest.ACCOUNTS).size() - (long) heights.size();
         return missing > (long) FREE_ROWS_PER_ENTRY * sliceEntries ? missing * MEMORY_PER_ACCOUNT : 0;
@@ -423,7 +448,8 @@ public final class HeightKeeper {
         long tree = batch.get(row, TREE);
         long before = heights.treeOf(slot);
         boolean isOfPath = batch.get(row, TIME) == CHECKED;
-        // A path may give an account another down on the same level, but a flood has no reason to.
+        // Ignore a flood's offer of a level that is no lower. A search's path may replace the neighbour even at the
+        // same level.
         if (!isOfPath && before == tree && heights.levelOf(slot) <= batch.get(row, LEVEL)) {
             return;
         }
@@ -434,7 +460,8 @@ public final class HeightKeeper {
                 noteOverrun(before, tree);
             }
         } else if (isOfPath && before != tree) {
-            // The path's account before this one has just been pointed here.
+            // This account is in a stronger tree and has refused the offer, but the previous account of the path now
+            // leads down to it.
             noteOverrun(tree, before);
         }
     }

@@ -8,33 +8,38 @@ import dev.windlass.components.contraction.store.HeightParts;
 import java.util.stream.IntStream;
 
 /**
- * One partition's table of heights. It is valid for one call of a loop. An account's row has a {@link Tree}, a level in that tree, and the
- * address of the neighbour that is <em>down</em> from it. An anchor has the level 0, and is down from itself.
+ * One partition's table of heights. An account's row has a {@link Tree}, a level in that tree, and the address of its <em>down</em>:
+ * the neighbour that is one link nearer to the tree's <em>anchor</em>. The anchor has the level 0, and is its own down. An instance
+ * is valid for one call of a loop.
  *
- * <p><b>The invariant.</b> In a tree that counts, each account but the anchor has a binding link to its down, which is strictly lower. A row
- * only ever falls, until its account leaves the ring. So writers need no locks and no fresh knowledge: the lowest offer wins. New links
- * cannot break this, so ordinary windows never touch the table.
+ * <p><b>The invariant.</b> In a ring's valid {@link Trees}, each account but the anchor has a binding link to its down, which is
+ * strictly lower. An account's height only ever falls, until it leaves the ring. So writers need no locks and no fresh knowledge:
+ * the lowest offer wins. New links cannot break this, so ordinary windows never touch the table.
  *
- * <p>The rows of a large tree hold a small <em>code</em> in place of its id. That lets them fit 8 bytes of memory, and be dropped all at once.
+ * <p>The rows of a large tree hold a small <em>code</em> in place of the tree's id. That lets a row fit 8 bytes, and lets the whole
+ * tree be dropped by clearing its code.
  */
 public final class Heights {
     static final int LEVEL_BITS = 20;
     static final long LEVELS = 1L << LEVEL_BITS;
 
-    /** A flood leaves this much room between a level and the next, for the paths that are stored later. */
+    /** The distance between a flood's levels. The levels in between stay free for paths that searches store later. */
     static final long GAP = 64;
 
     private static final int TREE = HeightParts.TREE;
     private static final int PLACE = HeightParts.PLACE;
     private static final int USERS = 2;
 
-    /** Smaller trees get no code. Each smaller class starts further up the codes, so that a giant always finds one. */
+    /**
+     * Only trees of at least this {@linkplain Tree#sizeClass size class} get a code. The lowest codes are kept for the largest
+     * classes, so that a huge tree always finds a free one.
+     */
     private static final int LEAST_CODED_CLASS = 13;
 
     private static final int LARGEST_CLASS = 35;
     private static final int CODES_PER_CLASS = 16;
 
-    /** Looking a key up takes as long as going through so many rows. */
+    /** Looking up one key in the sparse table takes about as long as scanning this many of its rows. */
     private static final int ROWS_READ_PER_FIND = 16;
 
     private final int partition;
@@ -64,7 +69,7 @@ public final class Heights {
         HeightKeeper.dropUnsent(phase);
     }
 
-    /** Takes the heights of accounts that leave their rings. */
+    /** Erases the heights of the given accounts, which leave their rings. */
     public static void clear(LoopPhase phase, int partition, IntStream slots) {
         slots.forEach(new Heights(phase, partition)::clear);
     }
@@ -74,7 +79,7 @@ public final class Heights {
         return isCode(stored) ? codes.get((int) stored, TREE) : stored;
     }
 
-    /** Like {@link #downOf}, it means nothing for an account without a tree. */
+    /** Returns an account's level in its tree. The result is meaningless if the account has no tree. */
     long levelOf(int slot) {
         return get(slot, PLACE) >>> HeightParts.ADDRESS_BITS;
     }
@@ -91,7 +96,7 @@ public final class Heights {
         return tree != Tree.NONE && treeOf(slot) == tree && levelOf(slot) == 0;
     }
 
-    /** Sets a row, unless it is lower already. Tells whether it did. */
+    /** Gives an account a height, unless it is already in a stronger tree or lower in the same tree. Tells whether the row was set. */
     boolean lower(int slot, long tree, long level, long down) {
         if ((level == 0) != (down == Keys.address(partition, slot)) || level < 0 || level >= LEVELS) {
             throw new IllegalArgumentException("The account in slot " + slot + " cannot have the level " + level);
@@ -117,7 +122,10 @@ public final class Heights {
         }
     }
 
-    /** Counts this partition's accounts in a tree, or returns 0 if that has no code. Later changes in the same call of the loop may be left out. */
+    /**
+     * Counts this partition's accounts in a tree, or returns 0 for a tree without a code. The count is cached, and so may miss later
+     * changes.
+     */
     long accountsIn(long tree) {
         if (Tree.sizeClass(tree) < LEAST_CODED_CLASS) {
             return 0;
@@ -132,7 +140,7 @@ public final class Heights {
         return counted;
     }
 
-    /** Counts the slots that have a row, whether or not they have a height. */
+    /** Returns the number of rows in the dense table, which has one for each slot below that number, with or without a height. */
     int size() {
         return rows.size();
     }
@@ -141,7 +149,10 @@ public final class Heights {
         return sparse.size();
     }
 
-    /** A sparse row is not read again once its slot has a row. */
+    /**
+     * Extends the dense table to {@code size} slots, and copies in their heights from the sparse table, whose rows for them are
+     * never read again.
+     */
     void growTo(int size) {
         int from = rows.size();
         if (size <= from) {
@@ -185,7 +196,7 @@ public final class Heights {
         }
     }
 
-    /** Returns what the rows of a tree hold, which is the tree itself if it gets no code. */
+    /** Returns the value that stands for a tree in its accounts' rows: its code, or its id if it is small or no code is free. */
     private long codeOf(long tree) {
         if (Tree.sizeClass(tree) < LEAST_CODED_CLASS) {
             return tree;

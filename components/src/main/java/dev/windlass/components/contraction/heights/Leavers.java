@@ -14,18 +14,24 @@ import dev.windlass.components.contraction.store.Binding;
 import java.util.stream.IntStream;
 
 /**
- * One partition's accounts that are to leave their rings. Once the forest stands still it reads the links that they have left, by which
- * they will be joined anew. Each neighbour that stays becomes an {@linkplain Ends end} in turn. So it is safe to let any account leave, and
- * new links cannot outdate an order.
+ * One partition's accounts that are to leave their rings. While the forest gets no new links, this class reads their remaining
+ * links, by which they will be joined into rings again. Each neighbour that stays becomes an {@linkplain Ends end}, and has to be
+ * proved connected in turn. So it is safe to let any account leave, even one that is in fact still connected.
  */
 final class Leavers {
-    /** An account that has to leave. */
+    /** Tells an account's owner that the account has to leave its ring. */
     static final Channel ORDERS = Channel.byAddress("cut-off", 1);
 
-    /** An address in a partition that has some of a leaving account's links, the account, and the time from which those concern no neighbour. */
+    /**
+     * Asks a partition to read its share of a leaving hub's links. A row has an address in that partition, the hub, and the time
+     * from which the hub's links need not be reported to its neighbours.
+     */
     static final Channel SHARES = Channel.byAddress("shares-of-cut-off", 3);
 
-    /** An account, a neighbour that leaves, and the first sighting of their link, with its kind. The account's owner keeps the link. */
+    /**
+     * Tells an account's owner that a neighbour leaves, and hands it their link to join again. A row has the account, the neighbour,
+     * and when the link was first seen. Its bytes are the link's kind.
+     */
     static final Channel NEIGHBOURS = Channel.byAddress("neighbours-of-cut-off", 3);
 
     private static final int FIRST_LIMIT = 32;
@@ -39,13 +45,16 @@ final class Leavers {
     private final Ends ends;
     private final long joinedBefore;
 
-    /** Their rows of the ends, and 1 while all of that one's ring is known to leave. */
+    /** For each leaving account, its row in {@link Ends}, and 1 if its whole ring is known to leave. */
     private final Rows leaving;
 
     private final Rows links;
     private final Variables<Count> counts;
 
-    /** {@code links} takes rows of {@link LinksLeft}, with the two accounts in any order. */
+    /**
+     * The leaving accounts' remaining links are added to {@code links}, as rows of {@link LinksLeft} with the two accounts in any
+     * order.
+     */
     Leavers(LoopContext context, Ends ends, long joinedBefore, Rows links) {
         this.joinedBefore = joinedBefore;
         this.partition = context.partition();
@@ -59,7 +68,7 @@ final class Leavers {
         addEnd(ends.add(step, slot), withWholeRing);
     }
 
-    /** Tells whether the account exists. */
+    /** Makes a staged account leave, and returns false if the account no longer exists. */
     boolean addStaged(Superstep step, int slot) {
         int end = ends.addEvenIfStaged(step, slot);
         addEnd(end, /* withWholeRing= */ false);
@@ -84,7 +93,7 @@ final class Leavers {
             for (int row = 0; row < batch.size(); row++) {
                 int slot = Keys.addressIndex(batch.get(row, 0));
                 boolean binds = binding.admits(slot, batch.get(row, 2));
-                // If both accounts leave, both read the link, and one copy will do.
+                // If both accounts leave, each reports the link to the other, so only one of the two copies is kept.
                 if (!binds || !ends.isLeaving(slot) || LinksLeft.isListedFrom(batch.get(row, 0), batch.get(row, 1))) {
                     links.addCopy(batch, row);
                 }
@@ -101,7 +110,7 @@ final class Leavers {
         counts.set(Count.READ, 0);
     }
 
-    /** Reads the links of those that it has not read yet. It stops early if there are more than {@code most}. */
+    /** Reads the links of the leaving accounts that have not been read yet. It stops early once it holds more than {@code most} links. */
     void readLinks(Superstep step, Cut cut, long most) {
         Binding binding = Binding.of(step);
         Rows shares = new Rows(SHARES.width());
@@ -146,7 +155,8 @@ final class Leavers {
     }
 
     private void keep(Superstep step, long account, long fullSince, Pages.Page page) {
-        // A cap may yet keep a later link out, and the forest is still to be given it.
+        // Skip links from this time on: a cap may still stop them from binding, and their window will give them to the
+        // forest anyway.
         long before = Binding.of(step).finalBefore(joinedBefore);
         for (int entry = page.from; entry < page.to; entry++) {
             if (page.isMark(entry)) {

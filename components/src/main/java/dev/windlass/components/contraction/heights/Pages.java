@@ -14,14 +14,14 @@ import java.util.stream.IntStream;
 
 /** Reads pages of many accounts' links from one partition's {@link LinkStore}, in the store's order. It is valid for one call of a loop. */
 final class Pages {
-    /** The cursor at the start of an account's links, and that after the last. */
+    /** The cursor that requests an account's first page of links. {@link #END} says that there is no further page. */
     static final long FIRST = 0;
 
     static final long END = -1;
 
     static final int MOST_ENTRIES = 1 << 14;
 
-    /** Where most of a page has been removed, the next is this many times as long. */
+    /** If most links on a page were removed ones, the next page is this many times as long, to get past them quickly. */
     private static final int SPARSE_GROWTH = 16;
 
     private final int partition;
@@ -32,11 +32,11 @@ final class Pages {
     private record Request(long key, long cursor, int limit, int tag) {}
 
     interface Reader {
-        /** Takes the page that was requested with a tag. It may request more. */
+        /** Receives the page that was requested with {@code tag}. It may request more pages. */
         void take(int tag, Page page);
     }
 
-    /** Whole links only: all kinds of one neighbour are on one page. */
+    /** Some consecutive entries of one account's links. A page never ends between two kinds of link to the same neighbour. */
     final class Page {
         final Rows entries;
         final int from;
@@ -68,12 +68,15 @@ final class Pages {
             return timeOf(entry) != SetsView.REMOVED;
         }
 
-        /** Tells whether an entry says that another partition has more of the account's links. */
+        /** Tells whether an entry is no link but a <em>mark</em>, which says that another partition stores more of the account's links. */
         boolean isMark(int entry) {
             return isLeft(entry) && LinkStore.isMark(entries.get(entry, SetsView.VALUE));
         }
 
-        /** Tells whether an entry is a link from before a time, of a kind that may bind. The neighbour's owner has yet to admit it. */
+        /**
+         * Tells whether an entry is a link that is not removed, was first seen before {@code before}, and is of a kind that may
+         * bind. The neighbour's owner still has to check it against the caps.
+         */
         boolean mayBind(int entry, long before) {
             return isLeft(entry) && !isMark(entry) && timeOf(entry) < before && binding.mayBind(entries, entry);
         }
@@ -82,7 +85,7 @@ final class Pages {
             return LinkStore.neighbourIn(entries.get(entry, SetsView.VALUE));
         }
 
-        /** Returns an address in the partition of a mark. */
+        /** For an entry that {@linkplain #isMark is a mark}, returns an address in the partition that stores the further links. */
         long placeOf(int entry) {
             return entries.get(entry, SetsView.VALUE);
         }
@@ -92,7 +95,7 @@ final class Pages {
         }
     }
 
-    /** Reads the links that a marked cut leaves. */
+    /** Creates a reader to which the links that the retractions in {@code cut} remove appear as removed. */
     Pages(LoopPhase phase, int partition, Cut cut) {
         this.partition = partition;
         links = LinksLeft.view(phase, cut);
@@ -115,7 +118,10 @@ final class Pages {
         }
     }
 
-    /** Ranges must be apart, so a key's later pages wait for the next round. */
+    /**
+     * Serves the sorted requests from {@code first} on with one read of the store, and returns the index of the next. That read
+     * allows one range for each account, so a request for another page of the same account is queued again.
+     */
     private int readSome(List<Request> sorted, int first, Reader reader) {
         Rows ranges = new Rows(SetsView.LIMIT + 1);
         List<Request> served = new ArrayList<>();
@@ -147,7 +153,8 @@ final class Pages {
             }
             Page page = new Page(entries, from, to - from, request.limit);
             if (page.next != END && page.to == page.from) {
-                // One neighbour has more kinds than the page has room for.
+                // The page was too short for all kinds of link to one neighbour, so ask again for twice as many
+                // entries.
                 requests.add(new Request(request.key, request.cursor, 2 * request.limit, request.tag));
             } else {
                 reader.take(request.tag, page);

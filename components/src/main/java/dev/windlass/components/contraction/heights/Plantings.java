@@ -7,10 +7,11 @@ import dev.windlass.api.Table;
 import dev.windlass.components.contraction.store.HeightParts;
 
 /**
- * Says which {@link Trees} count in the ring of each of one partition's roots. It is valid for one call of a loop.
+ * Stores which {@link Trees} of heights are valid in the ring of each of one partition's roots. An instance lasts for one call of a
+ * loop.
  *
- * <p>Nobody reads the row of a root that has been attached. So when two rings merge, the survivor's trees count and the other's do not, and
- * the merge writes nothing here.
+ * <p>Only the rows of present roots are read. So when two rings merge, the surviving root's trees stay valid and the other's become
+ * invalid, without any write here.
  */
 final class Plantings {
     private static final int CURRENT = 1;
@@ -18,10 +19,10 @@ final class Plantings {
     private static final int ANCHOR = 3;
     private static final int PREVIOUS_ANCHOR = 4;
 
-    /** The next tree must be stronger than this rank. */
+    /** The field with the {@linkplain Tree#rank rank} that the ring's next tree must exceed. */
     private static final int RANK = 5;
 
-    /** How many ends of removed links the current tree has had. */
+    /** The field that counts how often accounts of the current tree have lost a link. A worn tree is replaced. */
     private static final int WEAR = 6;
 
     private final Table rows;
@@ -43,14 +44,21 @@ final class Plantings {
         return rows.get(rows.find(root), PREVIOUS_ANCHOR);
     }
 
-    /** Tells whether a ring has outgrown its tree, or has lost so many links that searches get long. That is once the tree has had as many ends as the ring has accounts: with three links to two accounts, when about a third of the links have gone. */
+    /**
+     * Tells whether a ring's tree should be replaced: the ring has grown into a larger size class, or has lost so many links that
+     * searches get long. The latter is taken to be so once accounts have lost a link more often than the ring has accounts. With
+     * three links to two accounts, that is when about a third of the links have gone.
+     */
     boolean needsNewTree(int root, long size) {
         long tree = treesOf(root).current();
         return tree != Tree.NONE
                 && (Tree.sizeClassOfRing(size) > Tree.sizeClass(tree) || rows.get(rows.find(root), WEAR) > size);
     }
 
-    /** Returns a ring's next tree, which is stronger than its last and than {@code rival}. The caller has to offer it to the anchor. */
+    /**
+     * Makes a new tree the ring's current one, and returns it. It is stronger than the ring's last tree and than {@code rival}. The
+     * caller must then offer the anchor level 0 in it.
+     */
     long plant(long root, long size, long anchor, long rival) {
         int row = rows.insert(Keys.addressIndex(root));
         long tree = Tree.next(root, size, Math.max(rows.get(row, RANK), Tree.rank(rival)));
@@ -60,7 +68,10 @@ final class Plantings {
         return tree;
     }
 
-    /** Some accounts of a tree now lead down into a stronger one. Unless that is its successor, it counts no more. Tells whether it did count. */
+    /**
+     * Notes that a stronger tree has taken over some accounts of {@code tree}. That makes {@code tree} invalid, unless the stronger
+     * one is the same ring's current tree. Tells whether the ring's valid trees have changed.
+     */
     boolean noteOverrun(long tree, long stronger) {
         int row = rows.find(Keys.addressIndex(Tree.root(tree)));
         long current = rows.get(row, CURRENT);

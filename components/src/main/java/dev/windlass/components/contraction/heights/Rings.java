@@ -15,32 +15,39 @@ import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
- * Finds the roots of accounts, and the {@link Trees} that count in their rings. It has a row for each node that it has asked about, and asks
- * once. So the top of a giant hears from each partition only a few times. A root whose trees change tells those that have asked.
+ * Finds the root of an account's ring, and the {@link Trees} that are valid in that ring. It caches a row for each node that it has
+ * asked about, so the root of a huge ring is asked only a few times by each partition. A root whose trees change tells all
+ * partitions that have asked.
  */
 final class Rings {
-    /** A node, and the address of the row that asks. */
+    /** Asks for the root above a node. A row has the node's address, and the address of the cache row that waits for the answer. */
     static final Channel QUESTIONS = Channel.byAddress("ring-questions", 2);
 
-    /** The address of the row that asked or of {@link #UNASKED}, a node above that row's, and if it is the root its ring's size and trees. */
+    /**
+     * Answers a question. A row has the address of the cache row that asked (its index is {@link #UNASKED} for news), and a node
+     * further up. If that node is the root, the ring's size and its two trees follow.
+     */
     static final Channel ANSWERS = Channel.byAddress("ring-answers", 5);
 
-    /** The anchor of a ring's previous tree, and that tree. */
+    /** Tells the owner of the anchor of a ring's previous tree to check that anchor like an end. A row has the anchor and the tree. */
     static final Channel PREVIOUS_ANCHORS = Channel.byAddress("previous-anchors", 2);
 
     private static final int UNASKED = -1;
 
-    /** The row of a node further up plus one, or 0 for a node that is a root as far as is known. */
+    /** The field with the cache row of a node further up, plus one. It is 0 for a node that is a root as far as is known. */
     private static final int ABOVE = 1;
 
-    /** It is 0 until the first answer. */
+    /** The field with the ring's size, which is 0 until the root has answered. */
     private static final int SIZE = 2;
 
     private static final int CURRENT = 3;
     private static final int PREVIOUS = 4;
     private static final int IS_ASKED = 5;
 
-    /** With more questions, a partition names the parent in place of passing them on. The askers then fold those that meet. */
+    /**
+     * A partition forwards at most this many questions in a superstep. With more, it answers each with the next node up, so that the
+     * askers can merge the questions that lead to the same node.
+     */
     private static final int MOST_PASSED_ON = 4_096;
 
     private enum Count {
@@ -51,13 +58,16 @@ final class Rings {
     private final HeightKeeper keeper;
     private final KeyedRows known;
 
-    /** Each own root that has answered, and its latest row of the {@link #askers} plus one. */
+    /** Each root of this partition that has answered a question, and its latest row of {@link #askers} plus one. */
     private final KeyedRows answered;
 
-    /** A partition above a root's node, and that root's row before this one plus one. */
+    /**
+     * Who has asked which root. The key packs the asking partition and the root's node. The value chains to that root's previous
+     * row, plus one.
+     */
     private final KeyedRows askers;
 
-    /** The address of the anchor of each tree that an own root has named as its current one. */
+    /** The addresses of the anchors of the current trees that this partition's roots have named in their answers. */
     private final KeyedRows anchors;
 
     private final Variables<Count> counts;
@@ -72,12 +82,12 @@ final class Rings {
         counts = new Variables<>(context, "ring-counts");
     }
 
-    /** Returns the row for the ring of an own node. */
+    /** Returns the cache row for the ring of a node of this partition, and asks for its root if the row is new. */
     int about(Superstep step, int node) {
         return aboutAny(step, Forest.LAYOUT.parent(step.table(Forest.ACCOUNTS), partition, node));
     }
 
-    /** Returns the row for the ring of the node at an address. */
+    /** Returns the cache row for the ring of a node of any partition, given its address, and asks for its root if the row is new. */
     int aboutAny(Superstep step, long node) {
         int next = known.size();
         if (known.insert(node) == next) {
@@ -102,7 +112,10 @@ final class Rings {
         }
     }
 
-    /** Returns the roots of the rings whose trees have turned out to be other than it knew. A root that is asked also renews a tree that needs it, if {@code mayRenew}. */
+    /**
+     * Handles this superstep's questions and answers. Returns the roots of the rings whose cached root or trees turned out to be out
+     * of date. If {@code mayRenew}, a root that is asked also replaces a tree that is worn or outgrown.
+     */
     Set<Long> exchange(Superstep step, boolean mayRenew) {
         Set<Long> changed = new HashSet<>();
         for (Rows answers : step.inbox(ANSWERS)) {
@@ -139,12 +152,12 @@ final class Rings {
         return counts.get(Count.UNANSWERED) > 0;
     }
 
-    /** Tells whether the root has answered at least once. */
+    /** Tells whether the root of a cache row's ring has answered at least once. */
     boolean isKnown(int row) {
         return sizeOf(row) > 0;
     }
 
-    /** Tells whether the root has answered every question. */
+    /** Tells whether a cache row's ring is known, and no question about it is still unanswered. */
     boolean isFresh(int row) {
         return isKnown(row) && known.get(top(row), IS_ASKED) == 0;
     }
@@ -251,7 +264,10 @@ final class Rings {
         tend(step, Keys.address(partition, root), /* mayRenew= */ false);
     }
 
-    /** The previous tree counts only if its anchor is an end like any other. */
+    /**
+     * Looks after a ring's trees. The previous tree proves something only if its anchor is connected to the current tree, so that
+     * anchor is checked like an end. If {@code mayRenew}, a worn or outgrown tree is replaced.
+     */
     private void tend(Superstep step, long root, boolean mayRenew) {
         int node = Keys.addressIndex(root);
         Plantings plantings = new Plantings(step);
@@ -264,7 +280,10 @@ final class Rings {
         }
     }
 
-    /** A ring is dissolved only when a proof takes effect, and no other is under way then. */
+    /**
+     * Returns a node's parent. The node's ring cannot have been dissolved: that happens only when a proof takes effect, and no other
+     * proof runs then.
+     */
     private static long parentOf(TableView nodes, int node) {
         if (Forest.state(nodes, node) == Nodes.DEAD) {
             throw new IllegalStateException("A search has met the node " + node + " of a ring that has ended");

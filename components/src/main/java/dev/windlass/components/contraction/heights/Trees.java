@@ -1,17 +1,18 @@
 package dev.windlass.components.contraction.heights;
 
 /**
- * The trees that count in one ring. Rows of any other tree are left over from earlier times or from absorbed rings, and prove nothing.
+ * The trees of heights that are valid in one ring. Heights in any other tree are left over from earlier times or from absorbed
+ * rings, and prove nothing.
  *
- * @param previous still counts while the current one grows, provided that its anchor is shown to lead down to the current one
+ * @param previous stays valid while the current tree grows, provided that its anchor is shown to be connected to the current tree
  */
 record Trees(long current, long previous) {
     static final Trees NONE = new Trees(Tree.NONE, Tree.NONE);
 
-    /** The height of an account that is in neither. */
+    /** The height of an account that is in neither of the two trees. */
     static final long UNRANKED = Long.MAX_VALUE;
 
-    /** Returns a number that orders the accounts of both trees. */
+    /** Returns one number that orders the accounts of both trees: all of the current tree are lower than all of the previous one. */
     long heightOf(long tree, long level) {
         if (tree == Tree.NONE) {
             return UNRANKED;

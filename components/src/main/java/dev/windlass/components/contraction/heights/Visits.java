@@ -17,36 +17,39 @@ import java.util.stream.Stream;
 final class Visits {
     static final int NONE = -1;
 
-    /** A search's number shares a long with an address. */
+    /** The most searches at once. A visit's key packs the search's number and an account's address into one long. */
     static final int MOST_SEARCHES = 1 << (Long.SIZE - 1 - HeightParts.ADDRESS_BITS);
 
-    // The fields of a visit, after its search and account.
+    // The fields of a row of "visits", after the key that packs its search and its account.
     private static final int FROM = 1;
 
     /** One more than the number of links from the start, or 0 if no probe has reached the account yet. */
     private static final int REACHED = 2;
 
-    /** 1 once the account's links have been read, or there is a lead that will read them. */
+    /** 1 once the account's links have been read, or a probe that will read them is queued. */
     private static final int IS_COVERED = 3;
 
     private static final int EARLIER_VISIT = 4;
 
     private static final int EARLIER_LEAD = Probes.LEAD_WIDTH;
 
-    // The fields of a search.
+    // The fields of a row of "searches".
     private static final int LAST_VISIT = 0;
     private static final int LAST_LEAD = 1;
     private static final int COUNT = 2;
 
     private final KeyedRows visits;
 
-    /** A hash of each page of links that a search has a lead to, or has had. A collision only hides some links from it. */
+    /**
+     * A hash of each further page of links that a search has queued, so that none is queued twice. A collision only hides some links
+     * from the search.
+     */
     private final KeyedRows pages;
 
     private final Rows leads;
     private final Rows searches;
 
-    /** The rows of the leads that have been followed, for use again. */
+    /** The rows of {@link #leads} that are free for reuse, since their probes have been sent. */
     private final Rows freeLeads;
 
     Visits(LoopContext context) {
@@ -78,13 +81,19 @@ final class Visits {
         return isNew;
     }
 
-    /** Does the same for a further page. Probes that were sent on may read an account many times, and each leads to the same pages. */
+    /**
+     * Notes that a further page of an account's links is about to be read, and returns false if that was already noted. Forwarded
+     * probes may reach one account many times, and each reports the same pages.
+     */
     boolean coverPage(int search, long account, long place, long cursor) {
         int next = pages.size();
         return pages.insert(Keys.mix(Keys.mix(keyOf(search, account)) + place) + cursor) == next;
     }
 
-    /** Undoes {@link #cover} after the account has turned a probe away, unless another probe has reached it. Another link may yet lead there. */
+    /**
+     * Undoes {@link #cover} for an account that a probe failed to reach, for example because its link does not bind, so that another
+     * link can still lead there. Does nothing if another probe has reached it.
+     */
     void uncoverUnlessReached(int search, long account) {
         int visit = visit(search, account);
         if (visits.get(visit, REACHED) == 0) {
@@ -92,7 +101,10 @@ final class Visits {
         }
     }
 
-    /** Returns a row whose first {@link Probes#LEAD_WIDTH} fields the caller has to fill in, through {@link #leads}. */
+    /**
+     * Adds a lead to a search's stack, and returns its row in {@link #leads}. The caller must fill in the first
+     * {@link Probes#LEAD_WIDTH} fields.
+     */
     int pushLead(int search) {
         int lead;
         if (freeLeads.isEmpty()) {
@@ -132,7 +144,7 @@ final class Visits {
         return (int) searches.get(search, COUNT);
     }
 
-    /** Returns the accounts from one that was reached back to the start. */
+    /** Returns the path from an account that the search has reached back to its start, as addresses. */
     long[] wayBack(int search, long account) {
         return LongStream.iterate(account, at -> at != Probes.FROM_NOWHERE, at -> visits.get(visit(search, at), FROM))
                 .toArray();

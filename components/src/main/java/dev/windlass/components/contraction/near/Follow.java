@@ -8,17 +8,17 @@ import java.util.List;
 /**
  * Which links a search follows.
  *
- * @param kinds none means all, and an empty one stands for links without a kind
+ * @param kinds the kinds to follow, or an empty list for all. The empty string stands for links without a kind.
  * @param maxDegree an account with more neighbours by those links is <em>busy</em>, and the search does not go on from it
- * @param onlyBinding whether links that do not bind are left out
+ * @param onlyBinding whether to leave out the links that do not bind, that is, do not make rings
  */
 public record Follow(List<String> kinds, int maxDegree, boolean onlyBinding) {
     public static final int MAX_KINDS = 64;
 
-    /** In place of a degree, for a search in which no account is busy. */
+    /** The {@code maxDegree} of a search that goes on from every account, however many neighbours it has. */
     public static final int ANY_DEGREE = Integer.MAX_VALUE;
 
-    /** The links that make rings. */
+    /** Follows exactly the links that make rings. */
     public static final Follow BINDING = new Follow(List.of(), ANY_DEGREE, true);
 
     /** Throws {@link IllegalArgumentException} for kinds that are too many or too long. */

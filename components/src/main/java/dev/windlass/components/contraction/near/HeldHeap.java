@@ -2,7 +2,10 @@ package dev.windlass.components.contraction.near;
 
 import dev.windlass.api.PublishedWindow;
 
-/** Counts the heap that a search holds, and reserves it in steps, since it changes with every account. */
+/**
+ * Counts the heap that a search holds, and reserves it from the node's budget for reads. It reserves 16 KiB ahead, since the count
+ * changes with every account.
+ */
 final class HeldHeap implements AutoCloseable {
     private static final long STEP_BYTES = 16 << 10;
 
@@ -14,7 +17,7 @@ final class HeldHeap implements AutoCloseable {
         this.window = window;
     }
 
-    /** Takes a change of either sign, and throws if the node cannot spare it. */
+    /** Adds bytes to the count, or subtracts them if negative. Throws if the node cannot spare the memory. */
     void add(long change) {
         bytes += change;
         if (bytes > reserved) {

@@ -14,8 +14,9 @@ import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 
 /**
- * Finds what is near accounts. Many {@link Outward} searches go in step, as a <em>wave</em>, so that each distance costs one read for
- * them all, and an account that several have reached is visited once. A wave that outgrows its memory leaves its last searches to the next.
+ * Finds the accounts within some hops of an account. Many {@link Outward} searches advance together, as a <em>wave</em>, so that
+ * each hop costs one read for them all, and an account that several have reached is read once. A wave that outgrows its memory drops
+ * its last searches, which start again in the next wave.
  */
 public final class NearSearch {
     public static final int MAX_HOPS = 100;
@@ -24,10 +25,11 @@ public final class NearSearch {
 
     private static final long MAX_WAVE_BYTES = 32 << 20;
 
-    /** The first wave has room for so much in each search. */
+    /** The heap that one search is expected to take, from which the size of the first wave is worked out. */
     private static final int LIKELY_BYTES = 3_000;
 
-    // The fields of a waiter, which is a search that has a visited account on its frontier.
+    // The fields of a waiter: a search that waits for one account to be read, that account's number in the search, and
+    // the next waiter for the same read.
     private static final int SEARCH = 0;
     private static final int ACCOUNT = 1;
     private static final int NEXT_WAITER = 2;
@@ -43,10 +45,10 @@ public final class NearSearch {
     private long waveBytes;
     private long mostWaveBytes;
 
-    /** An account, and the window in which to search. */
+    /** The account at which a search starts, and the window in which it searches. */
     public record Start(AccountId account, long window) {}
 
-    /** A search takes up to {@code limit} accounts, within so many hops. */
+    /** A search finds up to {@code limit} accounts within {@code hops} links of its start, by the links that {@code follow} selects. */
     public record Bounds(Follow follow, int hops, int limit) {}
 
     private NearSearch(PublishedWindow window, HeldHeap heap, Bounds bounds, boolean listsAccounts) {
@@ -59,7 +61,7 @@ public final class NearSearch {
     }
 
     /**
-     * Lists what is near an account. The answer's heap stays {@linkplain PublishedWindow#hold held}.
+     * Lists the accounts near an account. The memory for the answer stays {@linkplain PublishedWindow#hold reserved} after the call.
      *
      * @throws MissingLinksException if the cluster lacks old links
      */
@@ -68,7 +70,10 @@ public final class NearSearch {
                 .getFirst();
     }
 
-    /** Like {@link #list}, but only counts, for each of many starts. Their windows must be kept, and not later than the one given. */
+    /**
+     * Like {@link #list}, but for many starts, and it only counts accounts and tags. Each start's window must still be kept, and not
+     * be after {@code newest}.
+     */
     public static List<Surroundings> count(PublishedWindow newest, List<Start> starts, Bounds bounds) {
         return run(newest, starts, bounds, false);
     }
@@ -100,7 +105,10 @@ public final class NearSearch {
         return List.of(results);
     }
 
-    /** Runs at least the first of some searches to its end, and leaves those that it has run in {@link #wave}. */
+    /**
+     * Runs some searches to their ends, and leaves them in {@link #wave}. If memory runs short it drops the last ones, but never the
+     * first.
+     */
     private void runWave(List<Start> starts) {
         wave.clear();
         grow(-waveBytes);
@@ -128,12 +136,12 @@ public final class NearSearch {
         heap.add(waveBytes - before);
     }
 
-    /** Visits the frontiers of all searches that have not ended. */
+    /** One hop of a wave: reads the furthest accounts of all searches that have not ended. */
     private final class Distance {
         private final List<Visit> visits = new ArrayList<>();
         private final Rows waiters = new Rows(NEXT_WAITER + 1);
 
-        /** For each visit, the last of its waiters, which leads to the others. */
+        /** For each visit, the row in {@link #waiters} of the last search that waits for it. The other waiters are chained from there. */
         private final Rows lastWaiters = new Rows(1);
 
         void run() {
@@ -151,7 +159,8 @@ public final class NearSearch {
         }
 
         private void plan() {
-            // The accounts of the window at hand, in the order of their visits.
+            // The accounts that already have a visit in the present window, in the order of those visits, so that
+            // searches can share them.
             KeyedRows planned = new KeyedRows(1);
             for (int number = 0; number < wave.size(); number++) {
                 Outward search = wave.get(number);

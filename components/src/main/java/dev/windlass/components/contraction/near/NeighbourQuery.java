@@ -10,36 +10,44 @@ import java.util.List;
 import java.util.function.Function;
 
 /**
- * The layout of the one query that searches put to partitions. A request has a {@link #RULE} row, and then the questions that it holds for.
- * Several requests may be joined into one. A question is about one account in one window, which may be earlier than the query's.
+ * The layout of the one query that searches send to partitions. A request has a {@link #RULE} row, followed by the questions to
+ * which that rule applies. Several requests may be concatenated. A question is about one account in one window, which may be earlier
+ * than the query's.
  *
- * <p>A partition stops once it has done the work that the rules allow. It answers at least one question, and the others are asked again.
+ * <p>A partition stops once it has done as much work as the rules allow. It answers at least one question, and the unanswered ones
+ * are asked again.
  */
 public final class NeighbourQuery {
     static final Query QUERY =
             new Query("neighbours", Routing.BY_ADDRESS, (request, state) -> new NeighbourScan(request, state).run());
 
-    /** In requests and answers, the number of the question. Field 0 of a request's row is the partition's address. */
+    /** The field, in both requests and answers, with the number of the question. Field 0 of a request's row is the partition's address. */
     static final int NUMBER = 1;
 
-    /** In requests and answers, what the row is. */
+    /** The field, in both requests and answers, with the row's type, such as {@link #RULE} or {@link #LINK}. */
     static final int TYPE = 2;
 
     // The types of a request's rows.
 
-    /** Has the fields {@link #ALLOWANCE} and {@link #WANTS}, and as its bytes the kinds, each after its length. */
+    /**
+     * The settings for the questions that follow: {@link #ALLOWANCE}, {@link #WANTS}, and in its bytes the kinds to follow, each
+     * preceded by its length.
+     */
     static final int RULE = 0;
 
-    /** Asks the owner about an id, whose key is in {@link #ACCOUNT} and whose text is the bytes. */
+    /** Asks an account's owner about the account with an id. The id's key is in {@link #ACCOUNT}, and its text is the row's bytes. */
     static final int BY_ID = 1;
 
-    /** Asks the owner about an address. */
+    /** Asks an account's owner about the account whose address is in {@link #ACCOUNT}. */
     static final int BY_ADDRESS = 2;
 
-    /** Asks any partition only for an account's links, from {@link #FROM_VALUE} and the bytes on. */
+    /**
+     * Asks any partition for more of an account's links, starting at the neighbour in {@link #FROM_VALUE} and the kind in the row's
+     * bytes.
+     */
     static final int FURTHER = 3;
 
-    // The further fields of a question.
+    // The fields of a question, after its number and type.
     static final int WINDOW = 3;
     static final int ACCOUNT = 4;
 
@@ -48,25 +56,25 @@ public final class NeighbourQuery {
 
     static final int FROM_VALUE = 6;
 
-    /** For {@link #FURTHER}, what the owner has said in its {@link #FULL_SINCE}. */
+    /** In a {@link #FURTHER} question, the time from which the account is full, as its owner has reported in a {@link #FULL_SINCE} row. */
     static final int BINDS_BEFORE = 7;
 
-    /** For {@link #FURTHER}, the last value that is wanted. */
+    /** In a {@link #FURTHER} question, the last neighbour whose links are wanted, as a value of the link store. */
     static final int LAST_VALUE = 8;
 
-    /** After passing over so many links of kinds that the rule does not follow, the answer ends with {@link #PAUSED}. */
+    /** How many links of kinds that the search does not follow may be skipped, before the answer ends with {@link #PAUSED}. */
     static final int MAY_PASS = 9;
 
     static final int REQUEST_WIDTH = 10;
 
-    // The further fields of a rule.
+    // The fields of a rule, after its number and type.
 
     /** How much work a partition may do, counted in entries of the link store. */
     static final int ALLOWANCE = 3;
 
     static final int WANTS = 4;
 
-    // The bits of that.
+    // The bits of WANTS: send ids and kinds, send only links that bind, and send tags.
     static final int IDS_AND_KINDS = 1;
     static final int ONLY_BINDING = 2;
     static final int TAGS = 4;
@@ -76,42 +84,48 @@ public final class NeighbourQuery {
     static final int SECOND = 3;
     static final int ANSWER_WIDTH = 4;
 
-    // The types of an answer's rows, with those two fields and the bytes.
+    // The types of an answer's rows. Each comment says what FIRST, SECOND and the row's bytes hold.
 
-    /** The address, and the account's own tags as bits. An unseen account has no such row. */
+    /** The account exists. The row has its address, and its own tags as bits. An account that does not exist gets no such row. */
     static final int FOUND = 0;
 
-    /** The id's key and its text. */
+    /** The account's id: its key, and its text as the bytes. */
     static final int ID = 1;
 
-    /** The time from which a full account's new links do not bind. */
+    /** The account is full. The row has the time from which its new links do not bind. */
     static final int FULL_SINCE = 2;
 
-    /** A neighbour or the account itself, the first sighting and the kind. */
+    /** One link: the neighbour's address, which may be the account's own, when the link was first seen, and its kind as the bytes. */
     static final int LINK = 3;
 
-    /** A partition that has further links of the account. */
+    /** The row names another partition that stores further links of the account. */
     static final int MARK = 4;
 
-    /** A tag's number and its name. They come once for each rule that has a question by id. */
+    /** A tag's number, and its name as the bytes. All tags are named once for each rule that has a {@link #BY_ID} question. */
     static final int TAG_NAME = 5;
 
-    /** The cluster lacks old links. */
+    /** The cluster took links before it had a link store, so a search would miss some. */
     static final int LACKS_LINKS = 6;
 
-    /** Like a {@link #LINK}, whose kind may not bind. It takes that one's place only if kinds are wanted. */
+    /** Like {@link #LINK}, for a link of a kind that never binds. It is sent instead of that only if the rule asks for kinds. */
     static final int LINK_OF_LOOSE_KIND = 7;
 
-    /** Ends the answer to a question: this partition has no more. The second field says how many links it has passed over. */
+    /**
+     * Ends the answer to a question: this partition has no more links. {@link #SECOND} says how many links of other kinds it has
+     * skipped.
+     */
     static final int END = 8;
 
-    /** Ends it too: the account has more neighbours than are wanted. */
+    /** Ends the answer to a question: the account has more neighbours than {@link #MAX_DEGREE}. */
     static final int BUSY = 9;
 
-    /** Ends it too, for lack of allowance. It has the value from which to go on, the links passed over, and the bytes from which to go on. */
+    /**
+     * Ends the answer to a question early, because the {@link #ALLOWANCE} is used up. The row has the neighbour at which to go on,
+     * the number of links skipped, and as its bytes the kind at which to go on.
+     */
     static final int CUT = 10;
 
-    /** Like {@link #CUT}, once it has passed over as many as it {@linkplain #MAY_PASS may}. */
+    /** Like {@link #CUT}, but because the partition has skipped {@link #MAY_PASS} links of other kinds. */
     static final int PAUSED = 11;
 
     private NeighbourQuery() {}
@@ -121,7 +135,7 @@ public final class NeighbourQuery {
         flow.declare(RetractionPreview.ONCE_RETRACTED);
     }
 
-    /** Joins the requests of several searches into one, has that asked, and returns the answers of each. */
+    /** Concatenates the requests of several searches, sends them with one call of {@code ask}, and splits the answer up by search. */
     public static List<List<Rows>> askTogether(List<Rows> requests, Function<Rows, List<Rows>> ask) {
         if (requests.size() == 1) {
             return List.of(ask.apply(requests.getFirst()));

@@ -31,23 +31,33 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
- * Completes {@link Visit}s in rounds, each of which puts one {@link NeighbourQuery} to the partitions. Most take one round. A hub's links
- * are spread over the partitions that its owner has marked, which the next round asks. No new visit begins until those have ended, so that
- * the links under way fit in memory.
+ * Fills in {@link Visit}s in rounds, each of which sends one {@link NeighbourQuery} to the partitions. Most visits take one round. A
+ * hub's links are spread over several partitions, which its owner names and the next round asks. No new visit begins until those
+ * have ended, so that the links under way fit in memory.
  *
- * <p>Links of other kinds are passed over in <em>stages</em>. Each partition pauses after so many, and once all have paused or ended, the search is
- * told the sum and may give up. How far a partition gets in one round is a matter of chance, but a stage's end is not, so neither is giving up.
+ * <p>Links of kinds that the search does not follow are skipped in <em>stages</em>. Each partition pauses after a fixed number, and
+ * once all have paused or ended, the search is told the total and may give up. How far a partition gets in one round varies, but
+ * where a stage ends does not, so the same search always gives the same answer.
  */
 final class NeighbourReads {
-    /** What an entry takes as an answer's row, in a frame, and as a neighbour. */
+    /**
+     * The heap that one entry of the link store takes on its way: as a row of an answer, in a network frame, and as a
+     * {@link Visit.Neighbour}.
+     */
     private static final int BYTES_PER_ENTRY = 256;
 
     private static final int LEAST_ALLOWANCE = 128;
 
-    /** A question, with its row in the request, in its partition's share, and in a frame. */
+    /**
+     * The heap that one question takes: its object, and its row in the request, in the partition's share of that, and in a network
+     * frame.
+     */
     private static final int BYTES_PER_QUESTION = 64 + 3 * NeighbourQuery.REQUEST_WIDTH * Long.BYTES;
 
-    /** A visit's first stage lets each partition pass over so many links. Later ones grow up to the most. */
+    /**
+     * How many links of other kinds each partition may skip in a visit's first stage. Later stages allow more, up to
+     * {@link #MOST_PASSES}.
+     */
     static final int FIRST_PASSES = 256;
 
     private static final int MOST_PASSES = 16_384;
@@ -64,15 +74,21 @@ final class NeighbourReads {
     private final Map<String, String> knownKinds = new HashMap<>();
     private final Set<String> looseKinds = new HashSet<>();
 
-    /** The questions that wait for their visit's next stage. */
+    /**
+     * For each visit, the questions whose partitions have skipped as many links as they may. They are asked again in the visit's
+     * next stage.
+     */
     private final Map<Visit, List<Question>> paused = new HashMap<>();
 
     private ObjLongConsumer<Visit> onPassed = (_, _) -> {};
 
-    /** Takes each link as it arrives. */
+    /** Receives each link as it arrives. It adds the link to its visit, except during {@link #stream}. */
     private BiConsumer<Visit, Visit.Neighbour> onLink = this::keep;
 
-    /** One partition's part of a visit. Unless it is the first, it goes on from a value and some bytes. */
+    /**
+     * What one partition is asked for a visit. Any question but the first resumes at the neighbour {@code fromValue} and the kind
+     * {@code fromBytes}.
+     */
     private static final class Question {
         final Visit visit;
         final int partition;
@@ -89,7 +105,10 @@ final class NeighbourReads {
         }
     }
 
-    /** {@code wants} has bits of {@link NeighbourQuery#WANTS}. No visit may be of a later window than this one. */
+    /**
+     * {@code wants} has the bits of {@link NeighbourQuery#WANTS} that say what to fetch. No visit may be for a later window than
+     * {@code window}.
+     */
     NeighbourReads(PublishedWindow window, HeldHeap heap, Follow follow, int wants) {
         this.window = window;
         this.heap = heap;
@@ -97,18 +116,21 @@ final class NeighbourReads {
         this.wants = wants | (follow.onlyBinding() ? NeighbourQuery.ONLY_BINDING : 0);
     }
 
-    /** Returns the cluster's tags and their bits, which are known once a visit by id has asked for tags. */
+    /** Returns each of the cluster's tags with its bit in {@link Visit#tags}. The map is empty until a visit by id has fetched tags. */
     SortedMap<String, Integer> tagNumbers() {
         return tagNumbers;
     }
 
-    /** Tells whether a link that was read with its kind binds, given the {@link Visit#fullSince} of its ends. */
+    /** Tells whether a link binds, given the {@link Visit#fullSince} of its two accounts. The link must have been read with its kind. */
     boolean binds(Step link, long oneFullSince, long otherFullSince) {
         return !looseKinds.contains(link.kind())
                 && Binding.admitsBy(Math.min(oneFullSince, otherFullSince), link.time());
     }
 
-    /** From now on, reports how many links of other kinds each stage has passed over, unless that stage shows its account to be busy. */
+    /**
+     * Sets a listener that is told, after each stage of a visit, how many links of other kinds were skipped. It is not told if the
+     * account turns out busy.
+     */
     void reportPassedLinksTo(ObjLongConsumer<Visit> listener) {
         onPassed = listener;
     }
@@ -118,7 +140,8 @@ final class NeighbourReads {
     }
 
     /**
-     * Hands over each visit once it is complete, in any order, and then drops its neighbours. One that is no longer wanted may be left out.
+     * Carries out visits, and passes each to {@code onComplete}, in any order. A visit's neighbours are dropped after that call. A
+     * visit for which {@code isWanted} has become false may be skipped.
      *
      * @throws MissingLinksException if a visit by id finds that the cluster lacks links
      */
@@ -130,7 +153,8 @@ final class NeighbourReads {
             if (visit.onlyNeighbour == Visit.ANY_NEIGHBOUR) {
                 newQuestion(visit, owner, fresh).isFirst = true;
             } else {
-                // A link is with the account's owner, or with the neighbour's, or both.
+                // The link to one neighbour may be stored in the account's partition, in the neighbour's, or in both,
+                // so ask both.
                 IntStream.of(owner, Keys.addressPartition(visit.onlyNeighbour))
                         .distinct()
                         .forEach(partition -> newQuestion(visit, partition, fresh).fromValue =
@@ -149,8 +173,9 @@ final class NeighbourReads {
     }
 
     /**
-     * Like {@link #read}, for visits of {@link Visit#EVERY_LINK}. It keeps no link, and hands over each as it is stored: for every kind, with
-     * those from the account to itself, and sometimes twice, with different times. The consumers must not use these same reads.
+     * Like {@link #read}, for visits of {@link Visit#EVERY_LINK}. It keeps no links, but passes each to {@code links} as it is
+     * stored: once for every kind, including links from the account to itself, and sometimes twice with different times. The
+     * consumers must not call this object.
      */
     void stream(
             List<Visit> visits,
@@ -169,7 +194,7 @@ final class NeighbourReads {
         }
     }
 
-    /** Tells whether any questions are left. */
+    /** Removes the questions that are answered, or whose visits are busy or no longer wanted. Tells whether any are left. */
     private boolean dropNeedless(List<Question> questions, Predicate<Visit> isWanted) {
         questions.removeIf(question -> {
             if (!question.isAnswered && !question.visit.isBusy && !isWanted.test(question.visit)) {
@@ -191,7 +216,8 @@ final class NeighbourReads {
             for (int row = 0; row < answer.size(); row++) {
                 Question question = asked.get((int) answer.get(row, NUMBER));
                 Visit visit = question.visit;
-                // Another partition may have shown it to be busy, and it has then been handed over.
+                // Skip a visit that another partition's answer has shown to be busy, since it has already been passed
+                // to onComplete.
                 if (!visit.isBusy && take(answer, row, question, further)) {
                     question.isAnswered = true;
                     if (--visit.openQuestions == 0 || visit.isBusy) {
@@ -207,7 +233,10 @@ final class NeighbourReads {
         heap.add(-requestBytes);
     }
 
-    /** Asks each partition for about as much as it can answer, and lists those questions. */
+    /**
+     * Builds a request with about as many of the open questions as each partition can answer in one call, and adds those questions
+     * to {@code asked}.
+     */
     private Rows requestFor(List<Question> open, List<Question> asked) {
         int[] counts = new int[window.partitions()];
         int partitions = 0;
@@ -266,7 +295,7 @@ final class NeighbourReads {
         }
     }
 
-    /** Tells whether the row ends the answer to its question. */
+    /** Applies one row of an answer to its visit, and tells whether the row ends the answer to its question. */
     private boolean take(Rows answer, int row, Question question, List<Question> further) {
         Visit visit = question.visit;
         long first = answer.get(row, FIRST);
@@ -320,7 +349,10 @@ final class NeighbourReads {
         return question;
     }
 
-    /** Hands a visit over if it is complete, which it also is once its parts together show it to be busy. */
+    /**
+     * Passes a visit to {@code onComplete} if all its questions are answered, or if the answers so far together show that its
+     * account is busy.
+     */
     private void settle(Visit visit, List<Question> further, Consumer<Visit> onComplete) {
         int before = visit.neighbours.size();
         visit.dropRepeats();
@@ -348,7 +380,7 @@ final class NeighbourReads {
         visit.neighbours = List.of();
     }
 
-    /** Links of one kind share one string. */
+    /** Returns the kind in a row's bytes. Equal kinds share one string, to save heap. */
     private String kindIn(Rows answer, int row) {
         if (answer.bytesLength(row) == 0) {
             return "";

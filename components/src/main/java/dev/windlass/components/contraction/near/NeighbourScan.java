@@ -29,15 +29,21 @@ import org.jspecify.annotations.Nullable;
  * many accounts' first few entries at once, so that no block is read twice. Only an account that has more is read again.
  */
 final class NeighbourScan {
-    /** The work of one call, in entries. It takes a few milliseconds, for which the partition's next pass may have to wait. */
+    /**
+     * The most entries of the link store that one call reads. That takes a few milliseconds, for which the partition's next pass may
+     * have to wait.
+     */
     static final int MAX_ALLOWANCE = 32_768;
 
-    /** Finding an account's entries in all runs costs at least as much as reading so many. */
+    /** What a question is charged, in entries, for finding where its account's links are in the link store's files. */
     static final int ENTRIES_PER_QUESTION = 16;
 
     private static final int ENTRIES_PER_WINDOW = 64;
 
-    /** Most accounts have fewer entries, and these are enough to tell that a hub is busy if the degree is low. */
+    /**
+     * How many entries a question's first read takes. Most accounts have fewer, and with a low {@code maxDegree} they are enough to
+     * show that a hub is busy.
+     */
     private static final int FIRST_LIMIT = 48;
 
     private static final int LIMIT_GROWTH = 8;
@@ -124,7 +130,7 @@ final class NeighbourScan {
         long key;
         long bindsBefore = Binding.NEVER;
 
-        // Where its next read starts, and how many entries that takes.
+        // Where the question's next read of the link store starts and ends, and how many entries it may take.
         long fromValue = Long.MIN_VALUE;
         byte[] fromBytes = NO_BYTES;
         long lastValue = Long.MAX_VALUE;
@@ -218,7 +224,10 @@ final class NeighbourScan {
                     : LinkStore.keyOf(question.account, partition);
         }
 
-        /** Reads each question's next entries, as far as the allowance goes. Returns those that are still open, in order. */
+        /**
+         * Reads each question's next entries, until the allowance is used up. Returns the questions that need more, in the link
+         * store's order.
+         */
         private List<Question> sweep(List<Question> questions) {
             List<Question> open = new ArrayList<>();
             int next = 0;
@@ -231,7 +240,8 @@ final class NeighbourScan {
                         question.say(NeighbourQuery.END, 0, 0);
                         allowance -= 2;
                     } else if (!slice.isEmpty() && slice.getLast().reachesInto(question)) {
-                        // The ranges of one read must be apart.
+                        // Its range overlaps the previous question's, which one read of the store does not allow, so it
+                        // waits for the next sweep.
                         open.add(question);
                     } else {
                         question.limit = Math.clamp(allowance - planned, FIRST_LIMIT, question.limit);
@@ -280,7 +290,10 @@ final class NeighbourScan {
             }
         }
 
-        /** Adds the links and marks among some entries to the answer, unless they show that the account is busy. It stops at a pause. */
+        /**
+         * Adds the links among some entries to the answer, and the other partitions that they point to. Returns false, and adds
+         * nothing, if the account turns out busy. It stops early once it has skipped as many links of other kinds as it may.
+         */
         private boolean take(Question question, Rows entries, int start, int end) {
             int answered = answer.size();
             boolean hadMarks = question.hasMarks;
@@ -308,7 +321,8 @@ final class NeighbourScan {
                 }
             }
             if (question.hasMarks && !hadMarks && question.maxDegree != Visit.EVERY_LINK) {
-                // The search is about to fetch up to so many from the marked partitions, and must have room for them.
+                // The search will next fetch up to maxDegree links from other partitions. Charging those now leaves it
+                // memory for them.
                 allowance -= question.maxDegree;
             }
             return true;
@@ -332,7 +346,7 @@ final class NeighbourScan {
                     && Binding.admitsBy(question.bindsBefore, entries.get(row, FIRST_TIME));
         }
 
-        /** Says what only the owner knows of an account. */
+        /** Starts an answer with what only the account's owner knows: its address, tags and id, and since when it is full. */
         private void begin(Question question) {
             if (question.isBegun) {
                 return;
@@ -367,7 +381,7 @@ final class NeighbourScan {
             hasCheckedStore = true;
             if (question.rule.wants(NeighbourQuery.TAGS) && !question.rule.hasNamedTags) {
                 question.rule.hasNamedTags = true;
-                // A tag keeps its number, so the newest window has the names for all.
+                // A tag's number never changes, so the newest window's names serve for earlier windows too.
                 TagBook book = new TagBook(newest);
                 for (int row = 0; row < book.tags(); row++) {
                     byte[] name = book.nameInRow(row).getBytes(US_ASCII);

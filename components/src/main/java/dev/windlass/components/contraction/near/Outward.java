@@ -14,11 +14,14 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The search outwards from one account. In each step it is given a {@link Visit} of every account on its frontier. The last frontier's visits
- * only bring ids and tags.
+ * A breadth-first search from one account. In each step it is given a {@link Visit} of every account on its <em>frontier</em>, the
+ * furthest that it has reached. The last frontier is visited only for its ids and tags.
  */
 final class Outward {
-    /** A link is read at both of its ends, so a search that stops here has read a million. */
+    /**
+     * A search stops after reading this many links. Each link may be read from both its accounts, so that is at least a million
+     * different ones.
+     */
     private static final long MAX_LINKS_READ = 2_000_000;
 
     private static final int EMPTY_BYTES = 200;
@@ -30,10 +33,10 @@ final class Outward {
     private final NearSearch.Bounds bounds;
     private final boolean listsAccounts;
 
-    /** Null until the start has been found, and for good if it is unseen. */
+    /** The accounts reached so far. It is null until the starting account has been found, and stays null if that does not exist. */
     private @Nullable Reached reached;
 
-    // What the visits have told of each account.
+    // What the visits have found out about each account, indexed by its number in "reached".
     private long[] tags = new long[1];
     private @Nullable AccountId[] ids = new AccountId[1];
     private long[] fullSince = new long[1];
@@ -57,17 +60,17 @@ final class Outward {
         return hasEnded;
     }
 
-    /** Tells whether it needs its frontier's neighbours. */
+    /** Tells whether the search will go another hop, and so needs the neighbours of its furthest accounts. */
     boolean goesOn() {
         return isComplete && (reached == null ? 0 : reached.distance()) < bounds.hops();
     }
 
-    /** Tells whether the rest of this step's visits are of no use to it. */
+    /** Tells whether the search has just exceeded {@link #MAX_LINKS_READ}, so that it has no use for this step's remaining visits. */
     boolean hasReadTooMuch() {
         return isComplete && linksRead > MAX_LINKS_READ;
     }
 
-    /** Returns the first account that it has to visit. */
+    /** Returns the number of the first account that this step has to visit. The others follow up to {@link #frontierEnd}. */
     int frontier() {
         return hasEnded ? 0 : reached().frontier();
     }
@@ -95,14 +98,18 @@ final class Outward {
             busy.set(account, visit.isBusy);
             linksRead += visit.linksRead();
             reached().offerAll(account, visit.neighbours);
-            // One more than there is room for shows that the search is not complete.
+            // Trim the candidates to save heap, but keep one more than the limit allows, to show that the result is
+            // incomplete.
             if (reached().candidates() > 2 * (room() + 1)) {
                 reached().keepLeastCandidates(room() + 1);
             }
         }
     }
 
-    /** Counts links of other kinds of a visit that may never be complete. Even then, a start must be known to exist. */
+    /**
+     * Counts skipped links of other kinds towards {@link #MAX_LINKS_READ}. The visit may be abandoned before it completes, so this
+     * also records the account now.
+     */
     void notePassed(int account, Visit visit, long links) {
         describe(account, visit);
         linksRead += goesOn() ? links : 0;
@@ -119,14 +126,18 @@ final class Outward {
         }
     }
 
-    /** {@code needsLastVisit} is false if neither ids nor tags are to be had from it. */
+    /**
+     * Ends a hop, and decides whether the search has ended. {@code needsLastVisit} says whether the furthest accounts must still be
+     * visited for ids or tags.
+     */
     void endStep(boolean needsLastVisit) {
         if (hasEnded || reached == null || !goesOn()) {
             hasEnded = true;
             return;
         }
         if (hasReadTooMuch()) {
-            // Which of this step's visits have come is a matter of chance, so none of them counts.
+            // Which of this step's visits have arrived depends on timing. Discard them all, so that the same search
+            // always gives the same answer.
             isComplete = false;
             reached.keepLeastCandidates(0);
             busy.clear(reached.frontier(), reached.size());

@@ -21,33 +21,35 @@ import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 
 /**
- * Finds the pieces into which rings would fall without some links. Each end of such a link starts a <em>group</em>. All groups grow over the links
- * that bind and are left, a hop at a time, and those that meet become one. A group whose accounts have all been visited is a piece.
+ * Finds the pieces into which rings would fall without some links. Each account of such a link starts a <em>group</em>. All groups
+ * grow over the remaining links that bind, a hop at a time, and groups that meet are merged. A group whose accounts have all been
+ * visited is a piece.
  *
- * <p>Every piece has an end in it. So once a ring has only one group that is still open, that has all the ring's other accounts, and need not
- * be searched unless the ring's label has gone elsewhere. That is how a giant which loses a small piece is listed.
+ * <p>Every piece contains an account of a removed link. So once a ring has only one unfinished group, that group must hold all the
+ * ring's other accounts. It need not be searched further, unless the ring's label is in another piece. That is how a huge ring that
+ * loses a small piece is listed cheaply.
  */
 public final class PieceSearch {
-    /** So many accounts or links are asked about at once. */
+    /** The most accounts or links that are asked about in one read. */
     private static final int SLICE = 8_192;
 
-    /** Its row, its id and its group. */
+    /** The heap for one account that the search has reached: its row, its id and its group. */
     private static final int BYTES_PER_ACCOUNT = 180;
 
     private static final int BYTES_PER_RING = 100;
 
-    // The fields of a ring, whose key is its label.
+    // The fields of a row of "rings", whose key is the ring's label.
 
-    /** How many accounts it would have left. */
+    /** How many accounts the ring would have left after the retraction. */
     private static final int LEFT = 1;
 
-    /** Whether its label is one of the accounts that would go. */
+    /** 1 if the ring's label is one of the accounts that would be retracted. */
     private static final int LOSES_LABEL = 2;
 
-    /** Whether some of its ends have found no room, and so have no group. */
+    /** 1 if the search's limit left no room for some of the ring's accounts that lose a link, so that they have started no group. */
     private static final int HAS_OTHER_ENDS = 3;
 
-    /** The field of an account, beside its address, with the time from which it is full. */
+    /** The field of {@link #accounts} with the time from which the account is full. Field 0 is its address. */
     private static final int FULL_SINCE = 1;
 
     private final PublishedWindow window;
@@ -56,7 +58,10 @@ public final class PieceSearch {
     private final Bounds bounds;
     private final BiPredicate<Long, Visit.Neighbour> isRemoved;
 
-    /** The second is for questions that come up while the first streams links. */
+    /**
+     * Streams the accounts' links. It cannot be used meanwhile, so {@link #descriptions} fetches the ids of the neighbours that turn
+     * up.
+     */
     private final NeighbourReads links;
 
     private final NeighbourReads descriptions;
@@ -64,24 +69,25 @@ public final class PieceSearch {
     private final KeyedRows rings = new KeyedRows(HAS_OTHER_ENDS + 1);
     private final KeyedRows accounts = new KeyedRows(FULL_SINCE + 1);
 
-    /** For each account, the group that took it. */
+    /** For each row of {@link #accounts}, the group that reached the account first. */
     private final List<Group> groups = new ArrayList<>();
 
     private final List<Group> startedByEnds = new ArrayList<>();
     private final KeyedRows newEnds = new KeyedRows(1);
 
-    /** Each has an account's number, and a link's other address and time. */
+    /** The links that have been read but not followed yet. A row has an account's number, its neighbour's address, and the link's time. */
     private final Rows newLinks = new Rows(3);
 
     private long accountsLeft;
     private long groupLimit;
 
     /**
-     * Rings that would have up to {@code wholeAccounts} left are searched whole. In larger ones, the groups share that number, but each may have
-     * {@code smallPiece} accounts as long as all have no more than thrice the first.
+     * The limits of a search. If the rings would have at most {@code wholeAccounts} accounts left, they are searched completely.
+     * Otherwise the groups share that number, but each may have {@code smallPiece} accounts, up to three times {@code wholeAccounts}
+     * in all.
      */
     public record Bounds(int wholeAccounts, int smallPiece) {
-        /** The groups of 100 links' ends have room for a small piece each. */
+        /** The default limits. With 100 removed links, each of their accounts can still find a piece of 1,000 accounts. */
         public static final Bounds DEFAULT = new Bounds(100_000, 1_000);
     }
 
@@ -91,10 +97,13 @@ public final class PieceSearch {
         AccountId least;
         int size;
 
-        /** How many of its accounts have not been visited whole. */
+        /** How many of the group's accounts have not had all their links followed. The group is a complete piece at 0. */
         int unvisited;
 
-        /** Whether it is the last open one of its ring, and that still has its label. */
+        /**
+         * Whether this is its ring's only unfinished group, and holds the ring's label. It then has all the ring's other accounts,
+         * and is not searched further.
+         */
         boolean isRemainder;
 
         Group(int ring, AccountId first) {
@@ -102,7 +111,7 @@ public final class PieceSearch {
             this.least = first;
         }
 
-        /** Returns the group that this has become part of. */
+        /** Returns the group into which this one has been merged, or this one itself. */
         Group current() {
             while (!leader.equals(leader.leader)) {
                 leader = leader.leader;
@@ -143,7 +152,7 @@ public final class PieceSearch {
         this.descriptions = new NeighbourReads(window, heap, Follow.BINDING, NeighbourQuery.IDS_AND_KINDS);
     }
 
-    /** Takes the distinct addresses of the accounts that would go. */
+    /** Subtracts the accounts that would be retracted from their rings. Each address must be given only once. */
     void removeAccounts(long[] addresses) {
         for (int from = 0; from < addresses.length; from += SLICE) {
             List<Visit> visits =
@@ -160,19 +169,19 @@ public final class PieceSearch {
         }
     }
 
-    /** Takes an end of a link that would go, unless the account would go too. It may come several times. */
+    /** Adds an account that would lose a link but is not itself retracted, as the start of a group. Repeats are ignored. */
     void addEnd(long address) {
         if (accounts.find(address) == KeyedRows.ABSENT && newEnds.insert(address) == SLICE) {
             startGroups();
         }
     }
 
-    /** Returns how many accounts the rings of all those would have left. */
+    /** Returns how many accounts would remain in all rings that the retraction touches. */
     long accountsLeft() {
         return accountsLeft;
     }
 
-    /** Returns the pieces that it has found, the largest first. */
+    /** Runs the search, and returns the pieces that it has found, the largest first. */
     List<Piece> run() {
         startGroups();
         groupLimit = accountsLeft <= bounds.wholeAccounts
@@ -203,7 +212,7 @@ public final class PieceSearch {
         }
     }
 
-    /** Also notes which groups are remainders. */
+    /** Returns the pieces that are known so far, and sets {@link Group#isRemainder} on the groups that need no further search. */
     private List<Piece> piecesSoFar() {
         startedByEnds.removeIf(group -> !group.equals(group.leader));
         Map<Integer, List<Group>> byRing = new HashMap<>();
@@ -253,7 +262,10 @@ public final class PieceSearch {
         }
     }
 
-    /** A visit only knows whether its own account lets a link bind, so the other ends are asked here. */
+    /**
+     * Follows the links that have been read, adding new neighbours to groups and merging groups that meet. A link binds only if
+     * neither account was full, so it first asks the new neighbours' owners.
+     */
     private void followNewLinks() {
         KeyedRows strangers = new KeyedRows(1);
         for (int link = 0; link < newLinks.size(); link++) {
@@ -277,7 +289,8 @@ public final class PieceSearch {
                 if (mayGrow(account)) {
                     add(stranger, groupOf(account));
                 } else {
-                    // The group has an account that it will never visit.
+                    // The group may not grow any more. Count the neighbour as unvisited for good, so that the group is
+                    // never taken for a complete piece.
                     groupOf(account).unvisited++;
                 }
             }
@@ -304,7 +317,7 @@ public final class PieceSearch {
         return visits;
     }
 
-    /** Returns the number of each account's ring, and notes those that are new. */
+    /** Returns each visited account's row in {@link #rings}, and adds rows for the rings that are new. */
     private int[] ringsOf(List<Visit> visits) {
         int[] found = new int[visits.size()];
         if (visits.isEmpty()) {

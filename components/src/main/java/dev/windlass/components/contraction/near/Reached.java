@@ -15,12 +15,15 @@ import java.util.stream.IntStream;
  * <p>Nothing depends on the order of the offers: candidates are taken in the order of their addresses, each with its earliest link.
  */
 final class Reached {
-    /** A row with its spare room, its bucket and its kind. */
+    /** The heap for one account: its row, the table's spare capacity, its hash bucket and the reference to its link's kind. */
     private static final int BYTES_PER_ACCOUNT = 72;
 
     private static final int EMPTY_BYTES = 800;
 
-    /** The fields of an account after its address: the one that it was reached from, and the time of that link. */
+    /**
+     * The fields of an account's row, after its address: the number of the account from which it was reached, and the time of that
+     * link.
+     */
     private static final int PARENT = 1;
 
     private static final int TIME = 2;
@@ -28,7 +31,10 @@ final class Reached {
     private final Table accounts = new Table();
     private Table candidates = new Table();
 
-    /** No candidate with a greater address can be among the least that are kept. */
+    /**
+     * Once the candidates have been trimmed, the greatest address that was kept. Any greater one would be trimmed too, so it is not
+     * added.
+     */
     private long greatestUseful = Long.MAX_VALUE;
 
     private int frontier;
@@ -49,7 +55,7 @@ final class Reached {
             add(other.rows.get(row, 0), other.rows.get(row, PARENT), other.rows.get(row, TIME), other.kinds.get(row));
         }
 
-        /** Adds those of another's rows that have the least addresses, in order. */
+        /** Adds the {@code count} rows of another table that have the smallest addresses, in the order of those. */
         void addLeast(Table other, int count) {
             long[] addresses = new long[other.rows.size()];
             Arrays.setAll(addresses, row -> other.rows.get(row, 0));
@@ -73,7 +79,7 @@ final class Reached {
         return frontier;
     }
 
-    /** Returns the frontier's distance. */
+    /** Returns how many links away from the start the frontier is. */
     int distance() {
         return distance;
     }
@@ -87,12 +93,12 @@ final class Reached {
         return accounts.rows.find(address);
     }
 
-    /** Returns the account that another was reached from, which must not be the start. */
+    /** Returns the number of the account from which {@code account} was reached. The start, number 0, has none. */
     int parent(int account) {
         return (int) accounts.rows.get(account, PARENT);
     }
 
-    /** Returns the link from that one. */
+    /** Returns the link by which an account was reached from its {@link #parent}. */
     Step stepTo(int account) {
         return new Step(
                 address(parent(account)),
@@ -117,7 +123,7 @@ final class Reached {
         return candidates.rows.get(candidate, TIME);
     }
 
-    /** Takes the links of one of the frontier's accounts, which are in the order of their addresses. */
+    /** Offers the neighbours of an account on the frontier as candidates. {@code links} must be sorted by address. */
     void offerAll(int parent, List<Neighbour> links) {
         for (int i = 0; i < links.size() && links.get(i).address() <= greatestUseful; i++) {
             offer(parent, links.get(i));
@@ -141,7 +147,10 @@ final class Reached {
         }
     }
 
-    /** Drops all candidates but those with the least addresses. One that was dropped could never be among them again. */
+    /**
+     * Keeps only the {@code count} candidates with the smallest addresses. Later offers can only push those further down, so nothing
+     * needed is lost.
+     */
     void keepLeastCandidates(int count) {
         Table kept = new Table();
         kept.addLeast(candidates, count);
@@ -157,7 +166,7 @@ final class Reached {
         candidates = kept;
     }
 
-    /** Makes up to so many candidates the frontier. */
+    /** Makes up to {@code most} candidates, those with the smallest addresses, the new frontier, and drops the others. */
     void advance(int most) {
         frontier = size();
         distance++;

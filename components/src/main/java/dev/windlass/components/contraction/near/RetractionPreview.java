@@ -24,16 +24,19 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Works out what a retraction of some accounts and pairs would do to a window. It reads the links that match, and starts a {@link PieceSearch} at their ends. */
+/**
+ * Works out what a retraction of some accounts and pairs would do to a window's rings. It reads the links that would be removed, and
+ * starts a {@link PieceSearch} at their accounts.
+ */
 public final class RetractionPreview {
-    /** From addresses to those of them whose accounts have been retracted before. */
+    /** Takes addresses of accounts, and answers with those of the accounts that have been retracted before. */
     static final Query ONCE_RETRACTED =
             new Query("once-retracted", Routing.BY_ADDRESS, RetractionPreview::onceRetracted);
 
-    /** The count of links goes no further. */
+    /** The preview stops counting removed links beyond this number. */
     private static final int MAX_COUNTED_LINKS = 100_000;
 
-    /** So many ids or pairs are read at once. */
+    /** The most ids or pairs that are looked up in one read. */
     private static final int SLICE = 8_192;
 
     private static final int BYTES_PER_LINK = 90;
@@ -51,19 +54,20 @@ public final class RetractionPreview {
     public record Pair(
             AccountId src, AccountId dst, @Nullable String kind) {}
 
-    /** A ring as it would be. */
+    /** A ring as it would be after the retraction. */
     public record Piece(AccountId label, long size) {}
 
     /**
      * What the retraction would leave.
      *
-     * @param links how many distinct links match, or null if that is over 100,000
-     * @param pieces what the rings of their ends would become, the largest first
-     * @param rest how many further accounts those rings have, which may or may not stay together
+     * @param links how many distinct links it would remove, or null if that is over 100,000
+     * @param pieces the rings that would remain of those that lose a link, the largest first
+     * @param rest how many accounts of those rings are in none of the pieces, since the search stopped. They may or may not stay
+     *     together.
      */
     public record Outcome(@Nullable Integer links, List<Piece> pieces, long rest) {}
 
-    /** Two addresses in order. A null kind stands for all. */
+    /** A distinct link: its two accounts' addresses, the smaller first, and its kind. A null kind stands for all kinds. */
     private record Distinct(long low, long high, @Nullable String kind) {
         static Distinct of(long one, long other, @Nullable String kind) {
             return new Distinct(Math.min(one, other), Math.max(one, other), kind);
@@ -79,7 +83,7 @@ public final class RetractionPreview {
     }
 
     /**
-     * Takes a window and the reader of its rings.
+     * Previews the retraction of some accounts and pairs in a window. {@code rings} must read that same window.
      *
      * @throws MissingLinksException if the cluster lacks old links
      */
@@ -112,7 +116,10 @@ public final class RetractionPreview {
         return new Outcome(counted.size() > MAX_COUNTED_LINKS ? null : counted.size(), withoutVanishing(pieces), rest);
     }
 
-    /** An account that has been retracted before exists only while it has a link, whether that binds or not. */
+    /**
+     * Drops the pieces of one account that would cease to exist: an account that was retracted earlier exists only while it has a
+     * link, binding or not.
+     */
     private List<Piece> withoutVanishing(List<Piece> pieces) {
         List<AccountId> alone = pieces.stream()
                 .filter(piece -> piece.size == 1)
@@ -176,7 +183,7 @@ public final class RetractionPreview {
         heap.add((long) BYTES_PER_LINK * (named.size() + pairs.size() - ids.size()));
     }
 
-    /** Leaves out the ids that are unseen. */
+    /** Returns the address of each id's account. Ids that do not exist in the window are left out. */
     private Map<AccountId, Long> locate(List<AccountId> ids) {
         Map<AccountId, Long> addresses = new HashMap<>();
         for (int from = 0; from < ids.size(); from += SLICE) {
@@ -192,7 +199,10 @@ public final class RetractionPreview {
         return addresses;
     }
 
-    /** Reads the links from each first address to the second, which may be {@link Visit#ANY_NEIGHBOUR}. */
+    /**
+     * Reads the links between the two addresses of each place, and notes those that would be removed. {@link Visit#ANY_NEIGHBOUR} as
+     * the second reads all of the first's.
+     */
     private void readMatches(List<Distinct> places) {
         for (int from = 0; from < places.size(); from += SLICE) {
             List<Visit> visits = new ArrayList<>();

@@ -17,15 +17,19 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds a path with the fewest links. It searches from both ends, and always takes the side with the smaller frontier one hop further. The first
- * account that both sides reach, and that is an end or not busy, lies on a shortest path. A side that has too many accounts in reach is
- * <em>stuck</em>, and the other goes on alone, so a hub can be an end.
+ * Finds a path with the fewest links. It searches from both ends, and always takes the side with the smaller frontier one hop
+ * further. The first account that both sides reach lies on a shortest path, provided that it is one of the two ends or is not
+ * {@linkplain Follow busy}. A side that would reach too many accounts is <em>stuck</em>, and the other goes on alone, so a path can
+ * end at a hub.
  */
 public final class ShortestPath {
-    /** An end's neighbours are first read up to this many. If it has more, the other side may find it more cheaply. */
+    /**
+     * At first only this many neighbours of the path's start or end are read. If it has more, the search from the other end may
+     * reach it more cheaply.
+     */
     private static final int CHEAP_END_DEGREE = 1_000;
 
-    /** So many accounts that both sides have reached are tried at once. Mostly the first will do. */
+    /** How many accounts that both sides have reached are checked at once for being busy. Usually the first one is not. */
     private static final int MEETINGS_AT_ONCE = 256;
 
     private final PublishedWindow window;
@@ -35,20 +39,29 @@ public final class ShortestPath {
     private final NeighbourReads reads;
     private long linksRead;
 
-    /** The search gives up once each side has more than so many accounts in reach, or it has read so many links or gone so many hops. */
+    /**
+     * The search gives up once each side would reach more than {@code accounts} accounts, or after reading {@code links} links, or
+     * after {@code hops} hops.
+     */
     public record Reach(int accounts, long links, int hops) {
-        /** Both sides may read a link at both of its ends, so at least a million are in reach before this gives up. */
+        /**
+         * A link may be read four times, by both sides from both its accounts, so the default gives up only after a million
+         * different links.
+         */
         public static final Reach DEFAULT = new Reach(100_000, 4_000_000, 1_000);
     }
 
-    /** Both are null if the search gave up. The steps are in order, and empty if the two are not connected. */
+    /** The outcome of a search. Both fields are null if it gave up. The steps are in order, and empty if the accounts are not connected. */
     public record Result(
             @Nullable Boolean connected, @Nullable List<Step> steps) {
         private static final Result UNKNOWN = new Result(null, null);
         private static final Result APART = new Result(false, List.of());
     }
 
-    /** Like a {@link Result}, with ids, with the ends that do not exist in the window, and with those of its links that do not bind. */
+    /**
+     * A {@link Result} with ids in place of addresses. {@code unseen} has the path's ends that do not exist in the window, and
+     * {@code unbound} its links that do not bind.
+     */
     public record Path(
             @Nullable Boolean connected, @Nullable List<Link> links, List<AccountId> unseen, Set<Link> unbound) {}
 
@@ -62,7 +75,7 @@ public final class ShortestPath {
             reached = new Reached(start);
         }
 
-        /** Guesses at the work of its next hop. */
+        /** Estimates the work of this side's next hop, as the number of accounts that it would visit. */
         long cost() {
             if (isStuck) {
                 return Long.MAX_VALUE;
@@ -70,7 +83,7 @@ public final class ShortestPath {
             return startsAtHub && reached.distance() == 0 ? CHEAP_END_DEGREE : reached.size() - reached.frontier();
         }
 
-        /** Returns the steps from its start to an account. */
+        /** Returns the steps from this side's start to an account that it has reached. */
         List<Step> stepsTo(long address) {
             List<Step> steps = new ArrayList<>();
             for (int account = reached.find(address); account != 0; account = reached.parent(account)) {
@@ -93,14 +106,14 @@ public final class ShortestPath {
         return between(window, from, to, follow, Reach.DEFAULT);
     }
 
-    /** Takes the addresses of two accounts that exist. */
+    /** Finds a shortest path between two accounts that exist, given by their addresses. */
     public static Result between(PublishedWindow window, long from, long to, Follow follow, Reach reach) {
         try (HeldHeap heap = new HeldHeap(window)) {
             return new ShortestPath(window, heap, follow, reach).search(from, to);
         }
     }
 
-    /** Takes any two ids, and throws {@link MissingLinksException} if the cluster lacks old links. */
+    /** Finds a shortest path between two ids, which need not exist. Throws {@link MissingLinksException} if the cluster lacks old links. */
     public static Path between(PublishedWindow window, AccountId from, AccountId to, Follow follow, Reach reach) {
         try (HeldHeap heap = new HeldHeap(window)) {
             return new ShortestPath(window, heap, follow, reach).search(from, to);
@@ -191,7 +204,11 @@ public final class ShortestPath {
         return meeting;
     }
 
-    /** Tells whether all were offered. Those that the other side has reached are, unless they are a hub's. */
+    /**
+     * Reads the links of a side's frontier, and offers the neighbours as candidates. Returns false if some were left out as too
+     * many. Even then those that the other side has reached are offered, unless they are neighbours of a hub whose links were not
+     * read.
+     */
     private boolean offerNeighbours(Side side, Side other, boolean isFirstTry) {
         Reached reached = side.reached;
         int busyPast = reached.distance() == 0 ? Follow.ANY_DEGREE : follow.maxDegree();
@@ -215,7 +232,10 @@ public final class ShortestPath {
         return reached.size() + reached.candidates() > reach.accounts;
     }
 
-    /** A visit only knows whether its own account lets a link bind. If a candidate refuses its earliest link, it refuses all. */
+    /**
+     * Drops the candidates that were already full at the time of the link to them, which only their own owners know. That link is
+     * the earliest, so no other to the candidate binds either.
+     */
     private void keepAdmitted(Reached reached) {
         List<Visit> visits = visit(
                 IntStream.range(0, reached.candidates())
@@ -226,7 +246,10 @@ public final class ShortestPath {
                 candidate -> Binding.admitsBy(visits.get(candidate).fullSince, reached.candidateTime(candidate)));
     }
 
-    /** An account behind the other side's frontier is busy, or else the two sides would have met already. */
+    /**
+     * Returns a candidate that is on the other side's frontier and is not busy, if there is one. Accounts that the other side
+     * reached earlier are ignored: they must be busy, or the sides would have met already.
+     */
     private OptionalLong meetingAmongCandidates(Reached reached, Reached other) {
         long[] shared = IntStream.range(0, reached.candidates())
                 .map(candidate -> other.find(reached.candidateAddress(candidate)))
@@ -248,7 +271,7 @@ public final class ShortestPath {
         return OptionalLong.empty();
     }
 
-    /** Visits that read links may be left unfinished once the search has read too many. */
+    /** Visits some accounts. If {@code maxDegree} asks for links, visits may be left unfinished once the search has read too many. */
     private List<Visit> visit(long[] addresses, int maxDegree) {
         List<Visit> visits = IntStream.range(0, addresses.length)
                 .mapToObj(i -> Visit.of(i, window.window(), addresses[i], maxDegree))

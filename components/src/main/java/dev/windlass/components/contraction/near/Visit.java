@@ -10,16 +10,16 @@ import org.jspecify.annotations.Nullable;
 
 /** What a search learns of one account in one window. {@link NeighbourReads} fills it in. */
 final class Visit {
-    /** In place of a degree, for a visit that does not read the account's links. */
+    /** The {@link #maxDegree} of a visit that does not read the account's links. */
     static final int NO_LINKS = -1;
 
-    /** In place of a degree, for a visit whose links are {@linkplain NeighbourReads#stream streamed}. */
+    /** The {@link #maxDegree} of a visit whose links are all {@linkplain NeighbourReads#stream streamed}, however many they are. */
     static final int EVERY_LINK = Integer.MAX_VALUE;
 
     static final long UNSEEN = -1;
     static final long ANY_NEIGHBOUR = -1;
 
-    /** The visit, its questions, and what a search keeps beside it. */
+    /** The heap for one visit: this object, its questions, and what a search keeps for it. */
     static final int HEAP_BYTES = 270;
 
     static final int BYTES_PER_LINK = 40;
@@ -32,21 +32,21 @@ final class Visit {
                 .thenComparing(Neighbour::kind);
     }
 
-    /** Its place among the visits of one read. */
+    /** The caller's number for this visit, usually its index in the list of visits. */
     final int number;
 
     final long window;
 
-    /** For a visit by id it is {@link #UNSEEN} until the account has been found. */
+    /** The account's address. For a visit by id it is {@link #UNSEEN} until the account has been found. */
     long address;
 
     @Nullable
     AccountId id;
 
-    /** An account with more neighbours is busy, and gets none. */
+    /** The most neighbours to fetch. If the account has more, {@link #isBusy} is set and {@link #neighbours} stays empty. */
     int maxDegree;
 
-    /** The address of the only neighbour that is asked about, if there is one. */
+    /** If only the links to one neighbour are wanted, that neighbour's address. */
     long onlyNeighbour = ANY_NEIGHBOUR;
 
     /** The account's own tags, as bits. */
@@ -56,10 +56,13 @@ final class Visit {
     boolean isBusy;
     List<Neighbour> neighbours = List.of();
 
-    /** How many questions about it have yet to be answered. */
+    /** How many partitions' answers for this visit are still outstanding. */
     int openQuestions;
 
-    /** How many links of other kinds each partition may pass over in the present stage, and how many all have. */
+    /**
+     * How many links of other kinds each partition may skip in the visit's present stage. {@link #passed} is how many they have
+     * skipped together.
+     */
     int mayPass = NeighbourReads.FIRST_PASSES;
 
     long passed;
@@ -84,7 +87,10 @@ final class Visit {
         return id != null ? Keys.partitionOf(id.key(), partitions) : Keys.addressPartition(address);
     }
 
-    /** Returns how many links it took to read the account. It depends only on the graph, and not on how the links are stored. */
+    /**
+     * Returns how many links this visit counts towards a search's limit. That depends only on the graph, and not on how its links
+     * are stored.
+     */
     long linksRead() {
         return isBusy ? maxDegree + 1L : neighbours.size();
     }

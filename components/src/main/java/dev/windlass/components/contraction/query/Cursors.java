@@ -10,7 +10,7 @@ import java.util.zip.CRC32C;
 final class Cursors {
     private final byte[] listing;
 
-    /** {@code listing} says what is listed and in which window. */
+    /** {@code listing} identifies what is listed and in which window. It goes into each cursor's checksum. */
     Cursors(byte[] listing) {
         this.listing = listing;
     }
@@ -21,7 +21,7 @@ final class Cursors {
         return Base64.getUrlEncoder().withoutPadding().encodeToString(cursor.array());
     }
 
-    /** Returns nothing for a cursor that is damaged, or is one of another listing. */
+    /** Returns the place that a cursor encodes, or nothing if the cursor is damaged or belongs to another listing. */
     Optional<ByteBuffer> decode(String cursor) {
         byte[] bytes;
         try {

@@ -17,12 +17,15 @@ import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.stream.IntStream;
 
-/** Lists the accounts that are full in a window, one partition after the other. */
+/** Lists the accounts that are full, that is, over their caps, in a window. It pages through one partition after the other. */
 final class FullPages implements Iterator<List<FullAccount>> {
-    /** From a partition and an offset to rows of (id, window), and a last one that says where to go on. */
+    /**
+     * Reads a page of a partition's full accounts, from an offset on. Each row has an id and the window in which it became full. The
+     * last row says where to go on.
+     */
     static final Query PAGE = new Query("full-accounts-page", Routing.BY_ADDRESS, FullPages::page);
 
-    /** With the longest ids that is half a megabyte. */
+    /** Even with the longest ids, a page of this many rows takes only half a megabyte. */
     private static final int ROWS_PER_PAGE = 4_096;
 
     private final PublishedWindow window;

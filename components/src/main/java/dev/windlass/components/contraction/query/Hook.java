@@ -51,9 +51,9 @@ record Hook(
     enum Standing {
         /** The cluster has had no retraction. */
         AS_JOINED,
-        /** Both still have their nodes, but the link may have been removed. */
+        /** Both of the link's accounts are still in the ring, but the link itself may have been removed. */
         STAYED,
-        /** One of them has left the ring, and may have come back with another node. */
+        /** One of the link's accounts has left the ring, though it may have come back with another node. */
         MOVED
     }
 

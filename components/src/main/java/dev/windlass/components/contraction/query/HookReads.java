@@ -41,7 +41,7 @@ final class HookReads {
     /** From (an account's address, a moment, number) to (its node then, whether it still has that, number). */
     static final Query NODES = new Query("nodes-at-moment", Routing.BY_ADDRESS, HookReads::nodes);
 
-    /** From a node to (its account, the node). */
+    /** Finds the account that each node belongs to. It takes nodes' addresses, and answers with rows of (account, node). */
     static final Query ACCOUNTS = new Query("accounts-of-nodes", Routing.BY_ADDRESS, HookReads::accounts);
 
     private static final int ERA = Edge.WIDTH;
@@ -126,7 +126,10 @@ final class HookReads {
                 .toList();
     }
 
-    /** Returns the hooks whose accounts have stayed in their places, and whose sightings have not been removed. */
+    /**
+     * Returns those of some hooks whose links still hold: neither account has left the ring, and the hook's sighting has not been
+     * removed.
+     */
     static Set<Hook> leftAmong(PublishedWindow window, List<Hook> hooks) {
         Set<Hook> left = new HashSet<>(hooks);
         left.removeIf(hook -> hook.standing() == Hook.Standing.MOVED);
@@ -147,7 +150,10 @@ final class HookReads {
         return askByAddress(window, IDS, addresses, (rows, row) -> AccountId.read(rows, row, 0));
     }
 
-    /** Returns the address of each node's account. Only extra nodes have to be asked for that. */
+    /**
+     * Maps each node's address to its account's. They are the same except for the extra nodes of accounts that have changed rings,
+     * so only those are asked for.
+     */
     static Map<Long, Long> accountsOf(PublishedWindow window, List<Long> nodes) {
         List<Long> extra = nodes.stream()
                 .filter(node -> Nodes.isExtra(Keys.addressIndex(node)))

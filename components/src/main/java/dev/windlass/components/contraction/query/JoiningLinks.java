@@ -140,7 +140,10 @@ final class JoiningLinks {
                         answer.get(row, 4))));
     }
 
-    /** The tie-breaker tells which kind a sighting had. */
+    /**
+     * Adds those of some joining links whose sightings the link store still has to {@code out}. A pair may have several kinds, and
+     * the stored tie-breaker picks the right one.
+     */
     private void addThoseLeft(List<Joint> some, List<RingTree.Join> out) {
         Rows request = PairLinks.newRequest();
         for (int number = 0; number < some.size(); number++) {

@@ -43,15 +43,18 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LinkPages implements LinkReader {
     /**
-     * From an id to its address, whether the store is complete, and the two fields below. An unseen account gets no row. A request with a second field also
-     * finds a retracted one, as {@link #RETRACTED}.
+     * Looks an id up. The answer has its address, whether the link store is complete, and the two fields below, or no row if the
+     * account does not exist. A request with a second field also finds a retracted account, as {@link #RETRACTED}.
      */
     private static final Query FIND = new Query("link-owner", Routing.BY_KEY, LinkPages::find);
 
     private static final int IS_RESTRICTED = 2;
     private static final int FULL_SINCE = 3;
 
-    /** From (a neighbour, a link's first time, a number) with its kind, to the numbers of those that the kind and that end let bind. */
+    /**
+     * Asks neighbours' owners which links may bind. A request's row has a neighbour, the link's first time, a number and the kind.
+     * The answer has the numbers of the links that neither the kind nor the neighbour's cap rules out.
+     */
     private static final Query ADMITTED = new Query("admitted-links", Routing.BY_ADDRESS, LinkPages::admitted);
 
     private static final long RETRACTED = -1;
@@ -191,7 +194,7 @@ public final class LinkPages implements LinkReader {
         return links;
     }
 
-    /** Returns the places of those of an account's links that bind, given its answer to {@link #FIND}. */
+    /** Returns the indices of those of an account's links that bind. {@code account} is the account's answer to {@link #FIND}. */
     private BitSet binding(List<Entry> entries, Rows account) {
         BitSet binding = new BitSet(entries.size());
         if (account.get(0, IS_RESTRICTED) == 0) {

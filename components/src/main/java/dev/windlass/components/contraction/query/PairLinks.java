@@ -22,24 +22,30 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Asks the {@link LinkStore} what is left between pairs of accounts. Each sighting is in the own entry of at least one of its two accounts, so
- * both owners are asked.
+ * Asks the {@link LinkStore} which links remain between pairs of accounts. Each sighting is stored with the owner of at least one of
+ * its two accounts, so both owners are asked.
  */
 final class PairLinks {
-    /** From the fields below to the number, with each kind of that pair that was first seen at that time. */
+    /**
+     * Finds the kinds of a pair's links that were first seen at a given time. A request has the fields below. The answer has a row
+     * for each kind, with the request's number.
+     */
     static final Query KINDS = new Query("kinds-first-seen", Routing.BY_ADDRESS, PairLinks::kinds);
 
-    /** From the fields below with a kind, to the fields of a verdict with the kind of the pair's earliest link that may bind. */
+    /**
+     * Asks whether a sighting remains. A request has the fields below and a kind. The answer has a verdict's fields, and the kind of
+     * the pair's earliest link that may bind.
+     */
     static final Query VERDICTS = new Query("links-of-pairs", Routing.BY_ADDRESS, PairLinks::verdicts);
 
     static final int ASKED_AT_ONCE = 512;
 
-    // A request's row starts with the account whose owner is asked.
+    // The fields of a request's row, after the account whose owner is asked.
     private static final int NEIGHBOUR = 1;
     private static final int TIME = 2;
     private static final int NUMBER = 3;
 
-    // A verdict's row starts with the number.
+    // The fields of a row of the answer to VERDICTS, after the request's number.
     private static final int IS_LEFT = 1;
     private static final int EARLIEST = 2;
     private static final int FULL_SINCE = 3;
@@ -50,11 +56,11 @@ final class PairLinks {
     private PairLinks() {}
 
     private interface EntryVisitor {
-        /** Takes an entry of the pair that a row of the request names. */
+        /** Receives one entry of the link store, for the pair that row {@code asked} of the request names. */
         void visit(int asked, Rows entries, int entry);
     }
 
-    /** What both owners have said of one link. */
+    /** Combines what the owners of a link's two accounts have answered about it. */
     private static final class Verdict {
         private final StoredLink asked;
         private boolean isLeft;
@@ -75,7 +81,10 @@ final class PairLinks {
             }
         }
 
-        /** If the earliest link does not bind, no later one does. */
+        /**
+         * Returns the link if it remains, or else the pair's earliest remaining link if that binds. If the earliest does not bind,
+         * no later one does.
+         */
         Optional<StoredLink> link() {
             return isLeft
                     ? Optional.of(asked)
@@ -84,8 +93,9 @@ final class PairLinks {
     }
 
     /**
-     * Takes links between accounts that did bind once. Returns for each the same link if that sighting is left, or else another link of its pair
-     * that binds, if there is any. A removal takes a link's earliest sightings, so a sighting is left if the first is not later.
+     * Checks links that once bound. For each it returns the same link if that sighting remains, or else another binding link between
+     * the same accounts, or else nothing. A removal takes a link's earliest sightings first, so a sighting remains if the link's
+     * first time is not after it.
      */
     static List<Optional<StoredLink>> leftOf(PublishedWindow window, List<StoredLink> links) {
         List<Verdict> verdicts = links.stream().map(Verdict::new).toList();
@@ -150,7 +160,10 @@ final class PairLinks {
         return answer;
     }
 
-    /** Shows each entry that is left at least once. A pair may have any number of kinds, which are read in pages. */
+    /**
+     * Passes each remaining link of the requested pairs to a visitor, at least once. A pair may have any number of kinds, which are
+     * read in pages.
+     */
     private static void forEachEntry(Rows request, PartitionView state, EntryVisitor visitor) {
         Rows ranges = new Rows(SetsView.LIMIT + 1);
         Map<List<Long>, List<Integer>> askers = new HashMap<>();

@@ -117,7 +117,10 @@ final class Parts {
         return ringState;
     }
 
-    /** Tells whether a former ring in some state had its root's account as its label, and that has left. Another id may have taken its slot. */
+    /**
+     * Tells whether a former ring's label was its root's own id, and that account has since left the ring. The label is then
+     * unknown, since another id may have taken the slot.
+     */
     static boolean hasLabelLeft(TableView accounts, int root, long ringState) {
         return Forest.hasOwnLabel(ringState) && Nodes.isEmpty(accounts, root);
     }

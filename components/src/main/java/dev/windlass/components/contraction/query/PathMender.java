@@ -43,7 +43,10 @@ import org.jspecify.annotations.Nullable;
  * the forest's nodes.
  */
 final class PathMender implements AutoCloseable {
-    /** From an account to (the account that is down from it, the account), unless it has none. */
+    /**
+     * Looks up each account's next lower neighbour in its tree of heights. The answer has rows of (neighbour, account), and none for
+     * an account without a height.
+     */
     static final Query DOWNS = new Query("downs", Routing.BY_ADDRESS, PathMender::downs);
 
     /** Stands for the time of a link down that has not been checked in the store yet. No real link is so early. */
@@ -59,10 +62,10 @@ final class PathMender implements AutoCloseable {
     private final long from;
     private final long to;
 
-    /** By an account and its neighbour, one link between them. */
+    /** The links gathered so far. It maps an account and a neighbour to one link between them. */
     private final Map<Long, Map<Long, StoredLink>> graph = new HashMap<>();
 
-    /** The accounts of the path along the hooks, in its order. */
+    /** The accounts of the original path, which followed the hooks, in order. */
     private final List<Long> passed = new ArrayList<>();
 
     private final Set<Long> descended = new HashSet<>();
@@ -75,10 +78,10 @@ final class PathMender implements AutoCloseable {
     }
 
     /**
-     * Returns links that bind and lead from one end to the other, or null if the search has passed its limits.
+     * Returns binding links that lead from one end to the other, or null if the search has exceeded its limits.
      *
-     * @param chain the links of the path along the hooks, or none if that was too long
-     * @param left what is {@linkplain PairLinks#leftOf left} of each
+     * @param chain the links of the original path along the hooks, or an empty list if that was too long
+     * @param left for each of those links, what {@linkplain PairLinks#leftOf remains} of it
      */
     @Nullable
     List<StoredLink> mend(List<StoredLink> chain, List<Optional<StoredLink>> left) {
@@ -96,7 +99,8 @@ final class PathMender implements AutoCloseable {
         for (int round = 0; path == null && !lowest.isEmpty() && round < RingReader.MAX_PATH_LINKS; round++) {
             int accounts = graph.size();
             int links = descend(lowest);
-            // A link that only leads to a further account cannot have joined the ends.
+            // Look for a path only if more links than accounts were added. A link to a new account cannot have
+            // connected the two ends.
             path = links > graph.size() - accounts ? checkedPath() : null;
         }
         return path == null ? search() : path;
@@ -107,7 +111,10 @@ final class PathMender implements AutoCloseable {
         window.release(heldBytes);
     }
 
-    /** Replaces some accounts by those below them that it has not gone down from yet. Returns how many links that adds. */
+    /**
+     * Goes one link down the tree of heights from each account in {@code lowest}, and replaces them by the accounts reached for the
+     * first time. Returns how many links that has added to the graph.
+     */
     private int descend(Collection<Long> lowest) {
         descended.addAll(lowest);
         Map<Long, Long> downs = HookReads.askByAddress(window, DOWNS, lowest, (rows, row) -> rows.get(row, 0));
@@ -148,7 +155,10 @@ final class PathMender implements AutoCloseable {
         }
     }
 
-    /** Searches across the gap between the last account of the old path that the start reaches, and the next one that reaches the end. */
+    /**
+     * Searches the link store to bridge the gap in the original path: from its last account that is connected to the start, to the
+     * next one that is connected to the end.
+     */
     private @Nullable List<StoredLink> search() {
         check(graph.values().stream()
                 .flatMap(links -> links.values().stream())
@@ -177,7 +187,10 @@ final class PathMender implements AutoCloseable {
         PairLinks.leftOf(window, unchecked).forEach(link -> link.ifPresent(this::put));
     }
 
-    /** Returns each account that one reaches in the graph, with its next on a shortest way there. */
+    /**
+     * Returns each account that is connected to {@code start} in the gathered graph, mapped to its next account on a shortest path
+     * to {@code start}.
+     */
     private Map<Long, Long> reachedFrom(long start) {
         Map<Long, Long> reached = new HashMap<>(Map.of(start, start));
         for (Deque<Long> open = new ArrayDeque<>(List.of(start)); !open.isEmpty(); ) {
@@ -205,7 +218,10 @@ final class PathMender implements AutoCloseable {
         neighboursOf(link.dst()).remove(link.src());
     }
 
-    /** Reserves memory for the graph by its number of accounts, since each has at most one link down, and two links of hooks. */
+    /**
+     * Reserves memory for the graph. Counting its accounts is enough, since each has at most one link down and two links of the
+     * original path.
+     */
     private void account() {
         long bytes = (long) BYTES_PER_LINK * graph.size();
         window.hold(bytes - heldBytes);

@@ -92,15 +92,18 @@ final class PathSearch implements AutoCloseable {
     }
 
     /**
-     * The {@linkplain Parts part} that a link leaves.
+     * The {@linkplain Parts part} of a ring, that is the earlier ring or new account, that a link leads out of.
      *
-     * @param top the account at its top. That need not be the hooked account: the link may start in another part that was hooked under
-     *     it first, or lead the other way.
+     * @param top the part's root. That need not be the account which has the link as its hook: the link may start in another part
+     *     that was attached below it first, or may lead the other way.
      * @param end the link's account in that part
      */
     record Side(long top, long end) {}
 
-    /** Returns, for each hook, the part that its link leaves on the way to a goal. */
+    /**
+     * Returns, for each hook, the part of the ring that its link leads out of, when it is followed towards the account that
+     * {@code goals} gives.
+     */
     List<Side> partsLeftBy(List<Hook> links, ToLongFunction<Hook> goals) {
         Map<Gap, Hook> wanted = new LinkedHashMap<>();
         links.forEach(link -> wanted.put(new Gap(link.nearAccount(), goals.applyAsLong(link)), link));

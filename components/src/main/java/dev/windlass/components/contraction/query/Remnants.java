@@ -33,7 +33,7 @@ final class Remnants {
         this.ring = ring;
     }
 
-    /** Takes the address of the account that the merge's link has in the part. */
+    /** Adds one merge, with the part that it brought in. {@code linkEnd} is the address of the joining link's account in that part. */
     void add(Parts.Part part, long linkEnd, RingReader.Merge merge) {
         parts.add(part);
         linkEnds.add(linkEnd);
@@ -45,8 +45,9 @@ final class Remnants {
     }
 
     /**
-     * Gives each part the size and the label of what is left of it, and tells whether any may have changed. One that is too large to count
-     * gets no size. It keeps its label unless that has left the ring, and is then named by its own end of the link.
+     * Updates each part's size and label to what retractions have left of it, and tells whether any may have changed. A part that is
+     * too large to count gets no size. It keeps its label unless that has left the ring, and is then named by its account in the
+     * joining link.
      */
     boolean recount() {
         List<RingReader.Merge> before = List.copyOf(merges);

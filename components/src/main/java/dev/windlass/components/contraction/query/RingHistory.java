@@ -88,7 +88,10 @@ final class RingHistory {
             boolean hasLeft,
             Part own,
             @Nullable Part takenOver) {
-        /** Where links were chosen anew, the root is just any member, and tells nothing about the first. */
+        /**
+         * Returns the window in which the ring was formed, or null if that is unknown. After a repair or a rebuild the root is just
+         * any member, and says nothing about the ring's first.
+         */
         @Nullable
         Long formedWindow() {
             return hasLeft || Era.isAnew(era) ? null : Era.windowOf(era);
@@ -190,7 +193,7 @@ final class RingHistory {
         return new Origin(root, era, answer.get(0, HAS_LEFT) != 0, own, main);
     }
 
-    /** Returns the era from which a node had its account, as far as a rebuild has not blurred that. */
+    /** Returns the {@link Era} in which a node got its account, or {@link Era#REBUILT} if that was before the last rebuild. */
     private static long firstEraOf(PartitionView state, int node) {
         TableView accounts = state.table(Forest.ACCOUNTS);
         if (Nodes.isExtra(node)) {

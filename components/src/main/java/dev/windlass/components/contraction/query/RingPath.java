@@ -14,9 +14,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the path between two accounts of one ring. That is the one {@linkplain PathSearch along the hooks}, with any {@link Detours} that an
- * earlier release has stored. A removal leaves the hooks as they are, so their links are checked, and the path is {@linkplain PathMender mended}
- * if any has gone.
+ * Reads the path between two accounts of one ring. That is the path {@linkplain PathSearch along the hooks}, the links that joined
+ * the ring, with any {@link Detours} that an earlier release has stored. A removal does not update the hooks, so their links are
+ * checked, and the path is {@linkplain PathMender mended} if any has been removed.
  */
 final class RingPath {
     private static final Path TOO_LONG = new Path(true, null, true);
@@ -31,19 +31,21 @@ final class RingPath {
         this.end = end;
     }
 
-    /** Takes the ids of its two ends. */
+    /** Reads the path. {@code from} and {@code to} are the ids of its two ends. */
     Path read(AccountId from, AccountId to) {
         try (PathSearch search = new PathSearch(window, start.root().address())) {
             List<Hook> hooks = search.between(start.address(), end.address());
             boolean isLongAndBroken = hooks == null && hasLostAny(search.fetched());
-            // A bypass may also shorten a path that was too long.
+            // Apply the detours that earlier releases stored around removed links. Try that even if the path was too
+            // long, since they may shorten it.
             if (hooks == null
                     ? mayHaveLostAny(search.fetched())
                     : !Detours.bypassedAmong(window, hooks).isEmpty()) {
                 hooks = Detours.between(window, search, start.root().address(), start.address(), end.address());
             }
             if (hooks == null) {
-                // The links that hold the ring together now may be far fewer.
+                // The path along the hooks is too long. If it has lost a link, a path by the remaining links may be far
+                // shorter, so look for one.
                 return isLongAndBroken ? pathOf(mend(List.of(), List.of())) : TOO_LONG;
             }
             Path path = along(hooks);
@@ -95,7 +97,7 @@ final class RingPath {
         return new Path(true, HookReads.spellOut(window, mended), false);
     }
 
-    /** A bypass names nodes, where a hook's link names accounts. */
+    /** Returns the hooks' links with accounts' addresses at both ends. A stored detour names nodes instead, so those are translated. */
     private List<StoredLink> betweenAccounts(List<Hook> hooks) {
         Map<Long, Long> accounts = HookReads.accountsOf(
                 window,

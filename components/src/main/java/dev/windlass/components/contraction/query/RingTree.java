@@ -82,7 +82,10 @@ final class RingTree {
                 true);
     }
 
-    /** An account that arrived before its first link here may have been retracted in between, which a rebuild forgets. */
+    /**
+     * Returns the window in which the ring was formed, or null if its first account is older than its first link. That account may
+     * have been retracted in between, which a rebuild does not record.
+     */
     private static @Nullable Long formedWindow(Member founder) {
         return founder.arrival == founder.joins.getFirst().window ? founder.arrival : null;
     }

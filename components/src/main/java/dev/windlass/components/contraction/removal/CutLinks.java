@@ -10,12 +10,13 @@ import dev.windlass.api.Superstep;
 import dev.windlass.components.contraction.store.Binding;
 
 /**
- * Tells the {@link RemovalListener} of the links that one lane cuts, and whether each {@linkplain Binding bound}. With caps that depends on
- * both accounts, so a link waits until the other account's owner has said from when that is full. The owner of a hub gets one question
- * from each partition in a superstep, however many links go. It is valid for one superstep.
+ * Tells the {@link RemovalListener} of the links that one lane removes, and whether each had been {@linkplain Binding binding}. With
+ * caps that depends on both accounts, so a link waits until the other account's owner has said since when that account is full. A
+ * hub's owner gets one question from each partition in a superstep, however many links are removed. An instance is valid for one
+ * superstep.
  */
 final class CutLinks {
-    // The fields of a link that waits.
+    // The fields of a link that waits for the answer of its other account's owner.
     private static final int OWN = 0;
     private static final int OTHER = 1;
     private static final int FENCE = 2;
@@ -24,7 +25,7 @@ final class CutLinks {
 
     private static final int SUPERSTEPS_TO_ANSWER = 2;
 
-    /** In place of the asking partition's address, if that needs no answer. */
+    /** Stands in a question in place of the address to answer to, if no answer is needed. */
     private static final long NOBODY = -1;
 
     private final Superstep step;
@@ -34,10 +35,16 @@ final class CutLinks {
     private final Binding binding;
     private final Rows waiting;
 
-    /** Each account whose owner has been sent a question in this superstep, with the last fence and asker of those. */
+    /**
+     * Each account whose owner has been asked in this superstep, with the fence and the address of the last such question, so that
+     * it is not repeated.
+     */
     private final KeyedRows asked = new KeyedRows(3);
 
-    /** Each own account that the listener has been told of in this superstep, with the last fence of that. */
+    /**
+     * Each account of this partition that has been reported to the listener in this superstep, with the fence of the last report, so
+     * that it is not repeated.
+     */
     private final KeyedRows touched = new KeyedRows(2);
 
     private boolean hasSent;
@@ -55,17 +62,23 @@ final class CutLinks {
         flow.declare(questionsOf(lane), answersOf(lane));
     }
 
-    /** An account that loses a link, the fence, and the address to answer to. */
+    /**
+     * Returns the channel that asks since when an account is full. A row has the account, which loses a link, the retraction's
+     * fence, and the address to answer to.
+     */
     private static Channel questionsOf(Lane lane) {
         return Channel.byAddress(lane.nameOf("cut-link-questions"), 3);
     }
 
-    /** That address, the account, and the time from which it is full. */
+    /** Returns the channel of the answers. A row has the address that asked, the account, and the time from which the account is full. */
     private static Channel answersOf(Lane lane) {
         return Channel.byAddress(lane.nameOf("cut-link-answers"), 3);
     }
 
-    /** Takes a link of an own account. {@code firstTime} is not after the first of the sightings that go. */
+    /**
+     * Reports a removed link of an account of this partition, now or once the other account's owner has answered. {@code firstTime}
+     * is no later than the link's first removed sighting.
+     */
     void add(long own, long other, byte[] kind, long firstTime, long fence) {
         if (!binding.mayBind(kind, 0, kind.length) || !binding.admits(Keys.addressIndex(own), firstTime)) {
             touch(own, fence);
@@ -78,7 +91,10 @@ final class CutLinks {
         }
     }
 
-    /** Comes before the superstep's first link. */
+    /**
+     * Answers other partitions' questions, and reports the links whose answers have arrived. Call it before {@link #add} in each
+     * superstep.
+     */
     void receive() {
         for (Rows questions : step.inbox(questionsOf(lane))) {
             for (int row = 0; row < questions.size(); row++) {

@@ -16,17 +16,20 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
- * The only links that a {@link SeenScan} for nothing but expiries has to look at: those that have come of age since the last such scan with
- * the same ages. That has removed every link whose last sighting was earlier.
+ * The only links that a {@link SeenScan} has to look at if all its retractions are expiries: those that have become old enough since
+ * the last such scan with the same ages. That scan has removed every link whose last sighting was earlier.
  *
- * @param from the fence of that scan, or 0
+ * @param from the fence of that last scan, or 0 if there was none
  */
 record DueLinks(Ages ages, long from, long until) {
-    // The two numbers of Progress.LAST_EXPIRY_SCAN.
+    // The two fields of Progress.LAST_EXPIRY_SCAN: the fence of that scan, and a hash of its ages.
     private static final int FENCE = 0;
     private static final int HASH = 1;
 
-    /** Returns nothing unless the rules, which are in the order of their fences, are all expiries with the same ages. */
+    /**
+     * Returns the links that are due under some rules, or nothing unless all rules are expiries with the same ages. The rules must
+     * be sorted by fence.
+     */
     static Optional<DueLinks> of(LoopPhase phase, List<Rule> rules) {
         if (!rules.stream().allMatch(rule -> rule.summary().isExpiry())) {
             return Optional.empty();
@@ -49,7 +52,10 @@ record DueLinks(Ages ages, long from, long until) {
         return phase.sets(LinkStore.LINKS).findDue(ages, from, until, start, lastKey, limit, mostEntries);
     }
 
-    /** Comes once all partitions have cut them. */
+    /**
+     * Records this scan as the last one, so that the next can start from its fence. Call it once all partitions have removed the due
+     * links.
+     */
     void noteCut(LoopPhase phase) {
         Progress.LAST_EXPIRY_SCAN.set(phase, FENCE, until);
         Progress.LAST_EXPIRY_SCAN.set(phase, HASH, hashOf(ages));

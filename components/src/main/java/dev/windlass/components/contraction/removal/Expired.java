@@ -7,20 +7,21 @@ import dev.windlass.api.TableSpec;
 import java.util.stream.IntStream;
 
 /**
- * One partition's accounts that lose a link by an expiry that {@linkplain Summary.Origin#FORGETTING_EXPIRY forgets}. Each is gone once that takes
- * effect, unless it has a link then. Unlike the retraction of an account, that leaves nothing behind. It is valid for one call of a loop.
+ * One partition's accounts that lose a link by an expiry that
+ * {@linkplain Summary.Origin#FORGETTING_EXPIRY forgets unlinked accounts}. Each ceases to exist when that expiry takes effect,
+ * unless it has a link then. Unlike a retracted account, it leaves no record. An instance is valid for one call of a loop.
  *
- * <p>A row has three masks for 64 slots, each with the last fence of the {@link SeenScan} that set it. A mask is free again once that fence
- * is applied, so nothing has to be cleared. Three always do: one for the scans that are on their way into the forest, one for those that
- * have ended since, and one for the running scan.
+ * <p>A row has three bit masks for 64 slots, each with the last fence of the {@link SeenScan} that set it. A mask is free again once
+ * that fence is applied, so nothing has to be cleared. Three are always enough: one for the scans that are being applied to the
+ * forest, one for those that have ended since, and one for the running scan.
  */
 public final class Expired {
     private static final int MASKS = 3;
 
-    /** A slot divided by 64, and then each mask's fence and bits. */
+    /** Each row has the key {@code slot / 64}, and then a fence and 64 bits for each of the three masks. */
     static final TableSpec TABLE = new TableSpec("expired-accounts", 1 + 2 * MASKS).startingEmpty();
 
-    // The two numbers of Progress.FORGETTING.
+    // The two fields of Progress.FORGETTING, whose comment explains them.
     private static final int LAST_FENCE = 0;
     private static final int TAKEN_UP = 1;
 
@@ -34,13 +35,16 @@ public final class Expired {
         applied = Retractions.applied(phase).slow();
     }
 
-    /** Tells whether such an expiry has been made and has yet to take effect. */
+    /** Tells whether an expiry that forgets unlinked accounts has been made and has yet to take effect. */
     public static boolean isPending(LoopPhase phase) {
         return Progress.FORGETTING.get(phase, LAST_FENCE)
                 > Retractions.applied(phase).slow();
     }
 
-    /** Comes when a repair or a rebuild begins to work towards a cut, which may then take effect without those that are marked later. */
+    /**
+     * Records that a repair or a rebuild has begun to apply the retractions in {@code cut}. Those may now take effect separately
+     * from later ones, so their masks must not be merged with later masks.
+     */
     public static void noteTakenUp(LoopPhase phase, Cut cut) {
         if (isPending(phase) && cut.slow() > Progress.FORGETTING.get(phase, TAKEN_UP)) {
             Progress.FORGETTING.set(phase, TAKEN_UP, cut.slow());
@@ -51,13 +55,13 @@ public final class Expired {
         Progress.FORGETTING.set(phase, LAST_FENCE, until);
     }
 
-    /** Tells whether an account loses a link by an expiry that a cut has beyond the applied one. */
+    /** Tells whether an account loses a link by an expiry that is part of {@code cut} and has not taken effect yet. */
     public boolean has(int slot, Cut cut) {
         int row = cut.slow() > applied ? masks.find(slot / Long.SIZE) : KeyedRows.ABSENT;
         return row != KeyedRows.ABSENT && (bitsOf(row, cut) & 1L << slot) != 0;
     }
 
-    /** Returns all of those, in any order. */
+    /** Returns the slots of all accounts for which {@link #has} is true, in any order. */
     public IntStream slots(Cut cut) {
         return IntStream.range(0, cut.slow() > applied ? masks.size() : 0).mapMulti((row, slots) -> {
             for (long bits = bitsOf(row, cut); bits != 0; bits &= bits - 1) {
@@ -66,7 +70,7 @@ public final class Expired {
         });
     }
 
-    /** {@code until} is the last fence of the running scan. */
+    /** Notes that an account loses a link by the running scan. {@code until} is that scan's last fence. */
     void add(int slot, long until) {
         int row = masks.insert(slot / Long.SIZE);
         int mask = maskFor(row, until);
@@ -87,7 +91,10 @@ public final class Expired {
         return free >= 0 ? free : mergeTwo(row);
     }
 
-    /** Frees a mask by adding it to another that will take effect in the same window. Two of three lie on the same side of the cut that was taken up. */
+    /**
+     * Frees a mask of a row, and returns it, by merging two masks that will take effect in the same window. Of any three, two are
+     * both within the retractions that are being applied, or both after them.
+     */
     private int mergeTwo(int row) {
         long takenUp = Progress.FORGETTING.get(phase, TAKEN_UP);
         for (int mask = 0; mask < MASKS; mask++) {

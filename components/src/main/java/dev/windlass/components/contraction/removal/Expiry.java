@@ -17,17 +17,18 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
- * The retractions that a cluster makes by itself. Only partition 0 uses this.
+ * The settings of expiry, by which a cluster retracts old links by itself. Only partition 0 uses this.
  *
- * @param ages for each kind, how many milliseconds after its last sighting a link goes. {@link #OTHER_KINDS} stands for all others.
- * @param forgets whether an account is gone once it has lost its last link that way
+ * @param ages for each kind, how many milliseconds after its last sighting a link is removed. {@link #OTHER_KINDS} stands for all
+ *     others.
+ * @param forgets whether an account ceases to exist once its last link has expired
  */
 public record Expiry(SortedMap<String, Long> ages, long everyMillis, boolean forgets) {
     /** The job's parameter: {@code KIND=MILLISECONDS} with the kind percent-encoded, and commas between them. */
     public static final String AGES = "expire";
     /** The job's parameter, in milliseconds. */
     public static final String EVERY = "expire-every";
-    /** The job's parameter: {@code true} or {@code false}. */
+    /** The job's parameter that {@code --forget-unlinked} sets. Its value is {@code true} or {@code false}. */
     public static final String FORGETS = "forget-unlinked";
 
     public static final Expiry NONE = new Expiry(Collections.emptySortedMap(), Long.MAX_VALUE, /* forgets= */ false);

@@ -41,7 +41,11 @@ public record LinksLeft(int partition) {
         PLACE.set(phase, last.isEmpty() ? Cursor.END : Position.after(last, 0));
     }
 
-    /** Returns the links before a time among the next {@code limit} entries, of which a link has two. The cut must be marked. {@code last} gets the last entry, unless none follows. */
+    /**
+     * Reads the next {@code limit} entries of the link store, in which each link has two, and returns their links from before
+     * {@code before}. The tombstones of {@code cut} must already be written. The last entry read is added to {@code last}, unless
+     * the store ends there.
+     */
     public Rows next(Superstep step, Cut cut, int limit, long before, Rows last) {
         Rows links = new Rows(WIDTH);
         Position from = PLACE.get(step);

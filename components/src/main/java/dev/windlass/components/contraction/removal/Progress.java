@@ -17,11 +17,17 @@ enum Progress {
     UNSEEN_CHECKED(12),
     /** For each lane, the last of the fences that {@link Marking} has taken up together. */
     TAKEN_UP(14),
-    /** For {@link Expired}: the last fence of an expiry that forgets, and the last slow one that a repair or a rebuild has taken up. */
+    /**
+     * For {@link Expired}: the fence of the latest expiry that forgets accounts, and the slow lane's latest fence that a repair or a
+     * rebuild has begun to apply.
+     */
     FORGETTING(40),
     /** For {@link DueLinks}: the last fence of the last scan that was only for expiries, and a hash of their ages. */
     LAST_EXPIRY_SCAN(41),
-    /** The last fence whose names all partitions have cut while a {@link SeenScan} waited for that. */
+    /**
+     * The last fence for which all partitions have removed the links of the accounts and pairs that it names. It is set only if a
+     * {@link SeenScan} waits for that.
+     */
     NAMES_CUT(42),
 
     // Only partition 0 has the others.

@@ -7,12 +7,15 @@ public interface RemovalListener {
     RemovalListener NONE = new RemovalListener() {};
 
     /**
-     * The sightings of a link before {@code until} go, and the link may have bound. At least one of its two owners is told, with its own
-     * account's address first.
+     * Reports that a link which may have been binding loses its sightings before {@code until}. At least one of its two accounts'
+     * owners is told, with its own account as {@code own}.
      */
     default void removed(Superstep step, Lane lane, long until, long own, long other) {}
 
-    /** One of this partition's accounts loses a link that is not reported as {@link #removed}, since it did not bind. That may be its last. */
+    /**
+     * Reports that an account of this partition loses a link that did not bind, and so is not reported as {@link #removed}. It may
+     * have been the account's last link.
+     */
     default void mayBeUnlinked(Superstep step, Lane lane, long until, long own) {}
 
     /** All links of one of this partition's accounts before {@code until} go. */

@@ -24,17 +24,18 @@ import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
- * The ids that have been retracted and had no slot then, or have lost it since. Such an id exists only while it has a link, so each account that
- * arrives is looked up here before any of its links can be removed. They are on disk, since they are never forgotten.
+ * The retracted ids that have no slot, because they had none when they were retracted or have lost it since. Such an id exists only
+ * while it has a link, so each new account is looked up here before any of its links can be removed. The ids are kept on disk, since
+ * they are never forgotten.
  */
 public final class RetractedIds {
-    /** An id's key, with a second hash of a text as the value. Two texts are taken for one only if they agree in all 128 bits. */
+    /** The ids, each as its 64-bit key and, for a text, a second 64-bit hash. Two texts are confused only if they agree in all 128 bits. */
     private static final SetsSpec IDS = new SetsSpec("retracted-ids-v1");
 
     /** Releases up to 0.6.0 kept the ids here. */
     private static final TableSpec EARLIER = new TableSpec("retracted-unseen-v1", 1).startingEmpty();
 
-    /** Each may cost a block of the disk. */
+    /** How many ids are looked up in one read. Each may cost reading a block from the disk. */
     private static final int AT_ONCE = 8_192;
 
     private RetractedIds() {}
@@ -47,12 +48,12 @@ public final class RetractedIds {
         phase.sets(IDS).add(id.key(), secondHashOf(id), window);
     }
 
-    /** Returns those of some slots whose ids are here. */
+    /** Returns those of the given slots whose ids are among the retracted ids. */
     public static IntStream among(PartitionView state, int[] slots) {
         return among(state.table(Forest.ACCOUNTS), state.sets(IDS), state.table(EARLIER), slots);
     }
 
-    /** Like {@link #reportArrived}, once many accounts have arrived. So no later pass has to look up too many. */
+    /** Calls {@link #reportArrived} once many new accounts are unchecked, so that no later pass has to look up too many at once. */
     public static void keepUp(Superstep step, LoopContext context, RemovalListener listener) {
         long unchecked = step.table(Forest.ACCOUNTS).size()
                 - Progress.UNSEEN_CHECKED.get(step, 0)
@@ -62,7 +63,7 @@ public final class RetractedIds {
         }
     }
 
-    /** Reports those that have become accounts since the last call. */
+    /** Looks up the accounts that have arrived since the last call, and reports those with retracted ids to the listener. */
     static void reportArrived(Superstep step, LoopContext context, RemovalListener listener) {
         TableView accounts = step.table(Forest.ACCOUNTS);
         Archive returns = step.archive(Returns.UNCHECKED);

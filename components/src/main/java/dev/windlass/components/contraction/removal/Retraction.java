@@ -9,9 +9,9 @@ import java.util.stream.IntStream;
 /**
  * A retraction, as of some window.
  *
- * @param number its place among all that loops have taken in, from 1, or else 0
- * @param percent a guess at how much of its stage is done, if that is a long one
- * @param window the first that shows it, once that is published
+ * @param number its position in the cluster's log of retractions, from 1, or 0 if it is not logged yet
+ * @param percent an estimate of how much of its present stage is done, if that is a long one
+ * @param window the first window that shows it, once that is published
  */
 public record Retraction(long number, RetractionId id, Summary summary, Stage stage, int percent, OptionalLong window) {
     public enum Stage {

@@ -94,7 +94,10 @@ record RetractionLog(LoopPhase phase, long time) {
         phase.sets(SETS).add(NAMES + Progress.ENTRIES.get(phase, 0), name.digest(), time, time, isAccount, 0, 1);
     }
 
-    /** Returns a page of what some entries name, from one entry's digest on. In each row, the key is the entry's number. */
+    /**
+     * Returns a page of the digests of the accounts and pairs that some retractions name. It starts at {@code firstDigest} of
+     * retraction {@code number}. Each row's key is its retraction's number.
+     */
     static Rows namesOf(SetsView log, long number, long firstDigest, long lastNumber) {
         Rows page = log.read(
                 new SetsView.Position(NAMES + number, firstDigest, new byte[0]), NAMES + lastNumber, IDS_PER_READ);

@@ -45,13 +45,19 @@ public record RetractionReader(PublishedWindow window) {
     /** From a serial. */
     private static final Query FINGERPRINT =
             new Query("restored-fingerprint", Routing.BY_ADDRESS, RetractionReader::answerFingerprint);
-    /** From a number, a first digest and a last number. */
+    /**
+     * Reads a page of {@link RetractionLog#namesOf}. The request has the first retraction's number, the first digest, and the last
+     * retraction's number.
+     */
     private static final Query NAMES = new Query(
             "retracted-digests",
             Routing.BY_ADDRESS,
             (request, state) -> RetractionLog.namesOf(
                     state.sets(RetractionLog.SETS), request.get(0, 1), request.get(0, 2), request.get(0, 3)));
-    /** To whether a partition's store is empty, whether it is complete, and how many with {@code seen} are pending. */
+    /**
+     * Asks a partition whether its link store is empty, whether it has all links since the first, and how many retractions with
+     * {@code seen} are pending.
+     */
     private static final Query STORE =
             new Query("link-store-gaps", Routing.BY_ADDRESS, (_, state) -> answerStore(state));
 
@@ -102,7 +108,10 @@ public record RetractionReader(PublishedWindow window) {
         return Retraction.waitingIn(ask(RESTORED, 0, 0), windowMillis);
     }
 
-    /** Hands over all {@link RetractionRows} of those, a page at a time. */
+    /**
+     * Passes the retractions that a restore has brought back, and that still wait for their window, to a consumer as pages of
+     * {@link RetractionRows}.
+     */
     public void readRestored(long windowMillis, Consumer<Rows> consumer) {
         for (int from = 0, size = RESTORED_PER_PAGE; size == RESTORED_PER_PAGE; from += size) {
             Rows page = ask(RESTORED, 1, from);
@@ -122,9 +131,10 @@ public record RetractionReader(PublishedWindow window) {
     }
 
     /**
-     * Hands over what the retractions in a range of numbers name, with the number of each. Release 0.5.0 kept no names of those that it logged.
+     * Passes the digest of each account and pair that a range of retractions name to a consumer, with the retraction's number.
+     * Retractions that release 0.5.0 logged have none.
      *
-     * @param latest is asked again for each page, since a window may expire during a long read
+     * @param latest supplies the window for each page, since a window may expire during a long read
      */
     public static void readNames(
             Supplier<PublishedWindow> latest,
@@ -143,7 +153,8 @@ public record RetractionReader(PublishedWindow window) {
                 digest = page.get(row, SetsView.VALUE);
                 consumer.accept(new RetractedNames.Name(page.copyBytes(row)[0] == 1, digest), number);
             }
-            // After the largest digest comes the next number's smallest.
+            // The next page starts just after the last digest. If that overflows, it starts at the next retraction's
+            // smallest digest.
             number += digest == Long.MAX_VALUE ? 1 : 0;
             digest++;
         } while (page.size() == RetractionLog.IDS_PER_READ && number <= lastNumber);
@@ -218,7 +229,10 @@ public record RetractionReader(PublishedWindow window) {
         return answer;
     }
 
-    /** A retraction that waits behind a large removal has not begun. Without one of those, it takes a rebuild or a repair that is over at once. */
+    /**
+     * Estimates how much of the work on the rings is done for a retraction. One that waits behind a large removal is at 0. If there
+     * is no large removal, this is the rebuild's progress, since an ordinary repair is over at once.
+     */
     private static long percentRelabelled(PartitionView state, Lane lane, long until) {
         if (Register.PREPARATION_PHASE.get(state) == 0) {
             return percentAt(Cursor.LINKS_LEFT, state);

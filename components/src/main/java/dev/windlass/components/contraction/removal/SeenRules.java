@@ -19,11 +19,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class SeenRules {
     record Rule(long fence, Seen seen, Summary summary) {
-        /** An expiry comes after the requests of its window, whichever pass has taken those in. */
+        /** Orders rules by fence, with an expiry after the users' retractions of the same window, whichever was logged first. */
         static final Comparator<Rule> ORDER =
                 Comparator.comparingLong(Rule::fence).thenComparing(rule -> rule.summary.isExpiry());
 
-        /** Tells whether its retraction also names accounts or pairs. */
+        /** Tells whether the rule's retraction names accounts or pairs too, besides its range of time. */
         boolean hasNames() {
             return summary.accounts() + summary.links() > 0;
         }
@@ -38,7 +38,10 @@ final class SeenRules {
     }
 
     interface Cuts {
-        /** {@code forgets} says that the first retraction to remove the link is an expiry that forgets. */
+        /**
+         * Removes the link's sightings before {@code fence}. {@code forgets} says that the first retraction to remove it is an
+         * expiry that forgets unlinked accounts.
+         */
         void cut(long fence, boolean forgets);
     }
 

@@ -24,7 +24,7 @@ public record Summary(int accounts, int links, @Nullable Seen seen, String reaso
     public enum Origin {
         REQUEST(0),
         EXPIRY(Summary.EXPIRY),
-        /** An expiry after which the accounts that it leaves without a link are gone. */
+        /** An expiry that also deletes the accounts which it leaves without a link. */
         FORGETTING_EXPIRY(Summary.EXPIRY | FORGETS);
 
         private final int flags;
@@ -38,7 +38,7 @@ public record Summary(int accounts, int links, @Nullable Seen seen, String reaso
         }
     }
 
-    /** Tells whether the cluster made it. */
+    /** Tells whether the cluster made this retraction by itself, as an expiry, and not at a user's request. */
     public boolean isExpiry() {
         return origin != Origin.REQUEST;
     }

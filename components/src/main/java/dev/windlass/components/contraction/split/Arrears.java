@@ -12,20 +12,26 @@ import dev.windlass.components.contraction.tags.TagPass;
 
 /** The links and the changes of tags that windows have given the live forest, and that the one which is being built has yet to get. */
 public final class Arrears {
-    /** Rows of {@link LinksLeft}, with the accounts in any order. Those before {@link Register#ARREARS_JOINED} are done. */
+    /**
+     * The links, as rows of {@link LinksLeft} with the accounts in any order. Those before {@link Register#ARREARS_JOINED} are
+     * already joined.
+     */
     static final ArchiveSpec LINKS = new ArchiveSpec("links-for-rebuild", LinksLeft.WIDTH);
 
     /** Rows as {@link TagPass#climbsOf} makes them. */
     static final ArchiveSpec CLIMBS = new ArchiveSpec("tags-for-rebuild", 3);
 
-    /** The links are written anew once so many are done for each that is not. */
+    /** The archive is rewritten without its joined links once those outnumber the waiting ones by this factor. */
     private static final int DONE_PER_REWRITTEN = 4;
 
     private static final int LEAST_LARGE = 4_096;
 
     private Arrears() {}
 
-    /** Comes in the very superstep that {@linkplain TagPass#changed changed} the tags, before the second forest attaches any root. */
+    /**
+     * Keeps a window's links and changes of tags for the forest that is being built, if there is one. Call it in the superstep that
+     * {@linkplain TagPass#changed changed} the tags, before that forest attaches any root.
+     */
     public static void add(LoopPhase phase, Rows links, Rows changedTags) {
         if (!Rebuild.isFollowing(phase)) {
             return;
@@ -38,7 +44,7 @@ public final class Arrears {
         }
     }
 
-    /** Tells whether a slice should take them even while the cluster is behind. */
+    /** Tells whether so many links or changes of tags are waiting that the rebuild should take them even while the cluster is behind. */
     public static boolean areLarge(LoopPhase phase) {
         return Math.max(waitingLinks(phase), phase.archive(CLIMBS).size()) >= LEAST_LARGE;
     }
@@ -47,7 +53,7 @@ public final class Arrears {
         return phase.archive(LINKS).size() - (int) Register.ARREARS_JOINED.get(phase);
     }
 
-    /** Returns how many of those are before the start of a window. */
+    /** Returns how many of the waiting links are from before {@code time}, which must be the start of a window. */
     static int waitingBefore(LoopPhase phase, long time) {
         if (time == Long.MAX_VALUE) {
             return waitingLinks(phase);

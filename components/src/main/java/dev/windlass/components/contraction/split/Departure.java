@@ -15,7 +15,10 @@ import java.util.Arrays;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
-/** The first change that a repair makes. Each leaving account gets a new node, unless it is retracted or to be forgotten: then only a link brings it back. */
+/**
+ * The first change that a repair makes: it takes the leaving accounts out of their rings. Each gets a new node as a ring of one. An
+ * account that is retracted, or is to be forgotten, gets none, and comes back only if a remaining link names it.
+ */
 final class Departure {
     private static final int PREFETCH_ROWS = 128;
 
@@ -27,7 +30,10 @@ final class Departure {
         this.repair = repair;
     }
 
-    /** The loop that joins them anew must have its entry next, and takes in the changes of tags. */
+    /**
+     * Takes the accounts out, and shrinks or ends their rings. The loop that joins them again must start next, and receives the
+     * changes of tags.
+     */
     void carryOut(Superstep step) {
         leave(step, repair.leaving);
         NodeTable accounts = ForestPhase.nodes(step);
@@ -46,7 +52,10 @@ final class Departure {
         shrinkRings(step);
     }
 
-    /** Takes the accounts in some rows like those of {@link Repair#leaving} out of their nodes, and sends the changes of tags to the roots. */
+    /**
+     * Takes accounts out of their nodes, and subtracts their tags at their old roots. {@code leaving} has rows like
+     * {@link Repair#leaving}.
+     */
     static void leave(Superstep step, RowView leaving) {
         NodeTable accounts = ForestPhase.nodes(step);
         int[] fromRingsThatStay = IntStream.range(0, leaving.size())
@@ -69,7 +78,7 @@ final class Departure {
         }
     }
 
-    /** Gives each ring that goes on its new size and label. */
+    /** Gives each ring that keeps some of its accounts its new size and label. */
     void shrinkRings(LoopPhase phase) {
         ForestWriter forest = new ForestWriter(phase, context, Long.MIN_VALUE);
         for (int ring = 0; ring < repair.rings.size(); ring++) {

@@ -8,16 +8,20 @@ import dev.windlass.components.contraction.store.NodeTable;
 import dev.windlass.components.contraction.store.Nodes;
 
 /**
- * The room that the budgets keep in a cluster whose links expire. Without it, links could fill the cluster so far that no expiry can take effect,
- * and nothing would ever free any room.
+ * Reserves memory and disk in a cluster whose links expire. Without that, links could fill the cluster so far that no expiry can
+ * take effect, and nothing would ever be freed.
  *
- * <p>A {@link Rebuild} can apply any removal, so its room is kept. Heights and moves would use that up first, so theirs is kept too. Tables never
- * shrink, so the memory is kept only as far as they have yet to grow.
+ * <p>A {@link Rebuild} can apply any removal, so the room for one is reserved. Heights, and the extra nodes of moved accounts, would
+ * use that room up first, so theirs is reserved too. Tables never shrink, so only the memory by which they have yet to grow is
+ * reserved.
  */
 public final class ExpiryRoom {
     private static final int BYTES_PER_HEIGHT = 8;
 
-    /** A row takes about 40 with its index. The rest is slack, without which a small cluster that is full has no room left to expire. */
+    /**
+     * The bytes reserved for a row of {@link Nodes#EXTRA}. It takes about 40 with its index. Without the slack, a small full cluster
+     * could not expire links.
+     */
     private static final int BYTES_PER_EXTRA_ROW = 64;
 
     private ExpiryRoom() {}

@@ -81,7 +81,10 @@ final class Inheritance {
         heirs.clear();
     }
 
-    /** Lets the claims that it has heard compete with those in a table, and forgets them. Only the old roots that have a row there get a heir. */
+    /**
+     * Merges the claims received so far into the table {@code best}, which keeps each old ring's largest piece, and then forgets
+     * them. Claims to a root that has no row in the table are dropped.
+     */
     void moveClaimsTo(Table best) {
         for (int claim = 0; claim < heirs.size(); claim++) {
             int row = best.find(heirs.get(claim, 0));
@@ -92,7 +95,7 @@ final class Inheritance {
         heirs.clear();
     }
 
-    /** Takes some rows of such a table back. */
+    /** Loads the claims in the given rows of a table that {@link #moveClaimsTo} has filled back into the heap. */
     void takeClaims(TableView best, IntStream rows) {
         rows.forEach(row -> claim(heirs, best.get(row, 0), best.get(row, HEIR), best.get(row, SIZE)));
     }

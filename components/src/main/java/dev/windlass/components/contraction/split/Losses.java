@@ -15,13 +15,17 @@ import dev.windlass.components.link.AccountId;
 import java.util.stream.IntStream;
 
 /**
- * Tells each ring's root how many accounts are to leave it, and whether its label is among them. It decides whether the rest leave too.
+ * Tells each ring's root how many accounts are to leave the ring, and whether its label is among them. The root then decides whether
+ * so little remains that all accounts should leave and be joined again.
  */
 final class Losses {
-    /** A root's address, the smallest id that leaves one partition, and how many do. */
+    /**
+     * Reports to a root the accounts of one partition that leave its ring. A row has the root's address, their smallest id, and
+     * their number.
+     */
     static final Channel CHANNEL = Channel.byAddress("losses", 3);
 
-    // The fields of a sum, after its root.
+    // The fields of a sum of leaving accounts, after their root: the slot of their smallest id, and their number.
     private static final int SMALLEST = 1;
     private static final int COUNT = 2;
     static final int SUM_WIDTH = 3;
@@ -29,7 +33,7 @@ final class Losses {
     /** A {@link LabelSearch} seldom finds the label of a ring that is smaller than this many small rings in each partition. */
     private static final int SPARSE_RING_PER_PARTITION = 4;
 
-    /** In place of the size of a ring whose root has been attached since its leavers asked. */
+    /** Stands in place of a ring's size if the ring has been merged into another since its leaving accounts looked up their root. */
     private static final long OUTDATED = -1;
 
     private final LoopContext context;
@@ -64,7 +68,10 @@ final class Losses {
         ended.clear();
     }
 
-    /** The accounts in the repair's list from a row on have not been reported yet. */
+    /**
+     * Runs one superstep: reports the repair's leaving accounts from row {@code reported} on to their roots, and counts the reports
+     * that have arrived.
+     */
     void advance(Superstep step, int reported) {
         if (reported < repair.leaving.size()) {
             report(step, sum(step, repair.leaving, reported));
@@ -80,7 +87,7 @@ final class Losses {
         wholeRings.advance(step);
     }
 
-    /** Tells roots of some {@linkplain #sum sums}. */
+    /** Sends each of the {@linkplain #sum sums} of leaving accounts to the root of their ring. */
     static void report(Superstep step, KeyedRows sums) {
         TableView accounts = step.table(Forest.ACCOUNTS);
         Outbox outbox = step.outbox(CHANNEL);
@@ -92,7 +99,10 @@ final class Losses {
         }
     }
 
-    /** Adds up leaving accounts from a row on, each given as its slot and its root. A sum is a root, the slot of its smallest id, and their number. */
+    /**
+     * Groups the rows of {@code leaving} (a slot and a root) from row {@code from} on by root. Each resulting row has the root, the
+     * slot of the group's smallest id, and the group's size.
+     */
     static KeyedRows sum(LoopPhase phase, RowView leaving, int from) {
         TableView accounts = phase.table(Forest.ACCOUNTS);
         KeyedRows sums = new KeyedRows(SUM_WIDTH);
@@ -102,7 +112,7 @@ final class Losses {
         return sums;
     }
 
-    /** Adds one sum to the one for its root. */
+    /** Adds the sum in one row of {@code more} to the row of {@code sums} that has the same root. */
     static void addTo(KeyedRows sums, LoopPhase phase, Rows more, int row) {
         add(sums, phase.table(Forest.ACCOUNTS), more.get(row, 0), (int) more.get(row, SMALLEST), more.get(row, COUNT));
     }
@@ -145,7 +155,10 @@ final class Losses {
         rings.set(ring, Repair.LOST, staysOn(size, lost, rings.get(ring, Repair.LOSES_LABEL) != 0) ? lost : size);
     }
 
-    /** What stays is thus the largest piece, and is not mostly empty nodes. */
+    /**
+     * Tells whether a ring goes on after losing accounts. It does only if at least half of it stays, so the rest is the largest
+     * piece and not mostly empty nodes.
+     */
     private boolean staysOn(long size, long lost, boolean losesLabel) {
         long least =
                 (long) repair.effort.smallRing() * (losesLabel ? SPARSE_RING_PER_PARTITION * context.partitions() : 1);

@@ -33,44 +33,53 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
- * Makes the change that a {@link Preparation} has worked out. It does what the end of a {@link Repair} does, but from stored lists and in
- * <em>parts</em> that fit the heap. It reads nothing from the link store.
+ * Moves the accounts that a {@link Preparation} has found cut off into their new rings. It does what the end of a {@link Repair}
+ * does, but from stored lists and in <em>parts</em> that fit the heap. It reads nothing from the link store.
  *
- * <p>It takes as many passes as it needs, all {@linkplain Finish#passBeforeInput before the input} of one window. So no reader sees the forest
- * half way, and a failure costs one pass.
+ * <p>It takes as many passes as it needs, all {@linkplain Finish#passBeforeInput before the input} of one window. So no reader sees
+ * a half-changed forest, and a failure loses only one pass.
  */
 public final class Move {
-    /** A root, and the address of the partition that asks whether all accounts leave its ring. */
+    /** Asks a root whether all accounts leave its ring. A row has the root's address and an address in the asking partition. */
     private static final Channel QUESTIONS = Channel.byAddress("ended-ring-questions", 2);
 
-    /** That address and the root, only if they do. */
+    /**
+     * Answers {@link #QUESTIONS} with the asking partition's address and the root's. It is sent only if all accounts do leave that
+     * ring.
+     */
     private static final Channel ANSWERS = Channel.byAddress("ended-ring-answers", 2);
 
-    /** In a row of the ended rings, after the fields of a {@linkplain Inheritance#CLAIMS claim}: how many accounts the ring had. */
+    /**
+     * The field of {@link #endedRings} with how many accounts the ring had. The fields before it are those of
+     * {@link Inheritance#CLAIMS}.
+     */
     private static final int RING_SIZE = 3;
 
     private static final long HAS_MORE = Stages.ABANDON << 1;
     private static final long HAS_FILLED_PASS = HAS_MORE << 1;
     private static final long IS_UNTIDY = HAS_FILLED_PASS << 1;
 
-    /** The changes for this many rows that are merely copied take the heap of one account or link. */
+    /** Rows that are merely copied are cheap: this many take the heap of moving one account or joining one link. */
     private static final int ROWS_PER_ITEM = 4;
 
-    /** The passes must not run out, so parts double this often in the second half of them. */
+    /**
+     * A window allows only a limited number of passes before its input. Once half are used, the size of a part doubles after every
+     * this many passes.
+     */
     private static final int PASSES_PER_DOUBLING = 4;
 
-    /** The order is part of the stored format. */
+    /** The steps of a move, in order. Their ordinals are stored, so the order must not change. */
     private enum Step {
-        /** The staged accounts leave their nodes, and are gone for now. */
+        /** The staged accounts leave their rings, and do not exist until a later step brings them back. */
         LEAVING,
-        /** The rings that all accounts have left end. */
+        /** The rings that have lost all their accounts are deleted. */
         DISSOLVING,
-        /** Their links bring them back, and join them anew. Each part is a round of its own. */
+        /** The moved accounts' remaining links bring them back, and join them into new rings. */
         JOINING,
-        /** Those without a link come back alone, unless they are retracted or to be forgotten. */
+        /** Moved accounts without a link come back as rings of one, unless they are retracted or to be forgotten. */
         RETURNING,
         PIECES,
-        /** The window's links are shown the new roots as if the previous window had left them. */
+        /** The new roots are recorded as the state before this window, so that the window's own links treat them as older rings. */
         ROOTS,
         HEIRS
     }
@@ -80,10 +89,10 @@ public final class Move {
     private enum Term {
         STEP,
         ROUND,
-        /** Where the next part of the step will begin. */
+        /** The row or slot at which the next part of the step will begin. */
         NEXT,
         HAS_MORE,
-        /** Accounts and links, in this pass. */
+        /** How many accounts and links this pass has handled. */
         ITEMS,
         ITEMS_ALLOWED,
         IS_UNTIDY
@@ -111,7 +120,10 @@ public final class Move {
         return Preparation.phase(phase) == Preparation.Phase.MOVING;
     }
 
-    /** Stores what the last repair has in the heap. From here on nothing may change the forest until the move has ended. */
+    /**
+     * Starts a move, by storing what the preparation's last repair has in the heap. Nothing else may change the forest until the
+     * move has ended.
+     */
     static void begin(ForestPhase forest, LoopContext context, Repair repair, Rows attachedRoots) {
         Rows leaving = repair.leaving.rows();
         new Staged(forest).addAll(IntStream.range(0, leaving.size()).map(row -> (int) leaving.get(row, 0)));
@@ -136,7 +148,7 @@ public final class Move {
         enter(forest, Step.LEAVING, 0);
     }
 
-    /** Comes before each part. */
+    /** Loads the move's stored position and sets the size of the next part. Call it before each part. */
     public void beginPart(Superstep step) {
         int half = LoopContext.MAX_PASSES_BEFORE_INPUT / 2;
         int doublings = Math.max(0, context.pass() - half) / PASSES_PER_DOUBLING;
@@ -148,7 +160,10 @@ public final class Move {
         terms.set(Term.IS_UNTIDY, Rebuild.wouldTidy(step, ForestPhase.live(step, context.window()), effort));
     }
 
-    /** Returns the stage for that part. {@code rejoining} makes the loop that joins some rows of {@link LinksLeft}. */
+    /**
+     * Returns the loop that carries out the next part. {@code rejoining} makes the loop that joins given rows of {@link LinksLeft}
+     * into rings.
+     */
     public Loop part(LoopContext own, Function<Rows, Loop> rejoining) {
         Loop loop = switch (step()) {
             case LEAVING -> new Leaving(own);
@@ -170,7 +185,10 @@ public final class Move {
                 | (terms.is(Term.IS_UNTIDY) ? IS_UNTIDY : 0);
     }
 
-    /** Comes after each part, and tells whether this pass has room for another. After the last, the retractions have taken effect. */
+    /**
+     * Stores the move's position after a part, and tells whether this pass has room for another. After the last part it makes the
+     * retractions take effect.
+     */
     public boolean endPart(Superstep step, long signals) {
         ForestPhase forest = ForestPhase.repairing(step, context.window());
         Step ended = step();
@@ -195,7 +213,8 @@ public final class Move {
             case ROOTS -> enter(step, Step.HEIRS, 0);
             case HEIRS -> {
                 takeEffect(step);
-                // Where all removals are large, no repair ever ends without a preparation, and so none would start it.
+                // A tidying rebuild is otherwise started after an ordinary repair, and a cluster whose removals are all
+                // large has none.
                 if ((signals & IS_UNTIDY) != 0) {
                     Rebuild.startIfIdle(step, context, "removals have moved many accounts");
                 }
@@ -234,7 +253,10 @@ public final class Move {
         note(from + count, stored.size(), count < next.size() ? itemsAllowed() : count);
     }
 
-    /** It goes by slots, since the pieces of accounts that are gone have to be stored in that order. */
+    /**
+     * Gives the staged accounts that no link has brought back a ring of one, or reports them as gone. It goes in the order of their
+     * slots, in which the gone accounts have to be stored.
+     */
     private void bringBack(Superstep step) {
         NodeTable nodes = ForestPhase.nodes(step);
         Staged staged = new Staged(step);
@@ -260,7 +282,10 @@ public final class Move {
         note(slot, end, count);
     }
 
-    /** A piece has only accounts that have moved, so one of the new nodes is its root. */
+    /**
+     * Reports the roots of the new rings. Those rings hold only moved accounts, so it is enough to look through the moved accounts'
+     * new nodes.
+     */
     private void announcePieces(Superstep step) {
         NodeTable nodes = ForestPhase.nodes(step);
         takeRows(step, nodes.extraRows(), 2)
@@ -290,7 +315,7 @@ public final class Move {
         inheritance.end(step, _ -> false);
     }
 
-    /** Returns the numbers of this part's rows, among so many. */
+    /** Returns the row numbers that this part handles in a table of {@code size} rows, and notes where the next part begins. */
     private IntStream takeRows(LoopPhase phase, int size, int rowsPerItem) {
         int from = cursor(phase);
         int count = Math.min(size - from, itemsAllowed() * rowsPerItem);
@@ -321,26 +346,38 @@ public final class Move {
         Register.MOVE_CURSOR.set(phase, cursor);
     }
 
-    /** By the address of a root that some {@link Preparation#LEAVERS} name and that has been attached since: its root now. */
+    /**
+     * Maps the address of a root in {@link Preparation#LEAVERS} whose ring has since been merged into another to the address of its
+     * present root.
+     */
     private static Table rootsAbove(LoopPhase phase) {
         return phase.windowTable("roots-above", 2);
     }
 
-    /** By the address of each own root that all accounts leave, in order: its best claim so far, and {@link #RING_SIZE}. */
+    /**
+     * Has a row for each root of this partition whose ring loses all its accounts, sorted by address: the ring's largest piece so
+     * far, and {@link #RING_SIZE}.
+     */
     private static Table endedRings(LoopPhase phase) {
         return phase.windowTable("ended-rings", RING_SIZE + 1);
     }
 
-    /** By the slot of each account that has left: the address of its root then. Those with the first row's root, as all of a hub's have, are left out. */
+    /**
+     * Maps the slot of each moved account to the address of its old root. To save memory, accounts with the same old root as row 0
+     * are left out, which usually covers all of a hub's.
+     */
     private static Table oldRoots(LoopPhase phase) {
         return phase.windowTable("old-roots", 2);
     }
 
-    /** Asks the roots of some accounts whether their rings end, and then takes those accounts out. */
+    /**
+     * One part of {@link Step#LEAVING}: asks some accounts' roots whether their whole rings end, and then takes those accounts out
+     * of their rings.
+     */
     private final class Leaving implements Loop {
         private static final int ANSWERED = 2;
 
-        /** Rows like those of {@link Repair#leaving}. */
+        /** For each account of this part: its slot, its root, and 1 if its whole ring ends. */
         private final Rows leaving;
 
         Leaving(LoopContext own) {

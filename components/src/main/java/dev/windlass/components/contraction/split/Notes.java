@@ -10,15 +10,19 @@ import dev.windlass.components.contraction.store.Register;
 import java.util.List;
 
 /**
- * One lane's rows of {@link Removed}, as one list that is appended to. It is valid for one call of a loop.
+ * One lane's <em>notes</em>, which are the rows of {@link Removed}, as a list that is appended to. An instance is valid for one call
+ * of a loop.
  *
- * <p>An archive can only be cleared as a whole, and under steady expiry the next one's notes may always have come before the last one's are
- * used. So there are two archives. The younger takes new rows, and they change places once the older is used up.
+ * <p>An archive can only be cleared as a whole, and under steady expiry there may never be a moment when all notes are used up. So
+ * there are two archives. The younger takes new rows, and they swap roles once the older has no row that is still needed.
  */
 final class Notes {
     private static final int ROWS_PER_READ = 4_096;
 
-    /** Up to so many unused rows are written anew, so that the used ones go at once. They have to pass through the heap. */
+    /**
+     * If at most this many rows are still needed, both archives are cleared and those rows written again. The limit bounds the heap
+     * that this takes.
+     */
     private static final int MOST_REWRITTEN = 1 << 15;
 
     private static final List<ArchiveSpec> QUICK = specsOf("removed-by-name");
@@ -51,7 +55,10 @@ final class Notes {
         younger().append(rows);
     }
 
-    /** Goes on from a row, and adds those whose {@code until} is in a range until {@code out} has {@code limit} rows. Returns the next row. */
+    /**
+     * Scans from {@code firstRow}, and copies the rows with {@code after < until <= through} until {@code out} has {@code limit}
+     * rows. Returns where to go on.
+     */
     int addSome(long after, long through, int firstRow, long limit, Rows out) {
         int next = firstRow;
         while (after < through && next < size() && out.size() < limit) {
@@ -65,7 +72,7 @@ final class Notes {
         return next;
     }
 
-    /** Drops some or all of the rows up to an {@code until}. Rows get new numbers. */
+    /** Drops rows whose {@code until} is at most {@code used}, as far as that is cheap. The remaining rows may get new numbers. */
     void forgetThrough(long used) {
         if (size() == 0 || (older().size() > 0 ? older() : younger()).get(0, Removed.UNTIL) > used) {
             return;

@@ -7,19 +7,19 @@ import dev.windlass.components.contraction.stages.Variables;
 import dev.windlass.components.contraction.store.Register;
 
 /**
- * Guesses for the status how much of a {@link Preparation} is done. Each slice takes its share of what its phase has left, so the guess
- * never falls. The partition that readers ask stands for all.
+ * Estimates how much of a {@link Preparation} is done, for the status. Each slice adds its share of what is left of its phase, so
+ * the estimate never falls. Only the partition that the status asks keeps it, and stands for all.
  */
 final class PreparedShare {
-    /** The notes that later slices will search from. */
+    /** How many removed links, in all partitions, are left for later slices to search from. */
     static final Aggregate NOTES_LEFT = Aggregate.sum("notes-left");
 
-    // The millionths that are done at the end of these phases.
+    // The progress, in millionths, that is shown at the end of the searching phase and of the reading phase.
     private static final long SEARCHED = 700_000;
     private static final long READ = 950_000;
 
     private enum Mark {
-        /** What was done when the slice began, and what will be when it ends. */
+        /** The progress, in millionths, when the running slice began, and when it will have ended. */
         FROM,
         TO
     }
@@ -32,17 +32,23 @@ final class PreparedShare {
         marks = new Variables<>(context, "prepared-share");
     }
 
-    /** Comes in the superstep after the entry of a slice that searches from so many notes in all. */
+    /**
+     * Sets the range of progress for a slice that searches from {@code notes} removed links in all partitions. Call it in the
+     * slice's second superstep.
+     */
     void beginSearching(Superstep step, long notes) {
         begin(step, 0, SEARCHED, notes, notes + step.aggregated(NOTES_LEFT));
     }
 
-    /** Comes at the entry of a slice that reads so many of the accounts in this partition's queue. */
+    /**
+     * Sets the range of progress for a slice that reads the links of {@code accounts} of this partition's {@code queued} accounts.
+     * Call it at the slice's start.
+     */
     void beginReading(Superstep step, long accounts, long queued) {
         begin(step, SEARCHED, READ, accounts, queued);
     }
 
-    /** Takes the part of the slice that is done, from 0 to 1. */
+    /** Updates the stored progress, given the fraction of the running slice that is done, from 0 to 1. */
     void advance(Superstep step, double done) {
         long from = marks.get(Mark.FROM);
         long now = from + (long) (done * (marks.get(Mark.TO) - from));

@@ -184,7 +184,7 @@ public final class Rebuild {
         Expired.noteTakenUp(phase, cut);
     }
 
-    /** {@code pass} is of the running window. */
+    /** Starts a rebuild unless one is under way, and logs the reason. {@code pass} must be the context of the running window. */
     public static void startIfIdle(Superstep step, LoopContext pass, String reason) {
         if (phase(step) != Phase.IDLE) {
             return;
@@ -264,7 +264,10 @@ public final class Rebuild {
         return slice.is(Slice.IS_URGENT);
     }
 
-    /** Tells whether this partition has too many moved accounts, and the room for a rebuild. */
+    /**
+     * Tells whether this partition wants a rebuild to free the extra nodes of accounts that removals have moved, and has the room
+     * for one.
+     */
     public static boolean wouldTidy(Superstep step, ForestPhase live, Effort effort) {
         return isUntidy(step, live, effort) && wouldFit(step);
     }
@@ -302,15 +305,18 @@ public final class Rebuild {
         fill(building.table(MainParts.TAKEOVERS), from, to, MainParts.TAKEN_OVER, Forest.NONE);
         fill(building.table(MainParts.TAKEOVERS), from, to, MainParts.OWN_FORMER_RING, Forest.NONE);
         Register.BUILD_CURSOR.set(building, to);
-        // No sweep can run from here to the switch, so rebuilds that follow each other would starve it.
+        // A Sweep, which frees gone accounts' slots, cannot run in later phases. Wait for it here, or back-to-back
+        // rebuilds would starve it.
         boolean sweeps = Sweep.hasWork(building, context.window(), effort);
         note(building, to > from || sweeps, to < end || sweeps);
     }
 
     /**
-     * Takes the next part of the slice, and some links of the {@link Arrears} or all, as far as they fit the heap together. It must come before the pass adds any, since the live forest has to be ahead.
+     * Chooses the links to join next, as far as they fit the heap: those read from the link store, and some or {@code all} of the
+     * {@link Arrears}. Call it before the pass adds to the arrears, since the live forest must get each link first.
      *
-     * @param isSettled whether the live forest has all links of the running window that bind. Otherwise a cap may yet keep those out.
+     * @param isSettled whether the live forest already has all binding links of the running window. If not, that window's links are
+     *     left for later, since a cap may still stop them from binding.
      */
     public void takeLinks(Superstep step, boolean all, boolean isSettled) {
         int waiting = Arrears.waitingBefore(step, isSettled ? Long.MAX_VALUE : finalBefore(step));
@@ -336,8 +342,8 @@ public final class Rebuild {
     }
 
     /**
-     * Reads a slice of the stored links, if any are left. Those that a cap may yet keep out are left to the {@link Arrears}. So it waits
-     * until those have all of the running window's.
+     * Reads the next slice of links from the link store, if any are left. With caps it skips the running window's links, which the
+     * {@link Arrears} will bring. So it first waits for a window whose links all go to the arrears.
      */
     public void readStored(Superstep step) {
         if (phase(step) == Phase.JOINING) {
@@ -546,8 +552,9 @@ public final class Rebuild {
     }
 
     /**
-     * Comes before the next rows are counted. A retracted or expired account that all links have left alone is gone, unless it is linked to
-     * itself, or by a link that does not bind. A first expiry may forget most accounts, so this too goes by slices.
+     * Leaves retracted or expired accounts that have no link left out of the new forest, among the next {@code rows} slots. Call it
+     * before those slots are counted. A link to the account itself, or one that does not bind, keeps the account. It works in slices
+     * because a first expiry may forget most accounts.
      */
     private void dropUnlinked(LoopPhase phase, int rows) {
         ForestPhase building = ForestPhase.building(phase);

@@ -21,7 +21,10 @@ import java.util.Arrays;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
-/** Notes the links that retractions remove, as far as they bound, and the accounts that may be gone. It keeps those on disk until the retractions have taken effect. */
+/**
+ * Keeps a <em>note</em> on disk for each binding link that a retraction removes, and for each account that may have lost its last
+ * link. Repairs search from those notes, which are dropped once the retractions have taken effect.
+ */
 public final class Removed implements RemovalListener {
     static final int OWN = 0;
     static final int OTHER = 1;
@@ -52,7 +55,10 @@ public final class Removed implements RemovalListener {
         unstored(lane).add(own, other, until);
     }
 
-    /** No ring changes by such a link, but an account goes with its last if it has been retracted, or if an expiry forgets it. A link to itself has it looked at. */
+    /**
+     * Notes an account that has lost a link which does not bind. No ring changes by that, but a retracted or expired account ceases
+     * to exist with its last link. The note is a link from the account to itself, which makes the repair check it.
+     */
     @Override
     public void mayBeUnlinked(Superstep step, Lane lane, long until, long own) {
         if (Expired.isPending(step) || step.table(ACCOUNTS).find(Keys.addressIndex(own)) != KeyedRows.ABSENT) {
@@ -88,14 +94,17 @@ public final class Removed implements RemovalListener {
         }
     }
 
-    /** Tells whether all links that one cut removes beyond another have been noted. Only releases up to 0.6.0 left any out. */
+    /**
+     * Tells whether there is a note for every link that {@code to} removes and {@code from} does not. Only releases up to 0.6.0 left
+     * notes out.
+     */
     static boolean hasAllLinks(LoopPhase phase, Cut from, Cut to) {
         return Arrays.stream(Lane.values())
                 .allMatch(lane -> Math.min(to.until(lane), unnoted(lane).get(phase))
                         <= Math.max(from.until(lane), Retractions.applied(phase).until(lane)));
     }
 
-    /** Returns what one cut removes beyond another, or else more than {@code limit} of that. */
+    /** Returns the notes of the links that {@code to} removes and {@code from} does not. It stops once it has more than {@code limit}. */
     static Rows between(LoopPhase phase, Cut from, Cut to, long limit) {
         Rows found = new Rows(WIDTH);
         for (Lane lane : Lane.values()) {
@@ -104,22 +113,28 @@ public final class Removed implements RemovalListener {
         return found;
     }
 
-    /** Goes through a lane's notes from a row on, and adds what one cut removes beyond another until {@code out} has {@code limit} rows. Returns the next row. */
+    /**
+     * Scans a lane's notes from {@code firstRow}, and copies those that belong to {@code to} but not to {@code from}, until
+     * {@code out} has {@code limit} rows. Returns the row at which to go on.
+     */
     static int addSome(LoopPhase phase, Lane lane, Cut from, Cut to, int firstRow, long limit, Rows out) {
         return new Notes(phase, lane).addSome(from.until(lane), to.until(lane), firstRow, limit, out);
     }
 
-    /** Returns how many more that may find from a row on. */
+    /** Returns an upper bound on the notes that {@link #addSome} can still find from {@code row} on. */
     static int countFrom(LoopPhase phase, Lane lane, Cut from, Cut to, int row) {
         return from.until(lane) < to.until(lane) ? Math.max(0, new Notes(phase, lane).size() - row) : 0;
     }
 
-    /** Counts the notes of retractions by name, some of which may have taken effect. */
+    /** Counts the notes from retractions of accounts and pairs, including any that have taken effect but are not dropped yet. */
     static int countByName(LoopPhase phase) {
         return new Notes(phase, Lane.QUICK).size();
     }
 
-    /** Returns a test of whether an account is gone if a cut leaves it no link, because it has been retracted or is {@link Expired}. */
+    /**
+     * Returns a test of whether an account exists only while it has a link, because {@code cut} has retracted it or it is
+     * {@link Expired}.
+     */
     static IntPredicate needingLink(LoopPhase phase, Cut cut) {
         TableView accounts = phase.table(ACCOUNTS);
         Expired expired = new Expired(phase);
@@ -139,7 +154,7 @@ public final class Removed implements RemovalListener {
                                 && cut.includes(lane, accounts.get(row, fieldOf(lane))));
     }
 
-    /** Returns each slot that passes {@link #needingLink}, once. */
+    /** Returns the slots of all accounts that {@code cut} has retracted or that have expired, each once. */
     static IntStream slotsNeedingLink(LoopPhase phase, Cut cut) {
         TableView accounts = phase.table(ACCOUNTS);
         Expired expired = new Expired(phase);
@@ -158,7 +173,7 @@ public final class Removed implements RemovalListener {
                 || (isRetracted(accounts, slot, all) && !isRetracted(accounts, slot, Retractions.applied(phase)));
     }
 
-    /** Comes when a slot loses its id. Tells whether that had been retracted. */
+    /** Clears a slot's mark of being retracted, when the slot is freed for another id. Tells whether it had that mark. */
     static boolean unflag(LoopPhase phase, int slot) {
         Table accounts = phase.table(ACCOUNTS);
         boolean wasRetracted = isRetracted(accounts, slot, Retractions.applied(phase));
@@ -168,7 +183,10 @@ public final class Removed implements RemovalListener {
         return wasRetracted;
     }
 
-    /** Forgets the notes that no forest needs any more, unless slices count the rows of their lane. */
+    /**
+     * Drops the notes of retractions that both forests have applied. A lane is skipped while a {@link Preparation} holds a position
+     * in its notes.
+     */
     static void forgetUsed(LoopPhase phase) {
         for (Lane lane : Lane.values()) {
             long used = Math.min(

@@ -48,7 +48,7 @@ final class RepairLog {
         figures.set(Figure.OBSTACLES, figures.get(Figure.OBSTACLES) | bitOf(obstacle));
     }
 
-    /** Returns those that any partition had met by the last superstep. */
+    /** Returns the reasons for giving up that any partition had reported by the previous superstep. */
     static Set<Repair.Obstacle> obstaclesIn(LoopPhase phase) {
         Set<Repair.Obstacle> met = EnumSet.allOf(Repair.Obstacle.class);
         met.removeIf(obstacle -> (phase.aggregated(OBSTACLES) & bitOf(obstacle)) == 0);

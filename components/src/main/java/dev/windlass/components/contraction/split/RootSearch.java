@@ -83,8 +83,9 @@ final class RootSearch implements Loop {
     }
 
     /**
-     * An attached node answers with its parent, and a negative size. A repair may have ended a ring while the search was suspended, and its nodes
-     * have no parent left, so they answer like an account that is gone.
+     * Answers questions about nodes: a root with its ring's size, and any other node with its parent and a negative size. A repair
+     * may have dissolved a ring while the search was suspended. Its nodes have no parent any more, so they get the size 0, like an
+     * account that is gone.
      */
     private void answer(Superstep step, int[] nodes, Rows answers) {
         TableView forest = step.table(Forest.ACCOUNTS);

@@ -13,18 +13,22 @@ import java.util.Arrays;
 import java.util.stream.IntStream;
 
 /**
- * Spares a repair the accounts that are {@linkplain Removed#mayBeUnlinked noted} only because they may have lost their last link, and that plainly have
- * another. If none of its links binds, a search would go through them all, and the account would then be moved for nothing.
+ * Filters out the notes of accounts that {@linkplain Removed#mayBeUnlinked may have lost their last link}, if a quick read shows
+ * that they still have one. Otherwise a repair would search through all links of an account none of whose links binds, and then move
+ * it for nothing.
  */
 final class StillLinked {
-    /** Nearly every account shows a link among its first entries. The larger limit is for one that has lost many. */
+    /**
+     * How many entries of an account are read in the first and in the second try. The second is for an account whose first entries
+     * are all removed.
+     */
     private static final int[] LIMITS = {8, 1_024};
 
     private static final int MOST_ENTRIES_AT_ONCE = 1 << 16;
 
     private StillLinked() {}
 
-    /** Returns some rows of {@link Removed} without those notes. */
+    /** Returns the given rows of {@link Removed}, less the notes of single accounts that are found to have a link still. */
     static Rows dropFrom(Rows notes, Superstep step, int partition, Cut cut) {
         int[] slots = IntStream.range(0, notes.size())
                 .filter(row -> isOfOneAccount(notes, row))
@@ -59,7 +63,10 @@ final class StillLinked {
         return notes.get(row, Removed.OWN) == notes.get(row, Removed.OTHER);
     }
 
-    /** A hub's owner may have only marks and tombstones for other partitions' neighbours, so a second range begins at its own. */
+    /**
+     * Returns two ranges of entries to read for each account. A hub's first entries here may all be removed links, or pointers to
+     * other partitions, so the second range starts at its neighbours in this partition.
+     */
     private static Rows rangesOf(int[] slots, int partition, int limit) {
         Rows ranges = new Rows(SetsView.LIMIT + 1);
         for (int slot : slots) {

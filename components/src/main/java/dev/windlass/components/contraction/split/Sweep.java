@@ -18,30 +18,31 @@ import dev.windlass.components.link.AccountId;
 import java.util.stream.IntStream;
 
 /**
- * Goes through one partition's slots, a slice in each pass, and removes the ids of accounts that are gone and the texts of labels that no ring has.
- * The engine gives their rows to new ids once no kept window has them.
+ * Frees the slots of accounts that are gone, and the texts of labels that no ring has. It goes through some of one partition's slots
+ * in each pass. The engine gives the freed rows to new ids once no kept window has them.
  *
- * <p>To all that names accounts by address, such as parents, hooks, stored links, heights and notes of removed links, a new id in an old slot is the old account
- * coming back. So a slot has to wait only for what depends on its id:
+ * <p>Parents, hooks, stored links, heights and notes of removed links name accounts by address. To them, a new id in an old slot is
+ * just the old account coming back. So a slot is kept only while something needs its id:
  *
  * <ul>
- *   <li>a {@link Rebuild} that has begun to join, whose forest may still have the account;
- *   <li>the window in which it went, whose splits name it;
- *   <li>a removal that has yet to decide whether it exists, and its being full.
+ *   <li>a {@link Rebuild} that has begun to join links, whose forest may still have the account;
+ *   <li>the window in which the account went, whose list of splits names it;
+ *   <li>a pending removal that has yet to decide whether the account exists;
+ *   <li>the record that the account has reached its cap.
  * </ul>
  */
 public final class Sweep {
-    /** One begins when so many slots have come for each account that may be swept, which bounds the reads for each. */
+    /** A sweep begins once more than one slot in this many can be freed. That bounds the slots that are read for each one freed. */
     private static final int SLOTS_PER_UNSWEPT = 32;
 
     private static final int SLICE_ENTRIES_PER_LEAST_UNSWEPT = 128;
 
-    /** It takes at most so many passes, as far as the heap allows. */
+    /** A sweep is spread over at most this many passes, unless the heap forces smaller steps. */
     private static final int MOST_SLICES = 32;
 
     private Sweep() {}
 
-    /** For the entry of a pass. */
+    /** Sweeps the next range of slots, if a sweep is due or under way. Call it in the first superstep of a pass. */
     public static void advance(Superstep step, long window, Effort effort) {
         if (!hasWork(step, window, effort)) {
             return;
@@ -58,14 +59,14 @@ public final class Sweep {
         Register.SWEPT_WINDOW.set(step, to < end ? 0 : window + 1);
     }
 
-    /** Asks for the pass that will have the next slice, so that a cluster without input gets its room back too. */
+    /** Asks the engine for another pass if the sweep has more to do, so that slots are freed even in a cluster that gets no input. */
     public static void publish(Finish finish, long window, Effort effort) {
         if (hasWork(finish, window + 1, effort)) {
             finish.wakeAt(Register.SWEEP_CURSOR.get(finish) == 0 ? window + 1 : window);
         }
     }
 
-    /** Tells whether a pass over a window has a slice to do. A window does not begin a sweep after it has ended one. */
+    /** Tells whether a sweep is under way or due in this window. At most one sweep ends in a window. */
     static boolean hasWork(LoopPhase phase, long window, Effort effort) {
         if (Rebuild.isFollowing(phase) || Move.isUnderWay(phase)) {
             return false;
@@ -78,7 +79,7 @@ public final class Sweep {
                 || (unswept > tolerated && Register.SWEPT_WINDOW.get(phase) <= window);
     }
 
-    /** Returns the slot up to which it has got. */
+    /** Frees the slots of gone accounts in a range, as far as the heap allows. Returns the first slot that it has not looked at. */
     private static int removeGone(ForestPhase live, long window, int from, int to) {
         NodeTable nodes = ForestPhase.nodes(live);
         Staged staged = new Staged(live);

@@ -9,11 +9,12 @@ import dev.windlass.components.contraction.store.Binding;
 import java.util.stream.IntStream;
 
 /**
- * The retracted and expired accounts that no link of a {@link Rebuild} has named yet. A link that does not {@linkplain Binding bind} leaves no trace in the
- * forest, so being alone there does not tell. A cluster in which all links bind has no rows. It is valid for one call of a loop.
+ * The retracted and expired accounts for which a {@link Rebuild} has not yet met any link. Being alone in the forest does not show
+ * that, since a link that does not {@linkplain Binding bind} leaves no trace there. The table is empty in a cluster where all links
+ * bind. An instance is valid for one call of a loop.
  */
 public final class Unlinked {
-    /** A slot divided by 64, and a bit for each of those slots. */
+    /** A bit set of slots. Each row has the key {@code slot / 64}, and one bit for each of those 64 slots. */
     static final TableSpec TABLE = new TableSpec("unlinked-slots", 2).startingEmpty();
 
     private final Table accounts;
@@ -22,7 +23,10 @@ public final class Unlinked {
         accounts = phase.table(TABLE);
     }
 
-    /** Comes before the rebuild's first link. */
+    /**
+     * Resets the set to all accounts that {@code cut} has retracted or that have expired. Call it before the rebuild joins its first
+     * link.
+     */
     void addRetracted(LoopPhase phase, Cut cut) {
         IntStream.range(0, accounts.size())
                 .filter(row -> accounts.get(row, 1) != 0)

@@ -14,31 +14,36 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides whether a link <em>binds</em>, and so puts its two accounts into one ring. It does if its {@linkplain #mayBind kind may}, and
- * the owners of both ends {@linkplain #admits admit} it. A link that does not bind still makes its accounts exist.
+ * Decides whether a link <em>binds</em>, and so puts its two accounts into one ring. It does if its
+ * {@linkplain #mayBind kind may bind}, and neither account was <em>full</em>, that is over its cap, when the link was first seen. A
+ * link that does not bind still makes its accounts exist.
  *
- * <p>The verdict on a link of the running window is not final if the cluster {@link #hasCaps}, since a later link of that window may make an
- * end full. That on an earlier link changes only when a removal leaves a later sighting, and then never to binding.
+ * <p>If the cluster {@link #hasCaps}, the decision on a link of the running window is not final, since a later link of that window
+ * may make an account full. The decision on an earlier link changes only when a removal leaves just a later sighting of it, and then
+ * only from binding to not binding.
  *
- * <p>It reads the rules from carried state, and is valid for one call of a loop or a query.
+ * <p>An instance reads the rules from stored state, and is valid for one call of a loop or a query.
  */
 public final class Binding {
-    /** In place of the time from which an account is full. */
+    /** What {@link #fullSince} returns for an account that is not full. */
     public static final long NEVER = Long.MAX_VALUE;
 
-    /** Every partition has the same rows, or none if all links bind. Their keys are below. */
+    /** The rules, in rows with the keys {@link #KIND} and {@link #CAPS}. Every partition has the same rows, or none if all links bind. */
     public static final TableSpec RULES = new TableSpec("binding-rules", 2).startingEmpty();
 
-    /** An account's slot and {@link #SINCE}. Only a job with caps has it. */
+    /** The accounts that have exceeded their cap: each one's slot, and {@link #SINCE}. Only a job with caps has this table. */
     public static final TableSpec FULL = new TableSpec("full-accounts", 2);
 
-    /** The start of the window from which an account is full, or {@link #NEVER} if it has since started afresh. */
+    /**
+     * The field with the start of the window from which an account is full, or {@link #NEVER} if it has since been reset and is not
+     * full any more.
+     */
     public static final int SINCE = 1;
 
-    /** The key of each row whose bytes are a kind that may bind. Without any such row, all may. */
+    /** The key of each row of {@link #RULES} whose bytes name a kind of link that may bind. If there is no such row, all kinds may. */
     private static final long KIND = 0;
 
-    /** The key of the row that says that there are caps. Its value is the length of a window. */
+    /** The key of the row of {@link #RULES} that says that the cluster has caps. Its value is the length of a window in milliseconds. */
     private static final long CAPS = 1;
 
     private static final Binding UNRESTRICTED = new Binding(new byte[0][], null, 0);
@@ -61,7 +66,7 @@ public final class Binding {
         return in(state::table);
     }
 
-    /** Stores the rules before a cluster's first link. No {@code kinds} means all. */
+    /** Stores the rules, before a cluster's first link. An empty list of {@code kinds} means that all kinds may bind. */
     public static void store(LoopPhase phase, List<byte[]> kinds, boolean hasCaps, long windowMillis) {
         Table rules = phase.table(RULES);
         kinds.forEach(kind -> rules.insert(KIND, kind, 0, kind.length));
@@ -79,7 +84,7 @@ public final class Binding {
         return full != null;
     }
 
-    /** Tells whether the kind that a row has as its bytes may bind. */
+    /** Tells whether a link's kind may bind. The kind is the bytes of the given row. */
     public boolean mayBind(RowView rows, int row) {
         return kinds.length == 0 || mayBind(rows.bytes(), rows.bytesOffset(row), rows.bytesLength(row));
     }
@@ -93,12 +98,15 @@ public final class Binding {
         return kinds.length == 0;
     }
 
-    /** Tells whether an account of this partition was not yet full at the first sighting that a link has left. */
+    /**
+     * Tells whether an account of this partition was not yet full at {@code firstTime}, the earliest sighting of a link that has not
+     * been removed.
+     */
     public boolean admits(int slot, long firstTime) {
         return admitsBy(fullSince(slot), firstTime);
     }
 
-    /** Tells the same anywhere, given the {@link #fullSince} of the account. */
+    /** Like {@link #admits}, but for an account of any partition whose {@link #fullSince} the caller knows. */
     public static boolean admitsBy(long fullSince, long firstTime) {
         return firstTime < fullSince;
     }
@@ -116,7 +124,7 @@ public final class Binding {
         return fullSince(slot) != NEVER;
     }
 
-    /** Returns the time before which the verdicts on stored links are final, given the start of the running window. */
+    /** Returns the time before which it is final whether a stored link binds. With caps, that is the start of the running window. */
     public long finalBefore(long startOfWindow) {
         return hasCaps() ? startOfWindow : Long.MAX_VALUE;
     }

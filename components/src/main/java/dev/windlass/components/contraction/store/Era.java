@@ -20,7 +20,7 @@ public record Era(long window, int round) {
         return of(window) - 1;
     }
 
-    /** Tells whether a {@link #moment} is that of a window's own links. */
+    /** Tells whether a {@link #moment} belongs to a window's own links, and not to a repair or a rebuild. */
     static boolean isOfOwnLinks(long moment) {
         return moment > REBUILT && !isAnew(moment);
     }

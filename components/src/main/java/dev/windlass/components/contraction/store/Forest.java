@@ -107,7 +107,10 @@ public final class Forest {
         return kind(state) != ATTACHED;
     }
 
-    /** Returns the window in which a slot was added. {@link Returns} knows whether it has had an account come since. */
+    /**
+     * Returns the window in which a slot got its first account. If the slot has been reused since, {@link Returns} has the later
+     * window.
+     */
     public static long arrivalOf(PartitionView state, int slot) {
         ArchiveView arrivals = state.archive(ARRIVALS);
         return arrivals.get(RowSearch.firstMatch(0, arrivals.size(), row -> arrivals.get(row, 1) > slot) - 1, 0);

@@ -4,9 +4,15 @@ import dev.windlass.api.Keys;
 import dev.windlass.api.RowPacking;
 
 /**
- * Keeps most rows of the {@link Forest} in one long. A root that is its own label has no value, so that long is its state. For an attached
- * account it is two flags, the parent's partition and slot, and the row of the hook. The last two share the bits that the partition leaves.
- * A {@linkplain Nodes forwarding} is a flag, its value and its row. Only a root of over 2^33 accounts would have that flag too, so it does not fit.
+ * Packs the value and the state of most rows of the {@link Forest} into one long:
+ *
+ * <ul>
+ *   <li>A root that is its own label has no value, so the long is its state.
+ *   <li>An attached account has two flags, its parent's partition and slot, and the row of its hook. The last two share the bits that
+ *       the partition leaves.
+ *   <li>A {@linkplain Nodes forwarding} has a flag, its value and its row. The state of a root of over 2^33 accounts would have that
+ *       flag's bit too, so such a root is not packed.
+ * </ul>
  */
 final class ForestPacking implements RowPacking {
     private static final long ATTACHED = 1L << 62;
@@ -48,7 +54,7 @@ final class ForestPacking implements RowPacking {
     @Override
     public long first(long packed) {
         if (isForwarding(packed)) {
-            // The value's sign comes back with the shift.
+            // Shifting left drops the flags, and the signed shift right restores a negative value.
             return packed << FLAG_BITS >> (FLAG_BITS + FORWARDED_ROW_BITS);
         }
         long parent =

@@ -47,7 +47,7 @@ public final class ForestPhase extends ForwardingPhase {
         return repairing(phase, window, 1);
     }
 
-    /** Returns the same for a repair that joins its links in several rounds, which count from 1. */
+    /** Returns the live forest for one round of a repair that joins its links in several rounds, which count from 1. */
     public static ForestPhase repairing(LoopPhase phase, long window, int round) {
         return new ForestPhase(phase, liveIn(phase), new Era(window, round));
     }
@@ -105,7 +105,10 @@ public final class ForestPhase extends ForwardingPhase {
                 - archiveBefore(SizeIndex.ENTRIES).size();
     }
 
-    /** Does a part of {@link #endEra} in the live forest: for the roots of some of those entries, by their numbers within the window. */
+    /**
+     * Records some roots as a repair has left them, so that {@link #tableBefore} shows them to the window's own links.
+     * {@code listings} selects the roots by the numbers of their {@link SizeIndex} entries within this window.
+     */
     public void showRepaired(IntStream listings) {
         Table repaired = repairedRoots();
         repaired.setPair(repaired.insert(FIRST_HOOK), 1, Joins.next(this), nodes.extraRows());

@@ -77,7 +77,10 @@ public enum Generation {
                 .forEach(spec -> flow.declare(new RowLimit(SECOND.own(spec).name(), Forest.MAX_REFERENCE)));
     }
 
-    /** Returns something for each, which is made from a name that differs between them. */
+    /**
+     * Creates one object for each generation. {@code create} gets {@code name} for the first, and that name with a suffix for the
+     * second.
+     */
     public static <T> Map<Generation, T> forEach(String name, Function<String, T> create) {
         return new EnumMap<>(Map.of(FIRST, create.apply(name), SECOND, create.apply(name + SUFFIX)));
     }

@@ -3,9 +3,12 @@ package dev.windlass.components.contraction.store;
 import dev.windlass.api.Keys;
 import dev.windlass.api.RowPacking;
 
-/** Keeps a row of heights that has a code in one long: the level, the down's partition and slot, and the code. */
+/**
+ * Packs a row of heights into one long: the level, the partition and slot of the next lower account, and the tree's code. A tree
+ * without a code does not fit.
+ */
 final class HeightPacking implements RowPacking {
-    /** A flood stays within these, and the slot gets the bits that are left. */
+    /** The bits for the level, which are enough for all levels that a flood gives. The slot gets the bits that are left over. */
     private static final int LEVEL_BITS = 17;
 
     private final int partitionBits;

@@ -10,41 +10,57 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 
-/** Where each {@link Generation} keeps its heights. The package {@code heights} says what they mean. All start empty. */
+/**
+ * The tables and archives in which each {@link Generation} stores its heights. The package {@code heights} explains those. All start
+ * empty.
+ */
 public final class HeightParts {
     public static final int CODE_BITS = 10;
     public static final int SLOT_BITS = 28;
     public static final int ADDRESS_BITS = Short.SIZE + SLOT_BITS;
 
-    // The fields of the rows.
+    // The fields of ROWS and SPARSE_ROWS, after the slot.
     public static final int TREE = 1;
     public static final int PLACE = 2;
 
-    /** By slot: a tree, its code or 0, and then the level above the {@linkplain #shorten short address} of the down. */
+    /**
+     * The dense table of heights, with a row for each slot. {@link #TREE} is the account's tree or that tree's code, or 0 for none.
+     * {@link #PLACE} has its level in the high bits, and the {@linkplain #shorten short address} of the next lower account in the
+     * low bits.
+     */
     public static final TableSpec ROWS = new TableSpec("heights", 3)
             .startingEmpty()
             .packedBy(HeightPacking::new)
             .numbered();
 
-    /** The same for the slots beyond those, as far as they have a height. So a few small trees, or a cluster that is short of memory, need no row for every account. */
+    /**
+     * Rows like {@link #ROWS} for the slots beyond the end of that table, but only for accounts that have a height. So a few small
+     * trees, or a cluster that is short of memory, need no row for every account.
+     */
     public static final TableSpec SPARSE_ROWS = new TableSpec("sparse-heights", 3).startingEmpty();
 
-    /** By code: its tree, and how many rows have it. A code is free again once none has. Code 0 is not used. */
+    /**
+     * Maps each code, a small number that stands for a large tree, to that tree and to how many rows use it. A code without users is
+     * free. Code 0 is not used.
+     */
     public static final TableSpec CODES = new TableSpec("tree-codes", 3).startingEmpty();
 
-    /** By a root's node: the trees that count in its ring. */
+    /** Maps a root's node to the trees of heights that are valid in its ring, and their anchors. */
     public static final TableSpec PLANTINGS = new TableSpec("plantings", 7).startingEmpty();
 
-    /** The turns that floods have left. A small ring does not wait behind a giant. The third has the second's next turns, in the link store's order. */
+    /**
+     * The queues of accounts whose links the flood has yet to read. Small and large rings have one each, so that a small ring does
+     * not wait behind a huge one. The third holds the large rings' next accounts, sorted into the link store's order.
+     */
     public static final List<ArchiveSpec> FLOOD_QUEUES = List.of(
             new ArchiveSpec("flood-of-small-rings", 8),
             new ArchiveSpec("flood-of-large-rings", 8),
             new ArchiveSpec("sorted-flood", 8));
 
-    /** By the number of such a queue, how many of its turns have been taken. */
+    /** Maps the index of each of the {@link #FLOOD_QUEUES} to how many of its rows are done. */
     public static final TableSpec FLOOD_TAKEN = new TableSpec("flood-taken", 2).startingEmpty();
 
-    /** The news for roots that the finish of a pass could not send or act on. The next pass sends it. */
+    /** Messages to roots about their trees that were left over when a pass ended. The next pass sends them. */
     public static final ArchiveSpec UNSENT_NEWS = new ArchiveSpec("unsent-tree-news", 5);
 
     static final List<TableSpec> TABLES = List.of(ROWS, SPARSE_ROWS, CODES, PLANTINGS, FLOOD_TAKEN);
@@ -53,7 +69,7 @@ public final class HeightParts {
 
     private HeightParts() {}
 
-    /** Returns the account that is down from one, if it has a row. That row's tree may count no more. */
+    /** Returns the address of an account's next lower neighbour, if the account has a height. That height's tree may no longer be valid. */
     public static OptionalLong downOf(PartitionView state, int slot) {
         TableView dense = state.table(ROWS);
         TableView rows = slot < dense.size() ? dense : state.table(SPARSE_ROWS);
@@ -63,7 +79,7 @@ public final class HeightParts {
                 : OptionalLong.empty();
     }
 
-    /** Returns an account's address in {@link #ADDRESS_BITS}. */
+    /** Packs an account's address into {@link #ADDRESS_BITS} bits. */
     public static long shorten(long account) {
         return (long) Keys.addressPartition(account) << SLOT_BITS | Keys.addressIndex(account);
     }

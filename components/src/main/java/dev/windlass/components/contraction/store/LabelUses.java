@@ -5,16 +5,20 @@ import dev.windlass.api.TableSpec;
 import dev.windlass.components.common.AccountLayout;
 
 /**
- * Which of a partition's {@link AccountLayout#LABEL_TEXTS} each {@link Generation} has had as a label since it was cleared. Former rings name
- * those too, so a text is needed until its forest is replaced. A forest that has never been cleared notes none, and may need any.
+ * Records which of a partition's {@link AccountLayout#LABEL_TEXTS} each {@link Generation} has used as a label since it was last
+ * cleared. The history of former rings refers to those texts too, so each is needed until its forest is replaced. A forest that has
+ * never been cleared keeps no such record, so none of its texts can be freed.
  */
 public final class LabelUses {
-    /** A text's slot divided by 64, which is also the row's slot, and a bit for each text in either generation. */
+    /**
+     * Two bit sets of texts' slots, one for each generation. The row with the key {@code slot / 64}, which is also its position, has
+     * 64 bits of each.
+     */
     static final TableSpec TABLE = new TableSpec("label-uses", 3).startingEmpty();
 
     private LabelUses() {}
 
-    /** Removes the texts in a range of slots that the live forest does not need. The other one must be empty. */
+    /** Removes the label texts in a range of slots that the live forest has never used. The other forest must be empty. */
     public static void removeUnused(ForestPhase live, int from, int to) {
         if (live.generation().notesLabels.get(live) == 0) {
             return;

@@ -40,7 +40,7 @@ public final class NodeTable extends Nodes implements Table {
         generation.gone.set(registers, generation.gone.get(registers) + 1);
     }
 
-    /** Leaves out an account that a rebuild has neither joined nor counted. */
+    /** Marks an account as gone in the forest that a rebuild is growing. The rebuild must not have joined or counted that account yet. */
     public void leaveOut(int slot) {
         if (Forest.state(this, slot) != Forest.ALONE || isEmpty(this, slot)) {
             throw new IllegalStateException("The account in slot " + slot + " is not alone in its first node");
@@ -49,7 +49,10 @@ public final class NodeTable extends Nodes implements Table {
         values.set(slot, Forest.VALUE, UNUSED);
     }
 
-    /** Gives an {@linkplain #isUnused unused} slot's account its first node, alone. The caller must list it. */
+    /**
+     * Makes the account in an {@linkplain #isUnused unused} slot a ring of one, in the slot's own node. The caller must add it to
+     * the {@link SizeIndex}.
+     */
     void enterFirstNode(int slot) {
         if (!isUnused(slot) || isVacant(slot)) {
             throw new IllegalStateException("The first node of slot " + slot + " cannot be given to an account");
@@ -59,8 +62,8 @@ public final class NodeTable extends Nodes implements Table {
     }
 
     /**
-     * Returns an account's node. One that is gone gets a new one, alone. If it went only in this window, no reader has missed it. It then
-     * counts as moved by that window's removals, and not as new.
+     * Returns an account's node. An account that is gone comes back as a ring of one, in a new node. If it went only in this window,
+     * no reader has seen it missing, so it counts as moved by this window's removals, and not as new.
      */
     public int enter(int slot) {
         int node = of(this, slot);
@@ -104,13 +107,16 @@ public final class NodeTable extends Nodes implements Table {
         return slots;
     }
 
-    /** An account that was gone stays so, and so is an id that takes a slot, until it {@linkplain Returns#enter enters}. */
+    /**
+     * Finds or creates slots for the ids, and reuses vacant slots. An account that was gone, or an id in a reused slot, counts as
+     * gone until {@link Returns#enter}.
+     */
     @Override
     public int[] reuseOrInsertKeysOf(Rows rows) {
         return withRows(ids.reuseOrInsertKeysOf(rows));
     }
 
-    /** The same holds here. */
+    /** Gives an id a vacant slot if there is one. Its account counts as gone until {@link Returns#enter}. */
     @Override
     public int reuse(long key, byte[] bytes, int offset, int length) {
         return ids.reuse(key, bytes, offset, length);
@@ -205,7 +211,10 @@ public final class NodeTable extends Nodes implements Table {
         return slots;
     }
 
-    /** Tells whether the previous window had an account in a slot. The other forest was the live one then, if a rebuild has ended in this window. */
+    /**
+     * Tells whether a slot held an existing account in the previous window. If a rebuild has ended in this window, that is read from
+     * the other forest.
+     */
     public boolean wasInWindowBefore(int slot) {
         if (before == null) {
             before = new Nodes(stored::tableBefore, Generation.live(stored.tableBefore(Register.TABLE)));

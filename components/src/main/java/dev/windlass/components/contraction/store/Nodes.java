@@ -6,15 +6,16 @@ import dev.windlass.api.TableView;
 import java.util.function.Function;
 
 /**
- * A {@link Forest} from which accounts may have left, shown as one table of <em>nodes</em>. An account's first node has the number of
- * its slot. Others may be below it, so when the account leaves, that node stays in the tree, empty, and the account gets an
- * <em>extra</em> one (Kaplan, Shafrir and Tarjan, 2002). A node's key is its account's id.
+ * A {@link Forest} from which accounts may have left, shown as one table of <em>nodes</em>. An account's first node has the number
+ * of its slot. When the account leaves its ring, other nodes may still have that node as their parent. So it stays in the tree,
+ * empty, and the account gets an <em>extra</em> node (Kaplan, Shafrir and Tarjan, 2002). A node's key is its account's id.
  *
- * <p>The slot's row then becomes a <em>forwarding</em>, and the first node's values move to an extra row too. So an account that never
- * moved costs no further read. A forwarding's value is the account's node, or the complement of its last one if it is gone.
+ * <p>The slot's row then becomes a <em>forwarding</em>, and the first node's values move to an extra row too. So an account that
+ * never moved costs no further read. A forwarding's value is the account's present node, or the bitwise complement of its last node
+ * if the account is gone.
  *
- * <p>The slot of an account that is gone is made vacant, and later given to another id. To the forest that is the same account coming back.
- * So the key of an empty node means nothing.
+ * <p>The slot of an account that is gone is made vacant, and later given to another id. To the forest that is the same account
+ * coming back. So the key of an empty node means nothing.
  */
 public class Nodes implements TableView {
     static final int ACCOUNT = 3;
@@ -39,7 +40,10 @@ public class Nodes implements TableView {
     /** The state of such a node, and of the root of a ring that all accounts have left. */
     public static final long DEAD = forwardingTo(NO_ROW);
 
-    /** A forwarding's value if a rebuild has left the account out, so that nothing in the forest has ever named its first node. */
+    /**
+     * The value in the row of an account that a rebuild has left out as gone. Nothing in that forest refers to the slot's own node,
+     * so it can be reused.
+     */
     static final int UNUSED = -(1 << 29);
 
     private final TableView ids;
@@ -95,7 +99,7 @@ public class Nodes implements TableView {
         return node;
     }
 
-    /** Tells whether a slot's account is gone, and has never had a node in this forest. The next to come can have the first. */
+    /** Tells whether a slot's account is gone and has never been in this forest, so that the slot's next account needs no extra node. */
     public boolean isUnused(int slot) {
         return forwarded(slot) == UNUSED;
     }

@@ -17,46 +17,55 @@ import dev.windlass.api.TableView;
 public enum Register {
     /** The {@link Generation} that readers see. */
     LIVE,
-    /** The phase that the rebuild of the second forest has reached, or 0 if there is no rebuild. */
+    /** The ordinal of the {@code Rebuild.Phase} that the rebuild has reached, or 0 if there is no rebuild. */
     BUILD_PHASE,
-    /** For each lane, up to which retraction the second forest leaves removed links out. */
+    /** For each lane, the {@code until} of the latest retraction whose links the second forest leaves out. */
     BUILD_QUICK,
     BUILD_SLOW,
-    /** How many times links have been joined in the second forest. */
+    /** How many batches of links the rebuild has joined in the second forest. */
     BUILD_ROUND,
-    /** How far this partition has come in the rebuild's phase. */
+    /** The next row that this partition handles in the rebuild's present phase. */
     BUILD_CURSOR,
-    /** 1 if the rebuild's last slice got this partition any further. */
+    /** 1 if this partition made any progress in the rebuild's last slice. */
     HAS_ADVANCED,
-    /** How many of its {@link SizeIndex#ENTRIES} this partition has compared with the live rings. */
+    /** How many of the second forest's {@link SizeIndex#ENTRIES} this partition has compared with the live forest's rings. */
     COMPARED,
     /** The bytes of memory and of disk that this partition lacks for the rebuild. */
     LACKS_MEMORY,
     LACKS_DISK,
-    /** 1 if a repair of the live forest has been given up, so that no other is tried before the switch to the second. */
+    /** 1 if a repair of the live forest has been given up. No other is then tried until the rebuilt forest has replaced it. */
     LIVE_IS_STUCK,
-    /** Only releases up to 0.6.0 use it. */
+    /** No longer used. Releases up to 0.6.0 may have set it. */
     BUILD_IS_STUCK,
-    /** The ticket of the live forest's repair and of the rebuild's work, while the last pass has left that suspended. */
+    /**
+     * The ticket by which the next pass resumes the live forest's repair, and that for the rebuild's work, if the last pass has
+     * suspended them.
+     */
     SUSPENDED_REPAIR,
     SUSPENDED_BUILD,
     /** The window in which the live forest's last repair began. */
     REPAIR_WINDOW,
     /** 1 if that repair waits for the start of a window. */
     REPAIR_WAITS,
-    /** How often that repair has kept a window waiting in vain. */
+    /** How often the live forest's present repair has kept a window's links waiting without finishing. */
     VAIN_HOLDS,
     /** 1 while the second forest is being repaired. */
     BUILD_IS_IN_REPAIR,
-    /** Not 0 once a repair of the second forest has searched. From then on, the live forest waits for that repair. */
+    /**
+     * Not 0 once a repair of the second forest has finished its search. From then on, the live forest is not repaired until that
+     * repair has ended.
+     */
     BUILD_HAS_SEARCHED,
     /** The window in which the last slice began. */
     SLICE_WINDOW,
     /** How many of the links that this partition has kept for the second forest are joined there. */
     ARREARS_JOINED,
-    /** Counts the times that roots have become smaller. */
+    /** Counts how often rings have become smaller, which invalidates what is cached about them. */
     SHRINKS,
-    /** The latest {@code until} of each lane whose removed links this partition has not all noted. Only releases up to 0.6.0 set these. */
+    /**
+     * For each lane, the {@code until} of the latest retraction for which this partition lacks some notes of removed links. Only
+     * releases up to 0.6.0 set these.
+     */
     UNNOTED_QUICK,
     UNNOTED_SLOW,
     /** This partition's accounts when the live forest took over. */
@@ -68,11 +77,17 @@ public enum Register {
     LISTED_1,
     GONE_0,
     GONE_1,
-    /** The key below which this partition has written its early pieces, or else their heirs. */
+    /**
+     * How far this partition has got in writing, ahead of a rebuild's switch, how rings split: first the key of the next piece, and
+     * then of the next old ring.
+     */
     FILED,
-    /** One more than its hooks in the live forest when that began, or 0 if it has not. */
+    /**
+     * How many hooks (links that joined two rings) the live forest had in this partition when the writing of {@link #FILED} began,
+     * plus one. 0 before that.
+     */
     HOOKS_AT_FILING,
-    /** The window from which passes have been late and have not held for a repair, or 0. */
+    /** The window since which passes have been behind, and so have not kept their links waiting for a repair. 0 if they are not behind. */
     LATE_FROM,
     /** 1 while the live forest's repair waits for room, and the bytes of memory and of disk that this partition lacks for it. */
     REPAIR_LACKS_ROOM,
@@ -91,58 +106,79 @@ public enum Register {
     PART_END_SLOW,
     PART_SPAN_QUICK,
     PART_SPAN_SLOW,
-    /** How many of its hooks this partition has gone through, to keep their links beyond the switch. It outlives their forest. */
+    /**
+     * How many of this partition's hooks (links that joined two rings) have been looked through, to keep their links after a rebuild
+     * has replaced the forest.
+     */
     HOOKS_FILED,
-    /** The last fence at which it has removed outdated ones of those. */
+    /** The {@code until} with which this partition last removed outdated links from those that {@link #HOOKS_FILED} counts. */
     HOOKS_DROPPED_AT,
-    /** The number of an {@link Era} that all hooks which it has gone through are before. */
+    /** All hooks that {@link #HOOKS_FILED} counts were made before the {@link Era} with this number. */
     HOOKS_FILED_BEFORE,
-    /** The window in which the second forest began to be given the links that come. */
+    /** The window from which new links are kept for the second forest too. It is set only in a cluster where some links may not bind. */
     FOLLOWS_FROM,
 
-    /** How far a removal that is too large for one repair has been prepared, or 0 if there is none. */
+    /** The ordinal of the {@code Preparation.Phase} of a removal that is too large for one repair, or 0 if there is no such removal. */
     PREPARATION_PHASE,
-    /** For each lane, up to which retraction that large removal reaches. */
+    /** For each lane, the {@code until} of the latest retraction that belongs to the large removal which is being prepared. */
     PREPARED_QUICK,
     PREPARED_SLOW,
     /** For each lane, how many of this partition's notes of removed links the preparation's slices have gone through. */
     NOTES_SEARCHED_QUICK,
     NOTES_SEARCHED_SLOW,
-    /** How many notes or accounts the preparation's next slice takes, or 0 for the first of a phase. */
+    /** How many removed links or accounts the next slice of a large removal takes on, or 0 before the first slice of a phase. */
     SLICE_SIZE,
-    /** The window from which retractions of accounts and pairs may overtake the preparation, and its slices since they last did. */
+    /**
+     * The window from which retractions of accounts and pairs may take effect ahead of a large removal, and how many slices it has
+     * had since they last did.
+     */
     OVERTAKING_FROM,
     SLICES_SINCE_OVERTAKEN,
-    /** How often the repair that should end the preparation has sent it back to reading links. */
+    /** How often a large removal's last repair has found more work, and has sent it back to reading links. */
     LAST_REPAIRS,
     /** How many {@link Staged} accounts this partition has, and how many entries of their queue have had their links read. */
     STAGED,
     STAGED_READ,
-    /** While a prepared removal moves its accounts: the step, how far this partition has come in it, and the next round of joining links. */
+    /**
+     * While a large removal moves its accounts: the ordinal of its {@code Move.Step}, this partition's position in that step, and
+     * the next round of joining links.
+     */
     MOVE_STEP,
     MOVE_CURSOR,
     MOVE_ROUND,
-    /** This partition's first extra row that holds the new node of an account that this removal has moved. */
+    /** The first row of {@link Nodes#EXTRA} that this partition has added for the accounts which a large removal is moving. */
     FIRST_MOVED_ROW,
 
-    /** For each lane, which of its two archives takes this partition's new notes of removed links. */
+    /** For each lane, 0 or 1: which of the two archives of {@code Notes} takes this partition's new notes of removed links. */
     YOUNGER_NOTES_QUICK,
     YOUNGER_NOTES_SLOW,
 
-    /** The slot at which this partition's sweep goes on, or 0 if there is none, and one more than the window in which the last ended. */
+    /**
+     * The slot at which this partition's {@code Sweep} of gone accounts goes on, or 0 if none is under way. Then the window in which
+     * the last sweep ended, plus one.
+     */
     SWEEP_CURSOR,
     SWEPT_WINDOW,
-    /** The last fence at which it has removed any of its {@link Returns}. */
+    /** The {@code until} with which this partition last removed entries from its {@link Returns}. The next removal must use a later one. */
     RETURNS_DROPPED_AT,
-    /** For each generation, 1 if all the texts of its labels are among the {@link LabelUses}. */
+    /** For each generation, 1 if {@link LabelUses} records every text that it has used as a label, so that other texts can be freed. */
     NOTES_LABELS_0,
     NOTES_LABELS_1,
-    /** The window in which the live forest took over, or 0 if it is the first or a release up to 0.6.0 has built it. */
+    /**
+     * The window in which a rebuild's forest became the live one. 0 if there has been no rebuild, or the last was by a release up to
+     * 0.6.0.
+     */
     REBUILT_IN,
 
-    /** A guess at how much of a large removal has been prepared. Only the partition with the log of retractions has it. */
+    /**
+     * An estimate of how much of a large removal has been prepared, in millionths. Only the partition with the log of retractions
+     * has it.
+     */
     PREPARED_MILLIONTHS,
-    /** How far the supersteps that large removals have had cover their share of the windows, counted in supersteps from window 0. */
+    /**
+     * Large removals are guaranteed some supersteps in each window. This says up to where they have had them, counted in such
+     * supersteps since window 0.
+     */
     PREPARATION_SERVED;
 
     /** A register's number, which is also its slot, and its value. */

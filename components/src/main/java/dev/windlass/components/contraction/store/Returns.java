@@ -12,19 +12,22 @@ import dev.windlass.api.SetsView;
 import java.util.Arrays;
 
 /**
- * The windows in which slots whose account was gone have got one again, be it the same or another. All other accounts arrive in the order of
- * their slots.
+ * Records each <em>return</em>: a window in which a slot whose account was gone got an account again, with the same id or another.
+ * All other accounts arrive in the order of their slots, so their windows need no record of their own.
  */
 public final class Returns {
-    /** The slot of each return that has not been compared with the retracted ids. */
+    /** The slots that have got an account again, and whose ids have not yet been looked up among the retracted ids. */
     public static final ArchiveSpec UNCHECKED = new ArchiveSpec("unchecked-returns", 1);
 
-    /** A slot's set has the complement of each such window, so that the latest comes first. */
+    /**
+     * For each slot, the set of windows in which it got an account again. Each is stored as {@code ~window}, so that the latest
+     * sorts first.
+     */
     private static final SetsSpec WINDOWS = new SetsSpec("returns-v1");
 
     private static final int LANE = 0;
 
-    /** An account may have come back more often between two sweeps. Those entries then stay until the next. */
+    /** The most entries that are removed for one slot when it is freed. Any further ones stay until it is freed again. */
     private static final int MOST_DROPPED = 8;
 
     private Returns() {}
@@ -33,7 +36,7 @@ public final class Returns {
         flow.declare(UNCHECKED, WINDOWS);
     }
 
-    /** Returns the window in which the account of each slot was new, after it was last unseen. */
+    /** Returns, for the account in each slot, the latest window in which it came into existence. */
     public static long[] arrivalsOf(PartitionView state, int[] slots) {
         Rows entries = read(
                 state.sets(WINDOWS), Arrays.stream(slots).sorted().distinct().toArray(), 1);
@@ -50,10 +53,11 @@ public final class Returns {
                 .toArray();
     }
 
-    /** Forgets the returns of slots that are now vacant, so that the disk does not grow with each account that they have had. */
+    /** Deletes the entries of slots that have just been freed, so that the disk does not grow with each account that a slot has had. */
     public static void drop(LoopPhase phase, long window, int[] sortedSlots) {
         Sets windows = phase.sets(WINDOWS);
-        // No fence can be set twice. Any later time will do, since no entry is ever added again.
+        // Each removal from the set needs a later "until" than the last. One in the future does no harm, since no
+        // removed entry is added again.
         long until = Math.max(window, Register.RETURNS_DROPPED_AT.get(phase)) + 1;
         Rows entries = read(windows, sortedSlots, MOST_DROPPED);
         for (int row = 0; row < entries.size(); row++) {
@@ -77,8 +81,9 @@ public final class Returns {
     }
 
     /**
-     * Brings back those of some accounts that are gone, since a link of the running window names them. One whose slot is {@linkplain
-     * Nodes#isUnused unused} needs no extra node, so a cluster that a rebuild has emptied can fill up again without growing.
+     * Brings back any of the given accounts that are gone, since a link of the running window names them. An account whose slot is
+     * {@linkplain Nodes#isUnused unused} needs no extra node, so a cluster that a rebuild has emptied can fill up again without
+     * growing.
      */
     public static void enter(ForestPhase live, int[] slots) {
         NodeTable nodes = ForestPhase.nodes(live);
@@ -100,7 +105,10 @@ public final class Returns {
         add(live, inFirstNodes);
     }
 
-    /** Notes the accounts that a window's links have brought to a range of extra nodes. */
+    /**
+     * Records a return for each account that the running window's links have brought back in the extra nodes from {@code firstNode}
+     * up to {@code endNode}.
+     */
     static void add(ForestPhase live, int firstNode, int endNode) {
         NodeTable nodes = ForestPhase.nodes(live);
         Rows slots = new Rows(UNCHECKED.width());

@@ -22,7 +22,7 @@ final class RootRow {
     private final int firstNewSlot;
     private final int firstNewNode;
 
-    /** The accounts as the window found them, if any was gone. */
+    /** The accounts as they were when the window began, or null if none was gone then. */
     private final @Nullable Nodes withGone;
 
     RootRow(LoopPhase phase, Era era) {
@@ -49,7 +49,10 @@ final class RootRow {
         return hasNewNode() && (era.isAnew() || Nodes.born(accounts, slot) != Era.ofRepair(era.window()));
     }
 
-    /** An account that {@linkplain NodeTable#enter went and came back} in this window has a new node too. */
+    /**
+     * Tells whether the root's node was created in this window. That includes an account that
+     * {@linkplain NodeTable#enter went and came back} in it.
+     */
     private boolean hasNewNode() {
         return Nodes.isExtra(slot)
                 ? slot >= firstNewNode

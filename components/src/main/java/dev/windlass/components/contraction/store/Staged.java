@@ -11,21 +11,22 @@ import dev.windlass.api.TableSpec;
 import java.util.stream.IntStream;
 
 /**
- * One partition's <em>staged</em> accounts: those that will leave their rings in the live forest once a large removal has been prepared. No
- * reader sees that. Each waits in a queue until its links are read, and joins it again when it gets a new link. It is valid for one call of a loop.
+ * One partition's <em>staged</em> accounts: those that will leave their rings in the live forest once a large removal has been
+ * prepared. Readers see no change until then. Each account waits in a queue until its links are read, and is queued again when it
+ * gets a new link. An instance is valid for one call of a loop.
  */
 public final class Staged {
     // Each of these fields has one bit for each of 64 slots.
     private static final int STAGED = 1;
-    /** It is in the queue, and its links have not been read since it joined that. */
+    /** The bit is set while the account is in the queue, and its links have not been read since it was queued. */
     private static final int UNREAD = 2;
-    /** Its ring is known, and it has been listed with that. */
+    /** The bit is set once the account has been stored, with its root, among the preparation's leaving accounts. */
     private static final int LISTED = 3;
 
-    /** A slot divided by 64, and the fields above. */
+    /** Three bit sets of slots. Each row has the key {@code slot / 64}, and the fields above. */
     private static final TableSpec BITS = new TableSpec("staged-accounts", LISTED + 1).startingEmpty();
 
-    /** A slot in each row. Those before {@link Register#STAGED_READ} are done. */
+    /** The queue of the slots whose links are to be read. The rows before {@link Register#STAGED_READ} are done. */
     private static final ArchiveSpec QUEUE = new ArchiveSpec("staged-to-read", 1);
 
     private final LoopPhase phase;
@@ -54,7 +55,7 @@ public final class Staged {
         return is(slot, LISTED);
     }
 
-    /** Stages those of some accounts that are not staged yet. */
+    /** Stages and queues the given accounts, skipping those that are staged already. */
     public void addAll(IntStream slots) {
         Rows added = new Rows(1);
         slots.filter(slot -> !has(slot)).forEachOrdered(slot -> {
@@ -75,7 +76,10 @@ public final class Staged {
         Register.STAGED.add(phase, -1);
     }
 
-    /** Comes whenever the link store is given an entry for the set of an own account. */
+    /**
+     * Queues a staged account again, since it has got a new link. Call it whenever the link store gets an entry for an account of
+     * this partition.
+     */
     public void noteLink(int slot) {
         if (has(slot) && !is(slot, UNREAD)) {
             set(slot, UNREAD, true);
@@ -85,7 +89,10 @@ public final class Staged {
         }
     }
 
-    /** Comes before an account's links are read. It stays in the queue until {@link #pass} says that they have been stored. */
+    /**
+     * Notes that an account's links are about to be read, so that any later link queues it again. It stays in the queue until
+     * {@link #pass}.
+     */
     public void noteReading(int slot) {
         set(slot, UNREAD, false);
     }
@@ -103,7 +110,7 @@ public final class Staged {
         return (int) Register.STAGED_READ.get(phase);
     }
 
-    /** Returns the accounts in the next so many places of the queue, as far as they are still staged, in the order of their slots. */
+    /** Returns the slots in the next {@code places} places of the queue that are still staged, sorted. They stay in the queue. */
     public int[] peek(int places) {
         Rows next = phase.archive(QUEUE).read(passed(), passed() + places);
         return IntStream.range(0, next.size())
@@ -117,7 +124,7 @@ public final class Staged {
         Register.STAGED_READ.add(phase, places);
     }
 
-    /** Returns the first staged slot from one on and below an end, or else that end. */
+    /** Returns the first staged slot in the range from {@code from} up to {@code end}, or {@code end} if there is none. */
     public int next(int from, int end) {
         for (int word = from / Long.SIZE; !isEmpty && word <= (end - 1) / Long.SIZE; word++) {
             int row = bits.find(word);

@@ -93,11 +93,14 @@ public final class TagBook {
         mayPrefixIntegers = fitsIntegers;
     }
 
-    /** Each step of a lookup makes one, and most rings have no tag. So it reads the names only once it needs them. */
+    /**
+     * Writes roots' counts of tags into an answer. Every step of a lookup creates one and most rings have no tag, so it reads the
+     * tags' names only when it first needs them.
+     */
     private final class Counts implements RingTags.Appender {
         private record Tag(byte[] name, int row) {}
 
-        /** Both are by the rows of the names. */
+        /** Caches of each tag's number and name, indexed by the tag's row in the table of names. */
         private final int[] numbers = new int[tags()];
 
         private final long[] counts = new long[numbers.length];

@@ -20,7 +20,7 @@ public final class TagRows {
     /** An account's tags are the bits of one number. */
     public static final int MAX_TAGS = Long.SIZE;
 
-    /** It is 0 for a change that counts as soon as it can. */
+    /** The field with the time at which a change of a tag counts, or 0 if it counts as soon as possible. */
     public static final int TIME = 0;
 
     public static final int ACCOUNT = 1;

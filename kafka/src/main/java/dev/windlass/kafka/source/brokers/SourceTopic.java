@@ -109,7 +109,10 @@ public final class SourceTopic implements AutoCloseable {
         }
     }
 
-    /** Returns a failure that is a {@link RetriableException} if its cause is. If that is a dead client, the next call gets a new one. */
+    /**
+     * Wraps the failure of a call, as a {@link RetriableException} if its cause is one. If the admin client has died, it is replaced
+     * for the next call.
+     */
     KafkaException failure(String task, ExecutionException call) {
         if (isOfDeadClient(call)) {
             replaceDeadAdmin();
@@ -120,12 +123,15 @@ public final class SourceTopic implements AutoCloseable {
                 : new KafkaException("Cannot " + task, call.getCause());
     }
 
-    /** After an uncaught error in its thread, a client fails every call at once as a time-out. Only the words tell this from an outage. */
+    /**
+     * Tells whether a failure comes from an admin client whose thread has died. Such a client fails every call at once as a
+     * time-out, and only the message tells that from an outage.
+     */
     private static boolean isOfDeadClient(Throwable failure) {
         return String.valueOf(failure.getMessage()).contains("The AdminClient thread has exited");
     }
 
-    /** It tries the client first, since another thread may have replaced the dead one already. */
+    /** Replaces the admin client if it is dead. It tries the client first, since another thread may have replaced it already. */
     private synchronized void replaceDeadAdmin() {
         Future<String> trial =
                 admin.describeCluster().clusterId().toCompletionStage().toCompletableFuture();

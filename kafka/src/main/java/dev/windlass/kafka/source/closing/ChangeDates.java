@@ -8,16 +8,19 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps changes of a tag out of windows from before they were written. On the manual clock a change gets the first open window, and
- * a restored cluster goes through past ones. So a change waits there until the windows have reached its record's timestamp.
+ * Keeps a change of a tag out of windows from before it was written. On the manual clock a change gets the first open window, and in
+ * a restored cluster that lies in the past. So there a change waits until the windows have reached its record's timestamp.
  */
 final class ChangeDates {
     private static final Logger LOG = LoggerFactory.getLogger(ChangeDates.class);
 
-    /** A timestamp that is further ahead does not tell when its record was written. */
+    /** A record's timestamp that is more than this far in the future is not trusted as the time when it was written. */
     private static final long MAX_CLOCK_LEAD_MILLIS = 60_000;
 
-    /** Windows that are further behind count a time of their own, such as from 0, which no timestamp can be compared with. */
+    /**
+     * If the windows are more than 30 years behind a timestamp, they count their own time, such as from 0, and the two cannot be
+     * compared.
+     */
     private static final long MAX_HISTORY_MILLIS = Duration.ofDays(30 * 365).toMillis();
 
     private final ClusterClock clock;

@@ -59,7 +59,7 @@ public final class Closer {
     private final TagMarks tagMarks;
     private final Duration grace;
 
-    /** Outside a replay, no window waits for changes of a tag. */
+    /** Whether this source sends links, and not changes of a tag. Outside a replay, no window waits for changes of a tag. */
     private final boolean sendsLinks;
 
     private volatile Status cluster;
@@ -68,7 +68,7 @@ public final class Closer {
     private volatile boolean hasLostCluster;
     private boolean hasLooked;
 
-    /** Whether the windows of a restored cluster's original closed as time passed, once that is known. */
+    /** In a restored cluster, whether the backed-up cluster's windows closed as time passed. It is null until that is known. */
     private @Nullable Boolean wasOriginalLive;
 
     /** The end of the last look, or of a later outage. */
@@ -80,7 +80,7 @@ public final class Closer {
     private long lookedAtNanos = System.nanoTime();
     private long lookIntervalNanos;
 
-    /** Where a topic of tags ended when Kafka was last asked, and when to ask again. */
+    /** For a topic of tags: where its partitions ended when Kafka was last asked, and when to ask again. */
     private List<PartitionSighting> ends = List.of();
 
     private long topicDueNanos = System.nanoTime();
@@ -238,7 +238,10 @@ public final class Closer {
         }
     }
 
-    /** Kafka is asked only now and then, since a record that was written in between is of the present. */
+    /**
+     * For a topic of tags, updates the marks that make a replay wait for its changes. Kafka is asked for the partitions' ends only
+     * now and then, since a record written in between belongs to the present anyway.
+     */
     private void lookAtChanges(List<TagMarks.Unsent> changes) throws InterruptedException {
         boolean isReplaying = tagMarks.areNeededIn(cluster);
         lookIntervalNanos = (isReplaying ? MIN_LOOK_INTERVAL : MAX_COUNTED_INTERVAL).toNanos();
@@ -248,13 +251,17 @@ public final class Closer {
             topicDueNanos = System.nanoTime() + MAX_COUNTED_INTERVAL.toNanos();
         }
         if (isReplaying && tagMarks.tend(changes, ends, cluster) && !cluster.awaitingSenders()) {
-            // The whole replay may be waiting for this source to see that a window is open.
+            // Look again soon, since the whole replay may be waiting for this source to notice that a window has
+            // opened.
             lookIntervalNanos = HASTY_LOOK_INTERVAL.toNanos();
             statusDueNanos = System.nanoTime();
         }
     }
 
-    /** A group that going live has found behind is still replaying, which only the reply to a mark tells. So the first lets nothing close. */
+    /**
+     * Finds out whether this group is still replaying, which it may be even after the cluster has gone live. Only the reply to a
+     * mark tells, so it sends the mark 0, which lets no window close.
+     */
     private void learnOfReplay() {
         if (!writer.hasRegistered() && cluster.restored()) {
             writer.markAt(0, /* isCaughtUp= */ false, cluster);
@@ -265,13 +272,14 @@ public final class Closer {
         watermark.noteReplay(writer.isReplaying(), Objects.requireNonNullElse(wasOriginalLive, false));
     }
 
-    /** Lets the windows before this one close. */
+    /** Lets the windows before {@code window} close. */
     private void tell(long window) {
         if (writer.isReplaying() && !isLive() && watermark.holdsNothing()) {
-            // A mark at the present would close all windows up to it, and such a topic may go on with history.
+            // The topic is read to its end. A mark at the present would close all windows up to now, but more history
+            // may still be written to it.
             writer.restAt(window, cluster);
         } else {
-            // In a backfill the mark holds nothing, but it must be in place when the cluster goes live.
+            // In a backfill the mark has no effect yet, but it must be in place when the cluster goes live.
             writer.markAt(window, watermark.isCaughtUp(), cluster);
         }
         if (writer.isReplaying() || cluster.startOf(window) <= openFrom()) {

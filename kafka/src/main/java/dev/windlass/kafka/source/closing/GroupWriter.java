@@ -14,15 +14,15 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The named writer that all of a group's sources of one topic are. Its mark is that of the slowest partition, which each source works
- * out alike. With a writer for each partition, none of them would be the cluster's sole sender.
+ * The one named writer that all of a consumer group's sources of a topic share. Its mark is that of the slowest partition, which
+ * each source works out in the same way. With a writer for each partition, none of them could count as the cluster's sole sender.
  */
 public final class GroupWriter {
     private static final Logger LOG = LoggerFactory.getLogger(GroupWriter.class);
 
     private static final Duration RENEWAL = Duration.ofSeconds(1);
 
-    // The cluster's limits on a writer.
+    // The cluster's limits on a writer's time-out, and on the length of the group's part in its name.
     private static final Duration MAX_TIMEOUT = Duration.ofHours(1);
     private static final int MAX_GROUP_CHARS_OF_HOLD = 100;
 
@@ -43,7 +43,8 @@ public final class GroupWriter {
         this.commits = commits;
         name = commits.writerName();
         earlierHold = commits.nameInCluster(MAX_GROUP_CHARS_OF_HOLD);
-        // With no source running, every partition lags, and a window's wait for those only starts when it is due.
+        // If all sources stop, windows should wait for them as for a lagging partition. That wait starts only when a
+        // window is due, so add a window and the grace.
         Duration wanted = settings.maxHold().plus(settings.grace()).plusMillis(cluster.windowMs());
         timeout = Duration.ofMillis(Math.clamp(wanted.toMillis(), 5 * RENEWAL.toMillis(), MAX_TIMEOUT.toMillis()));
     }
@@ -58,13 +59,15 @@ public final class GroupWriter {
     }
 
     /**
-     * Says that windows before this one may close. Call it often: it asks the cluster only if that may gain something.
+     * Says that the windows before {@code window} may close. It may be called often, since it asks the cluster only if that can make
+     * a difference.
      *
      * @param isCaughtUp whether every partition has just been read to its end
      */
     public void markAt(long window, boolean isCaughtUp, Status cluster) {
         long mark = cluster.startOf(window);
-        // Outside a replay marks are not stored, so a new coordinator must hear this one again.
+        // Outside a replay marks are not stored. So if a window that the mark allows is overdue, send it again, since a
+        // new coordinator may not know it.
         boolean isNeeded = !isReplaying()
                 && cluster.dueWindow() != null
                 && cluster.firstOpenWindow() != null
@@ -76,7 +79,7 @@ public final class GroupWriter {
                 ? client.writers().markAsCaughtUp(name, mark, timeout)
                 : client.writers().markAsSole(name, mark, timeout);
         if (last == null) {
-            // A source of release 0.4.0 leaves a hold, which nobody would move on.
+            // Release the hold that a source of release 0.4.0 may have left, since nothing would ever move it on.
             client.releaseHold(earlierHold);
             if (receipt.awaitingSenders()) {
                 LOG.info(
@@ -95,8 +98,8 @@ public final class GroupWriter {
     }
 
     /**
-     * Says that the group has no more to replay, and that its links end in this window. The writer ends until the next mark. Before an
-     * admin has seen it in the list, it stays.
+     * Says that the group has nothing more to replay, and that its links end in {@code window}. That ends the writer until its next
+     * mark. While the cluster still waits for an admin to confirm the senders, the writer stays, so that the admin sees it.
      */
     void restAt(long window, Status cluster) {
         if (!hasEnded || cluster.startOf(window) > sentMark) {
@@ -105,7 +108,7 @@ public final class GroupWriter {
             return;
         }
         if (last != null && !last.awaitingSenders()) {
-            // It is repeated, since another source may register the group and then fail.
+            // End the writer on every call, since another source may have registered it again and then failed.
             hasEnded = true;
             client.writers().end(name);
             renewAtNanos = System.nanoTime() + RENEWAL.toNanos();
@@ -113,8 +116,9 @@ public final class GroupWriter {
     }
 
     /**
-     * Ends the group's writer for a deleted topic of this name. Call it once this one is registered, so that no window closes between
-     * the two. A writer's name would not do to find it, since a topic of another Kafka may have the same name and group.
+     * Ends the writer that this group had for an earlier, deleted topic of the same name. Call it once the present writer is
+     * registered, so that no window closes between the two. The earlier writer is found through a stored key, since a topic of
+     * another Kafka cluster may have the same name and group.
      */
     void succeed(SourceTopic topics, LastingKeys keys) throws InterruptedException {
         if (hasSucceeded) {
@@ -123,7 +127,8 @@ public final class GroupWriter {
         String key = LastingKeys.prefixOf(topics.kafkaId(), commits.topic(), commits.group()) + "writer";
         Turn earlier = keys.get(key);
         if (!earlier.memo().equals(name)) {
-            // The other may be this one's successor.
+            // Check that our topic still exists. Otherwise the stored writer may be the newer one, and must not be
+            // ended.
             topics.requireSameTopic(commits);
             if (earlier.number() > 0) {
                 client.writers().end(earlier.memo());

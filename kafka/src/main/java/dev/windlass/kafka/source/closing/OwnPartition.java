@@ -16,6 +16,6 @@ public interface OwnPartition {
     /** Returns the first change of a tag that has no verdict, if that has been fetched and parsed. */
     Optional<ParsedRecord> firstChange();
 
-    /** Tells whether this source has committed an offset for it. */
+    /** Tells whether this source has committed an offset for the partition. */
     boolean hasCommitted();
 }

@@ -13,24 +13,28 @@ import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Has a restored cluster's replay wait at the window in which the next change of a tag was written. {@link ChangeDates} keeps the change
- * back until then, and windows would otherwise race past it.
+ * Makes a restored cluster's replay wait at the window in which the next change of a tag was written. {@link ChangeDates} keeps the
+ * change back until that window is open, and without this the windows would race past it.
  *
- * <p>Each partition with unsent records has a mark of its own. If the original followed the present, that is a writer's, so windows also
- * close up to it when all links have been sent. Otherwise it is a hold's, which closes nothing, since more history may follow.
+ * <p>Each partition with unsent records has a mark of its own. If the backed-up cluster was live, that is a writer's mark, so
+ * windows also close up to it when all links have been sent. Otherwise it is a hold, which closes nothing, since more history may
+ * follow.
  */
 final class TagMarks {
     private static final Duration RENEWAL = Duration.ofSeconds(5);
 
-    /** A writer does not lapse in a replay, but a hold does. It also holds the wall clock if its source has gone. */
+    /**
+     * The time-out of the marks. A writer cannot lapse during a replay, but a hold can. This is also how long a mark delays the wall
+     * clock if its source has gone.
+     */
     private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
     private static final long NO_MARK = Long.MIN_VALUE;
 
     /**
-     * Where a partition of this source stands.
+     * How far this source has got in one partition.
      *
-     * @param offset the first that has no verdict
+     * @param offset the first record that has no verdict
      * @param nextChange the {@linkplain ChangeDates#dateOf date} of the first unsent change, if one has been fetched
      */
     record Unsent(int partition, long offset, OptionalLong nextChange) {}
@@ -53,7 +57,7 @@ final class TagMarks {
         return cluster.restored() && !isOver;
     }
 
-    /** Returns whether a partition of this source holds windows. */
+    /** Updates the marks of this source's partitions, and returns whether any of them keeps windows open. */
     boolean tend(List<Unsent> own, List<PartitionSighting> sightings, Status cluster) {
         if (!cluster.isOnManualClock()) {
             endAll();
@@ -61,7 +65,8 @@ final class TagMarks {
         }
         if (isWriter == null) {
             boolean wasLive = client.backups().savedTurn(ReadingGroups.LIVE_KEY).number() > 0;
-            // No window may close before the group's sources have got their partitions.
+            // At first, hold all partitions that have unread records at time 0, so that no window closes before the
+            // group's sources have been given theirs.
             sightings.stream()
                     .filter(sighting -> hasRecordsFrom(sighting.read().offset(), sighting))
                     .forEach(sighting -> send(sighting.partition(), 0, wasLive));
@@ -75,7 +80,8 @@ final class TagMarks {
             long mark = unsent.nextChange().orElse(hasMore ? 0 : NO_MARK);
             holds |= mark != NO_MARK;
             Told last = told.get(unsent.partition());
-            // An end is repeated too, since another source's start may have set a mark.
+            // Repeat the call now and then even if nothing has changed or the mark was ended, since another source may
+            // have set one when it started.
             if (last == null || last.mark() != mark || System.nanoTime() - last.atNanos() >= RENEWAL.toNanos()) {
                 send(unsent.partition(), mark, isWriter);
                 told.put(unsent.partition(), new Told(mark, System.nanoTime()));
@@ -89,7 +95,7 @@ final class TagMarks {
         return end == null || offset < end.offset();
     }
 
-    /** A mark never moves back, so 0 keeps it where it is. */
+    /** Sets or ends one partition's mark, as a writer or as a hold. A mark never moves back, so sending 0 keeps it where it is. */
     private void send(int partition, long mark, boolean asWriter) {
         String part = name + "." + partition;
         if (mark == NO_MARK && asWriter) {
@@ -103,7 +109,7 @@ final class TagMarks {
         }
     }
 
-    /** On the wall clock a change gets the present window, whichever are open. */
+    /** Ends all of this group's marks. They are not needed on the wall clock, where a change gets the present window in any case. */
     private void endAll() {
         client.releaseHold(name);
         client.writers().list().stream()

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * {@code 7/POSITION/[MARK_FROM:CHECKSUM]/BEGINNING[,TIME@POSITION]...[,TIME!POSITION]...}.
  */
 public record BackupPlace(Position position, @Nullable RecordChecksum mark, TimeBounds floors) {
-    /** Stands for a place that nobody knows. */
+    /** The text for a place in a partition that is not known. */
     public static final String UNKNOWN = "?";
 
     /** Separates the place from the rest of a memo, which is the text in which the cluster stores a {@link Bookmark}. The place comes last. */
@@ -23,14 +23,14 @@ public record BackupPlace(Position position, @Nullable RecordChecksum mark, Time
         return memo.contains(SIGN) ? memo.substring(memo.indexOf(SIGN) + 1) : UNKNOWN;
     }
 
-    /** A place and a window. No link before that place counts in a later window. */
+    /** A place in a partition, and a window. No link before that place counts in a later window. */
     public record OfWindow(long window, BackupPlace place) {
         public TimeBounds.BackedUp asBound(Status cluster) {
             return new TimeBounds.BackedUp(place.position(), cluster.startOf(window + 1));
         }
     }
 
-    /** Reads a backup's {@code WINDOW=PLACE;...}, less the places that are unknown. */
+    /** Parses a backup's list {@code WINDOW=PLACE;...}, and leaves out the places that are unknown. */
     public static List<OfWindow> byWindow(String memo) {
         return Stream.of(memo.split(";", -1))
                 .map(word -> word.split("=", 2))

@@ -21,7 +21,7 @@ import org.apache.kafka.common.TopicPartition;
 public record Commits(String topic, String topicId, String group, String clusterId) {
     static final String OURS = "windlass";
 
-    /** A longer name of the group would pass the cluster's limit on a writer's name. */
+    /** The most characters of the group's name that go into the writer's name. More would exceed the cluster's limit on that. */
     private static final int MAX_GROUP_CHARS = 90;
 
     /**
@@ -38,7 +38,7 @@ public record Commits(String topic, String topicId, String group, String cluster
         }
     }
 
-    /** Returns the name of the writer that the group's sources of this topic are in the cluster. */
+    /** Returns the name of the writer under which the group's sources of this topic register in the cluster. */
     public String writerName() {
         return nameInCluster(MAX_GROUP_CHARS);
     }

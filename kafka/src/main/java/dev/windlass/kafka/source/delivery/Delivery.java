@@ -43,13 +43,13 @@ public record Delivery(
         boolean restamps,
         RestoredRetractions retractions,
         long heldTime) {
-    /** A round trip has a fixed part, so this bounds what one partition can send in a second. */
+    /** The most records in one batch. A partition sends one batch at a time and each has a fixed delay, so this limits its rate. */
     public static final int MAX_BATCH_RECORDS = 64_000;
 
     private static final int KEY_REUSED = 422;
     private static final Set<String> SHOWING_TIME = Set.of("late", LetterHeaders.PARTIAL);
 
-    /** The cluster has accepted links of a record that gets one of these letters here. */
+    /** The reasons of dead letters whose records still have some links that the cluster has accepted. */
     private static final Set<String> ACCEPTED_IN_PART = Set.of(LetterHeaders.PARTIAL, Letter.UNCONFIRMED);
 
     /**
@@ -95,9 +95,11 @@ public record Delivery(
     }
 
     /**
-     * Links below the {@link TimeBounds} get letters as late.
+     * Turns a batch's records into links, changes of tags and dead letters. A link outside the {@link TimeBounds} gets a dead letter
+     * as late.
      *
-     * @param lastStamp the time that links were last restamped to. A node that lags could choose an earlier one, which no milestone could tell.
+     * @param lastStamp the time to which links were last restamped. A node that lags could choose an earlier one, which the
+     *     {@link Milestones} could not record.
      */
     private Judgement judge(
             Turn turn, List<ParsedRecord> entries, TimeBounds floors, boolean isRestamping, long lastStamp) {

@@ -8,7 +8,10 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
-/** A record, and why it is not in the cluster. If a part of it is, {@code counted} has its {@link CountedLinks}. */
+/**
+ * A dead letter: a record, and why it is not in the cluster. If some of its links are, {@code counted} lists them as
+ * {@link CountedLinks}.
+ */
 public record Letter(
         ConsumerRecord<byte[], byte[]> record,
         String reason,
@@ -27,7 +30,10 @@ public record Letter(
                         : CountedLinks.in(record).orElse(null));
     }
 
-    /** It has a key and an empty value, so that a compacted topic takes and keeps it. */
+    /**
+     * Returns the dead letter for a record that Kafka has already deleted. It has a key and an empty value, so that a compacted
+     * topic accepts and keeps it.
+     */
     public static Letter removed(TopicPartition partition, long offset, String reason) {
         byte[] key = (partition + "@" + offset).getBytes(UTF_8);
         return new Letter(

@@ -1,11 +1,11 @@
 package dev.windlass.kafka.source.delivery;
 
 /**
- * How many milestones a partition has. A change of a tag and a restamped link get their window from the cluster, so nothing in their
- * records tells whether a backup has them. Whenever a batch's window is a later one than before, a milestone keeps that window and the
- * {@link BackupPlace} before the batch. A backup takes the first that is past its own window.
+ * Counts a partition's <em>milestones</em>. A change of a tag and a restamped link get their window from the cluster, so nothing in
+ * their records tells whether a backup has them. Whenever a batch gets a later window than the one before, a milestone stores that
+ * window and the {@link BackupPlace} before the batch. A backup takes the first milestone that is past its own window.
  *
- * @param window that of the last one. No later record goes to an earlier window.
+ * @param window the window of the last milestone. No later record goes to an earlier window.
  */
 public record Milestones(long count, long window) {
     public static final Milestones NONE = new Milestones(0, 0);

@@ -15,14 +15,15 @@ import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A record with its links or its change of a tag, or else with the reason that it has neither. A partition sends one batch at a time,
- * so all that can be worked out for a record alone is done here, on other threads.
+ * A record with its links or its change of a tag, or else with the reason that it has neither. A partition sends one batch at a
+ * time, so all that can be worked out for a record alone is done here, on other threads.
  *
- * @param fault beside links, why the parser has left out others
- * @param time that of its links, or {@link LinkTimes#UNKNOWN}
- * @param shownTime what they show of the partition's time
- * @param sentBytes the most that it takes of a batch, and never 0
- * @param heldBytes this, the epoch and the timestamp are the record's, and spare the one thread that cuts all batches several cache misses
+ * @param fault if the record has links, why the parser has left out some others
+ * @param time the time of its links, or {@link LinkTimes#UNKNOWN}
+ * @param shownTime how far its links show the partition to have come in time
+ * @param sentBytes the most bytes that it takes in a batch, and never 0
+ * @param heldBytes the record's size in memory. It is copied here, like the epoch and the timestamp, to spare the one thread that
+ *     cuts all batches several cache misses.
  */
 public record ParsedRecord(
         ConsumerRecord<byte[], byte[]> record,

@@ -7,11 +7,11 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * Which of a partition's records were rejected, in the order of their offsets. With these, dead letters can be written at any later
- * time: after an outage of their topic, or when a restore of Kafka has taken them back.
+ * Which of a partition's records were rejected, as spans of offsets, in order. With these, dead letters can be written at any later
+ * time: after an outage of their topic, or when a restore of Kafka has lost them.
  *
  * @param pages how many full pages of spans come before the latest ones. {@link BookmarkStore} keeps those.
- * @param latest empty only if there are no pages
+ * @param latest the latest spans. It is empty only if there are no pages.
  */
 public record Rejections(long pages, List<Span> latest) {
     public static final Rejections NONE = new Rejections(0, List.of());

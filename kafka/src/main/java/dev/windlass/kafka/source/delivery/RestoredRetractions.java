@@ -24,15 +24,17 @@ import java.util.function.Supplier;
 import org.apache.kafka.common.record.TimestampType;
 
 /**
- * Places restamped links before or after the retractions of a backup. A restored cluster goes through past windows again, with those
- * still ahead. A link that its original had restamped past one would now get an earlier time, and be removed. The original's verdicts
- * are lost, so there are two steps.
+ * Decides whether restamped links go before or after the retractions of a backup. A restored cluster goes through past windows
+ * again, in which those retractions are still to come. A link that the <em>original</em>, the backed-up cluster, had restamped to
+ * after a retraction would now get an earlier time, and be removed. The original's verdicts are lost, so there are two steps.
  *
  * <ol>
- *   <li>{@link #cut} moves links past a retraction if the records suggest that the original had closed its windows. The link was written
- *       over the grace after that, and its partition had passed that time or been idle. A timestamp alone would not do, since windows
- *       wait for a producer that lags. From that record on, the partition's earlier links get that time.
- *   <li>{@link #doubtAbout} finds each link that a retraction concerns, whichever side it is on, unless the order is certain. It gets a letter.
+ *   <li>{@link #cut} moves links to after a retraction if the records suggest that the original had closed its windows by then. That
+ *       is so if the link was written more than the grace after the retraction, and its partition had passed that time or been idle. A
+ *       timestamp alone would not do, since windows wait for a producer that lags. From that record on, the partition's earlier links get
+ *       that time.
+ *   <li>{@link #doubtAbout} finds each link that a retraction concerns, whichever side it is on, unless the order is certain. Such a
+ *       link gets a dead letter.
  * </ol>
  */
 public final class RestoredRetractions {
@@ -40,13 +42,13 @@ public final class RestoredRetractions {
             new RestoredRetractions(List.of(), _ -> List.of(), Duration.ZERO, Duration.ZERO, Duration.ZERO);
 
     /**
-     * How many records a batch takes.
+     * How many records the next batch takes.
      *
-     * @param window the earliest that their links may go to, or 0
+     * @param window the earliest window that their links may go to, or 0
      */
     public record Cut(int records, long window) {}
 
-    /** Why a record may count otherwise than in the original, and those of its links that no retraction removes here. */
+    /** Why a record may count differently than in the backed-up cluster, and those of its links that no retraction removes here. */
     record Doubt(String detail, List<Link> counting) {}
 
     private final Matches matches;
@@ -55,7 +57,7 @@ public final class RestoredRetractions {
     private final Duration idleAfter;
     private final Duration maxHold;
 
-    /** For a partition, places before which the original had restamped no link to a time or a later one. */
+    /** Gives, for a partition, places before which the backed-up cluster had restamped no link to a given time or later. */
     private final IntFunction<List<BackedUp>> stampsOf;
 
     private final Map<Integer, List<BackedUp>> knownStamps = new ConcurrentHashMap<>();
@@ -74,7 +76,10 @@ public final class RestoredRetractions {
         this.maxHold = maxHold;
     }
 
-    /** Takes the retractions that the original may have passed, and this cluster has not. The status must be sure. */
+    /**
+     * Fetches the retractions that the backed-up cluster may have applied, and that are still to come in this one. The status must
+     * have its first open window and its time.
+     */
     public static RestoredRetractions of(
             WindlassClient client, LastingKeys keys, Status cluster, SourceSettings settings) {
         if (!settings.restamps() || !cluster.restored()) {
@@ -100,7 +105,10 @@ public final class RestoredRetractions {
         return cluster.startOf(Objects.requireNonNullElse(cluster.firstOpenWindow(), 0L));
     }
 
-    /** Takes the entries that follow a bookmark. A batch has one milestone, so only its first record can move that. */
+    /**
+     * Decides how many of the records after a bookmark go into the next batch, and to which window at the earliest. A batch has one
+     * milestone, so only its first record can raise that window.
+     */
     public Cut cut(Bookmark before, List<ParsedRecord> entries, Status cluster) {
         long openFrom = openFrom(cluster);
         long stamp = Math.max(openFrom, cluster.startOf(before.milestones().window()));
@@ -125,14 +133,16 @@ public final class RestoredRetractions {
         return new Cut(entries.size(), window);
     }
 
-    /** Returns the latest of them that the original had passed when a link was written, or 0. */
+    /** Returns the time of the latest retraction that the backed-up cluster had probably passed when a record was written, or 0. */
     private long lastPassed(ParsedRecord entry, long lastTime, long lastWritten, long openFrom) {
         long due = untilAtOrBefore(entry.timestamp() - grace.toMillis());
         if (lastWritten == LinkTimes.UNKNOWN) {
-            // It is the first record that is read. Only one that is late here too is certain to have been restamped.
+            // Nothing is known of earlier records. Only a link that is late here too is then certain to have been
+            // restamped.
             return entry.time() < openFrom ? due : 0;
         }
-        // A pause much later than that is one in the loading of a history.
+        // A pause counts as idle only if it began around the retraction. A much later one is just a break in the
+        // loading of a history.
         boolean wasIdle = entry.timestamp() - lastWritten >= idleAfter.toMillis()
                 && lastWritten <= due + grace.plus(maxHold).toMillis();
         return wasIdle ? due : untilAtOrBefore(Math.min(due, lastTime));
@@ -143,10 +153,10 @@ public final class RestoredRetractions {
     }
 
     /**
-     * Tells whether the original may have had one of a record's links on the other side of a retraction.
+     * Returns a doubt if the backed-up cluster may have had one of a record's links on the other side of a retraction.
      *
-     * @param time the one that its links have here
-     * @param accepted gives those of its links that the cluster has accepted
+     * @param time the time that its links have in this cluster
+     * @param accepted gives those of its links that this cluster has accepted
      */
     Optional<Doubt> doubtAbout(ParsedRecord entry, long time, Supplier<List<Link>> accepted, Status cluster) {
         long earliest = Math.max(entry.time(), openFrom(cluster));
@@ -180,7 +190,10 @@ public final class RestoredRetractions {
                         counting));
     }
 
-    /** A window waits for a record that Kafka has, but for no longer than the hold. */
+    /**
+     * Tells whether the backed-up cluster surely had a link on the same side of a retraction. That uses the rule that a window waits
+     * for a record that Kafka has, but for no longer than the maximum hold.
+     */
     private boolean isOrderCertain(ParsedRecord entry, long time, Match match) {
         if (time >= match.until()) {
             return entry.timestamp() > match.until() + grace.plus(maxHold).toMillis();
@@ -189,7 +202,7 @@ public final class RestoredRetractions {
         return (isByBroker && entry.timestamp() < match.until()) || wasReadBefore(entry, match.until());
     }
 
-    /** Tells whether the backup shows that the original gave a record's links no time from {@code until} on. */
+    /** Tells whether the backup shows that the backed-up cluster gave a record's links a time before {@code until}. */
     private boolean wasReadBefore(ParsedRecord entry, long until) {
         return knownStamps.computeIfAbsent(entry.record().partition(), stampsOf::apply).stream()
                 .anyMatch(bound -> bound.covers(entry) && bound.time() <= until);

@@ -8,10 +8,11 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * The times before which, or from which on, a partition's links are not sent, because they may have had their verdicts.
+ * The times before which, or from which on, a partition's links are not sent, because they may already have had their verdicts.
  *
- * @param beginning the start of the first open window when the group began, or {@link LinkTimes#UNKNOWN}. Others may have sent earlier links.
- * @param ceilings a backup's cluster had rejected all links from these times on, although they may be valid by now
+ * @param beginning the start of the first open window when the group began, or {@link LinkTimes#UNKNOWN}. Other senders may have
+ *     sent earlier links.
+ * @param ceilings the backed-up cluster had rejected all links from these times on, although they may be valid by now
  */
 public record TimeBounds(long beginning, List<BackedUp> backups, List<BackedUp> ceilings) {
     public static final TimeBounds UNKNOWN = new TimeBounds(LinkTimes.UNKNOWN, List.of());

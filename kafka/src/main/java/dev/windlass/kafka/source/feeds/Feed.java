@@ -80,7 +80,7 @@ public final class Feed implements OwnPartition {
     private final RestoredRetractions retractions;
     private final long maxBytes;
 
-    /** The records from the bookmark on, and so those of the pending batch first. */
+    /** The parsed records from the bookmark on. Those of the batch that is being sent come first. */
     private final List<ParsedRecord> parsed = new ArrayList<>();
 
     private final Deque<Chunk> parsing = new ArrayDeque<>();

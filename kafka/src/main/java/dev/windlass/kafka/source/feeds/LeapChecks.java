@@ -15,7 +15,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 
-/** Has the {@link RecordsAfterLeap} of each {@link Leap} read in the background. */
+/** Starts background reads of the {@link RecordsAfterLeap} for each {@link Leap}, a sudden jump ahead in a partition's times. */
 public final class LeapChecks {
     /** Each has a consumer of its own. */
     private static final int MAX_CHECKS = 4;

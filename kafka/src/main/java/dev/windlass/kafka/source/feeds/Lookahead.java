@@ -134,7 +134,10 @@ public final class Lookahead {
         }
     }
 
-    /** The rules are those of {@link PartitionTime} for delivered links. */
+    /**
+     * Applies what a look ahead has found to the partition's time, by the same rules that {@link PartitionTime} has for delivered
+     * links.
+     */
     private void take(Future<Finding> trip, Feed feed, Watch watch) {
         if (trip.state() != Future.State.SUCCESS) {
             if (trip.exceptionNow() instanceof RetriableException) {

@@ -7,7 +7,10 @@ import dev.windlass.kafka.source.takeover.FieldSearch;
  * record may lack it only once another has had it: see {@link FieldSearch}. For any thread.
  */
 public final class NamedField {
-    /** Most records lack some link, so a new partition's first few say little of the names. See {@code MissedLinks}. */
+    /**
+     * A new partition's first this many records may all lack a field before its name is doubted, since most records lack some link.
+     * See {@code MissedLinks}.
+     */
     public static final int OFFSETS_WITHOUT_PROOF = 1_000;
 
     /** Unlike an invalid record, this one gets no verdict. */

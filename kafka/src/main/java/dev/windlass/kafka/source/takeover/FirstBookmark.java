@@ -59,8 +59,8 @@ public final class FirstBookmark {
     }
 
     /**
-     * Returns a status that tells for good whether the cluster comes from a backup. One that awaits or runs a restore does not let a
-     * source list its group, and one that lists a group refuses a restore.
+     * Returns a status that says for certain whether the cluster comes from a backup. Listing the source's group settles that: a
+     * cluster that awaits or runs a restore does not allow it, and a cluster with a listed group refuses a restore.
      */
     public static Status afterAnyRestore(Status cluster, WindlassClient client, Runnable listGroup) {
         if (!cluster.isOnManualClock() || !Objects.equals(cluster.firstOpenWindow(), 0L)) {

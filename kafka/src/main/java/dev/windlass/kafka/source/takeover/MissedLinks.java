@@ -31,31 +31,38 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A partition's first records count even if a field has been in none of them, so a mistyped name leaves out their links. Once it is
- * corrected, each record that has such a link gets a dead letter, which brings only that link when it is tried again.
+ * Recovers links that a mistyped field name has left out. A partition's first records count even if a named field is in none of
+ * them, so such a mistake loses their links. Once the name is corrected, each record that has such a link gets a dead letter, which
+ * adds only that link when it is sent again.
  *
- * <p>For that, the partition's keys {@code parts-0} and on list the {@linkplain RecordParser#parts parts} that it has been read with, as
- * {@code 7/DIGEST/...}. Each one's turn is one more than the offset at which that began. Another key says that the group has seen all fields of a list.
- * In a restored cluster, the lists of the backup come before these.
+ * <p>For that, the partition's stored keys {@code parts-0} and on list the {@linkplain RecordParser#parts link rules} that it has
+ * been read with, as {@code 7/DIGEST/...}. Each key's turn is the offset at which those rules began, plus one. Another key records
+ * that the group has seen all fields of a list. In a restored cluster, the lists of the backup come before these.
  */
 record MissedLinks(Takeover.Means means, TopicPartition partition, BookmarkStore bookmarkStore, Rereading records) {
     private static final Logger LOG = LoggerFactory.getLogger(MissedLinks.class);
     private static final String KEY = "parts-";
 
-    /** A list of parts, and the offset from which it was used. */
+    /**
+     * A list of link rules, and the offset from which the partition was read with it. {@code isProven} means that all its fields
+     * have been seen in some record.
+     */
     private record Reading(long from, String parts, boolean isProven, boolean isOfBackup) {}
 
-    /** Offsets that were read with one list, and the lists that have followed it. */
+    /** A range of offsets that was read with one list of link rules, and the lists that were used after it. */
     private record Stretch(Reading reading, long until, String laterParts) {}
 
-    /** Notes that all of a parser's fields have been in a record, so that it has missed nothing. */
+    /** Records that all of a parser's fields have been seen in a record, so that none is mistyped and no links were missed. */
     static void ruleOut(RecordParser parser, LastingKeys keys) {
         if (!parser.parts().isEmpty()) {
             keys.offer(keyOfProof(partsOf(parser), keys), new Turn(1, ""));
         }
     }
 
-    /** Writes the letters for the records before a bookmark that has its last verdict. It must come before any later record is read. */
+    /**
+     * Writes the dead letters for the missed links of the records before a bookmark, all of which must have their verdicts. Call it
+     * before any later record is read.
+     */
     void makeUp(Bookmark read) throws InterruptedException {
         if (means.parser().parts().isEmpty()) {
             return;
@@ -128,7 +135,10 @@ record MissedLinks(Takeover.Means means, TopicPartition partition, BookmarkStore
                 .toList();
     }
 
-    /** A backup without lists still tells which fields its group had seen. Any other may be a name that has been corrected since. */
+    /**
+     * Checks the named fields against a backup that has no lists of link rules. That still tells which fields its group had seen,
+     * and any other may be a name that has been corrected since.
+     */
     private void requireSameFieldsAsBackup() {
         if (means.settings().believesOffsets() || records.logStart() >= NamedField.OFFSETS_WITHOUT_PROOF) {
             return;
@@ -148,8 +158,8 @@ record MissedLinks(Takeover.Means means, TopicPartition partition, BookmarkStore
         boolean isOfBackup = stretch.reading().isOfBackup();
         long from = Math.max(stretch.reading().from(), Math.max(isOfBackup ? 0 : read.knownFrom(), records.logStart()));
         long until = stretch.until();
-        // The letters that these have will bring all links that have not counted. But nobody tries those again that
-        // only say that the backup has the record.
+        // Skip the rejected records, since their own dead letters will bring all missing links. The exception is a
+        // letter that only says that the backup has the record, since nobody sends that again.
         List<Span> rejected = LongStream.rangeClosed(
                         bookmarkStore.firstPageAfter(read.rejections(), 0),
                         read.rejections().pages())
@@ -172,7 +182,10 @@ record MissedLinks(Takeover.Means means, TopicPartition partition, BookmarkStore
         }
     }
 
-    /** One letter brings all that its record lacks, so a record that an earlier correction has given one gets no other. */
+    /**
+     * Returns the dead letter for a record's missed links, if it has any. One letter brings all that a record lacks, so a record
+     * that got one after an earlier correction gets no other.
+     */
     private Optional<Letter> letterFor(ConsumerRecord<byte[], byte[]> record, Stretch stretch) {
         List<Link> counted = new ArrayList<>();
         List<String> missed = new ArrayList<>();
@@ -184,7 +197,7 @@ record MissedLinks(Takeover.Means means, TopicPartition partition, BookmarkStore
                 missed.add(digestOf(name));
             }
         });
-        // One that gave no link was invalid, and has its letter.
+        // A record of which no link counted was rejected as invalid, and already has its dead letter.
         return missed.isEmpty() || counted.isEmpty() || missed.stream().anyMatch(stretch.laterParts()::contains)
                 ? Optional.empty()
                 : Optional.of(new Letter(

@@ -3,10 +3,10 @@ package dev.windlass.kafka.source.time;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A step of a partition's time across a span that has no links. That was a quiet period, or else the links since come from a fast
- * clock. Only those behind them can tell: see {@link RecordsAfterLeap}.
+ * A jump of a partition's time across a span that has no links. That was a quiet period, or else the links after it come from a fast
+ * clock. Only the records that follow can tell: see {@link RecordsAfterLeap}.
  *
- * @param from the time before the step
+ * @param from the time before the jump
  * @param isSeen false for a partition's first time, before which there may or may not be such a span
  */
 public record Leap(long from, boolean isSeen) {

@@ -23,7 +23,7 @@ public final class PartitionTime {
     /** Healthy followers copy a record within milliseconds. */
     private static final Duration REPLICATION_PATIENCE = Duration.ofSeconds(1);
 
-    /** A source that keeps up with a busy partition reads all that it had at any moment within this time. */
+    /** A source counts as keeping up if it has read all that the partition held this long ago. */
     private static final Duration KEEPING_UP = Duration.ofSeconds(10);
 
     /**
@@ -59,7 +59,7 @@ public final class PartitionTime {
     private long provenTip = LinkTimes.UNKNOWN;
     private long quietUntil = LinkTimes.UNKNOWN;
 
-    /** All that Kafka had at this moment has been read. */
+    /** The latest moment such that all records which Kafka had then have been read. */
     private long readUpAt = LinkTimes.UNKNOWN;
 
     private long healthyAt = LinkTimes.UNKNOWN;
@@ -144,7 +144,10 @@ public final class PartitionTime {
         return last != null && last.isCaughtUp() && !isRecovering();
     }
 
-    /** Tells whether it has been read to an end that it had a moment ago. A busy one may never be seen with nothing to read. */
+    /**
+     * Tells whether the partition has been read up to where it ended a few seconds ago. A busy partition may never be seen with
+     * nothing left to read.
+     */
     boolean keepsUp() {
         return readUpAt >= seenAt - KEEPING_UP.toMillis() && !isRecovering();
     }

@@ -45,7 +45,7 @@ public final class RecordsAfterLeap {
      * What the records after the leap have shown.
      *
      * @param lastOffsets for the start of each window that must wait, the offset of the last link that it waits for
-     * @param foreseenUntil up to this time, no straggler that was not read can hold a window
+     * @param foreseenUntil windows up to this time cannot be held by a late link among the records that were not read
      */
     public record Findings(Map<Long, Long> lastOffsets, long foreseenUntil) {}
 

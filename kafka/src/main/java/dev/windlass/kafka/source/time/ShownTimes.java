@@ -6,16 +6,22 @@ import java.util.OptionalLong;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 
 /**
- * Tells what an undelivered record shows of its partition's time.
+ * Tells how far in time a partition has come, judging by a record that has not been delivered yet.
  *
- * @param openFromMillis links before this are late already
- * @param nowMillis links after this show nothing
+ * @param openFromMillis links before this time are late already
+ * @param nowMillis links after this time are ignored
  */
 public record ShownTimes(RecordParser parser, long openFromMillis, long nowMillis) {
-    /** A timestamp further before its link, such as 0 or one in seconds, does not tell when the record was written. */
+    /**
+     * If a record's timestamp is more than this before its link's time, as 0 or a count of seconds is, it is not taken for the time
+     * of writing.
+     */
     private static final long MAX_CLOCK_LEAD_MILLIS = Duration.ofDays(1).toMillis();
 
-    /** A link from after its record was written comes from a fast clock, and says nothing of the records behind it. */
+    /**
+     * Returns a link's time, but no later than when its record was written. A later time comes from a fast clock, and says nothing
+     * of the records that follow.
+     */
     public static long timeShownBy(long time, ConsumerRecord<?, ?> origin) {
         long written = origin.timestamp();
         boolean isKnown = written != ConsumerRecord.NO_TIMESTAMP && time - MAX_CLOCK_LEAD_MILLIS <= written;
@@ -28,7 +34,7 @@ public record ShownTimes(RecordParser parser, long openFromMillis, long nowMilli
                 return OptionalLong.empty();
             }
             long shown = timeShownBy(links.time(), record);
-            // A link that is not late must not pass for one by its timestamp.
+            // If the link itself is not late, its record's earlier timestamp must not make it look late.
             long time = links.time() >= openFromMillis ? Math.max(shown, openFromMillis) : shown;
             return time <= nowMillis ? OptionalLong.of(time) : OptionalLong.empty();
         } catch (IllegalArgumentException _) {

@@ -54,7 +54,7 @@ public final class Watermark {
         this.settings = settings;
     }
 
-    /** Notes whether the group is sending what a backup lacks, and whether the first cluster's windows closed as time passed. */
+    /** Notes whether the group is sending what a backup lacks, and whether the backed-up cluster's windows closed as time passed. */
     public synchronized void noteReplay(boolean isUnderWay, boolean wasLive) {
         isReplaying = isUnderWay;
         wasOriginalLive = wasLive;

@@ -22,20 +22,24 @@ import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /**
- * Finds the rows that an earlier form of some files has left in open windows. A file that has grown, been edited or been joined with others shares no
- * batch's key with that form. So it is known by its first and its last link, which each have a lasting key, as one of the {@link RecentFiles}, or else by {@link OpenSamples}.
- * Any command that is still sending the earlier form is {@linkplain SendLog stopped}, and the rows are then compared with the windows'.
+ * Finds the rows that an earlier version of some files has left in open windows. A file that has grown, been edited or been joined
+ * with others has none of the batch keys of its earlier version. So it is recognised in another way: by its first and its last link,
+ * each of which has a stored key, or as one of the {@link RecentFiles}, or else by {@link OpenSamples}. Any command that is still
+ * sending the earlier version is {@linkplain SendLog stopped}, and the rows are then compared with those in the open windows.
  */
 public final class ChangedFiles {
     private static final String SEVERAL_FORMS = "several";
     private static final int KEYS_AT_ONCE = 16;
 
-    /** A command that is no longer listed has been stopped by a later one. */
+    /**
+     * The most commands that are remembered for one link. A command that has dropped off the list has already been stopped by a
+     * later one.
+     */
     private static final int MOST_COMMANDS = 32;
 
     /**
-     * The memo of such a key: the fingerprint of all files that were sent with that link, how far any of them went, and the latest
-     * commands that sent them. Release 0.6.0 wrote no commands.
+     * What the cluster stores under the key of a file's first or last link: a fingerprint of all files that were sent with that
+     * link, the last window that any of them reached, and the latest commands that sent them. Release 0.6.0 stored no commands.
      */
     private record Forms(String fingerprint, long lastWindow, List<Long> commands) {
         static Forms parse(String memo) {
@@ -76,20 +80,22 @@ public final class ChangedFiles {
     private final long lastOfOthers;
     private final SendLog log;
 
-    /** By window, how often it has each link beyond the rows that have been met. */
+    /** For each open window, how many copies of each link it has that no row of these files has been matched with yet. */
     private final NavigableMap<Long, Long2IntOpenHashMap> unmet = new TreeMap<>();
 
     private boolean mayRead = true;
 
-    /** Makes these files known to later runs. If they {@code areNew}, nothing is compared. */
+    /**
+     * Registers these files in the cluster, so that later runs recognise them. If {@code areNew}, they are not compared with earlier
+     * files.
+     */
     public ChangedFiles(WindlassClient client, Status cluster, SortedRows links, boolean areNew) {
         this.client = client;
         this.cluster = cluster;
         this.firstOpen = Objects.requireNonNull(cluster.firstOpenWindow());
         long command = HexFormat.fromHexDigitsToLong(links.fingerprintOfAll(), 0, 2 * Long.BYTES);
-        // Each command opens its log before it makes itself known, so of two that start together at least one stops the
-        // other.
-        // Once any of these files' own rows are in a window, a sample of that tells nothing.
+        // Each command opens its log before it registers, so of two that start together at least one stops the other.
+        // Windows are sampled only if none of these files' rows has been sent yet, since a sample would find those too.
         this.log = new SendLog(
                 client,
                 command,
@@ -122,7 +128,7 @@ public final class ChangedFiles {
         return log;
     }
 
-    /** Returns the places of the rows that the cluster has. It gets each batch in turn, before that is sent. */
+    /** Returns the indices of a batch's rows that the cluster already has. Call it with each batch in turn, before that is sent. */
     public BitSet knownIn(Cut cut) {
         BitSet known = new BitSet();
         boolean isInDoubt = false;
@@ -139,7 +145,7 @@ public final class ChangedFiles {
                 }
             }
         }
-        // A batch that has been sent needs no comparing.
+        // Fail only if this batch is still to be sent. One that an earlier run has sent needs no comparing.
         if (isInDoubt && client.turnOf(cut.key()).number() == 0) {
             throw new CommandFailure(
                     "another form of these files was sent before, and the open windows cannot be read to leave out its rows."
@@ -158,7 +164,7 @@ public final class ChangedFiles {
         return links;
     }
 
-    /** Returns the forms that the key had before, or the given one if it had none. */
+    /** Adds {@code own} to what is stored under a key. Returns what was stored before, or {@code own} if nothing was. */
     private static Forms register(WindlassClient client, String key, Forms own) {
         Function<String, Forms> parse = memo -> memo.isEmpty() ? own : Forms.parse(memo);
         return parse.apply(StoredTexts.ofLinks(client)

@@ -33,23 +33,25 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends a file's batches under keys that last, so that a run at any later time learns what the earlier ones have added. For any thread.
+ * Sends a file's batches under idempotency keys that never expire, so that a run at any later time learns what the earlier ones have
+ * added. Any thread may use it.
  *
- * <p>An earlier run's reasons to refuse rows may have gone, so those rows are judged again. A verdict that added nothing gives way to
- * the key's next turn. Any other stays, and its refused rows go under a key that follows from it, the same in every run. A job's records
- * that are to be restamped go again once they have been found late, so a run with that option knows what one without it has added.
- * Neither happens for the first time to a job's record that may have been sent in another file since.
+ * <p>An earlier run's reasons to refuse rows may have gone, so those rows are judged again. If a verdict added nothing, the batch is
+ * sent again as the key's next turn. Any other verdict stays, and its refused rows go under a new key that is derived from it, the
+ * same in every run. A job's records that are to be restamped are sent again only once they have been found late, so a run with that
+ * option knows what a run without it has added. A job's record that may have been sent in another file since is never sent again in
+ * these ways, unless an earlier run has already done so.
  *
- * <p>A batch that gets a 413, as from a proxy, goes in halves. First its own key is given an empty batch with the memo {@link #HALVED}.
- * So a key stands for the whole or for its halves, never both, whichever way a later run takes. In the same way, the memo {@link #WITHOUT} lists
- * rows that are left out since the cluster has them.
+ * <p>A batch that gets a 413, as from a proxy, is sent in halves. First its own key is given an empty batch with the memo
+ * {@link #HALVED}. So a key stands for the whole or for its halves, never both, whichever way a later run takes. In the same way,
+ * the memo {@link #WITHOUT} lists rows that are left out since the cluster has them.
  */
 public final class LastingBatches {
     private static final String FUTURE = "future";
     private static final String HALVED = "halved";
     private static final String WITHOUT = "without:";
 
-    /** This memo leaves no row out, and so has all go under the key that follows from it. */
+    /** A {@link #WITHOUT} memo with an empty list. It leaves no row out, and so just moves all rows to the key that is derived from it. */
     static final String SEND_UNDER_NEXT_KEY = WITHOUT;
 
     /** A memo can hold a bit for each of so many. */
@@ -85,7 +87,8 @@ public final class LastingBatches {
     private final AtomicLong tooManyBytes = new AtomicLong(Long.MAX_VALUE);
 
     public static LastingBatches ofLinks(WindlassClient client, SendLog log) {
-        // A link that another file has added is one of the known rows.
+        // Links need no check for other files, since a link that another file has added is already left out as a known
+        // row.
         return new LastingBatches(
                 client, FileBatches::encode, log::send, _ -> false, LateRows.rejected(), /* areLinks= */ true);
     }
@@ -303,7 +306,10 @@ public final class LastingBatches {
         return withReplaced(verdict, places, rows, rest -> send(ownKey, rest, knownOfRest, terms));
     }
 
-    /** Rows that an earlier run has sent again only get that verdict once more. */
+    /**
+     * Tells whether refused rows may be sent again. They may unless another file could have added them since. If an earlier run has
+     * already sent them again, a repeat only fetches that verdict, and is always safe.
+     */
     private boolean maySendAgain(String key, Rows rows, List<Integer> places) {
         return client.turnOf(keyFollowing(key, places)).number() > 0
                 || !mayBeInOtherFile.test(Verdicts.rowsAt(places, rows));

@@ -11,13 +11,13 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Objects;
 
 /**
- * Tells from the open windows themselves that another form of some files was sent, where that has left nothing else by which it is known.
- * That is so if the files have most of the links in a sample of one window.
+ * Recognises from the open windows' contents that another version of some files was sent, if nothing else shows that. It assumes so
+ * if the files have most of the links in a sample of one window.
  */
 final class OpenSamples {
     static final long NO_WINDOW = Long.MIN_VALUE;
 
-    /** A live window may have millions, and must not close while it is being read. */
+    /** How many of a window's links are sampled. A live window may have millions, and could close while all of them were being read. */
     private static final int SAMPLE_LINKS = 1_000;
 
     private static final int MOST_WINDOWS = 16;
@@ -25,7 +25,10 @@ final class OpenSamples {
 
     private OpenSamples() {}
 
-    /** Returns the last window in which another form may have left rows, or {@link #NO_WINDOW}. This comes before any link is taken. */
+    /**
+     * Returns the last window in which another version of the files may have left rows, or {@link #NO_WINDOW}. Call it before any
+     * link is taken from {@code links}.
+     */
     static long lastWindowOfOtherForm(WindlassClient client, Status cluster, SortedRows links) {
         long firstOpen = Objects.requireNonNull(cluster.firstOpenWindow());
         long last = Math.min(links.lastWindow(), firstOpen + cluster.futureWindows());
@@ -50,7 +53,7 @@ final class OpenSamples {
         }
     }
 
-    /** Takes the links up to the end of a window. */
+    /** Tells whether the files have most of a window's sampled links. It consumes {@code links} up to the end of that window. */
     private static boolean hasMostOf(LongSet sample, long window, SortedRows links) {
         int size = sample.size();
         Rows block = new Rows(FileLinks.WIDTH);

@@ -20,15 +20,20 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Lets a command that sends another form of some files stop this one for certain, before it compares its rows with the open windows.
- * Otherwise a batch that is under way, or stuck in a paused process, could add a row after that comparison. For any thread.
+ * Lets a command that sends another version of some files reliably stop this command, before it compares its rows with the open
+ * windows. Otherwise a batch that is under way, or stuck in a paused process, could add a row after that comparison. Any thread may
+ * use it.
  *
- * <p>Each batch is listed in a memo before it is sent. To stop a command, another marks the memo as stopped, so that no further batch can
- * be listed. It then gives each listed key an empty batch, which either finds the key used or keeps the real batch out for good.
- * Commands that send the very same rows share one memo and all their keys, and so need not stop each other.
+ * <p>Before each batch is sent, it is listed in a <em>memo</em>, a small text that the cluster stores. To stop a command, another
+ * marks the memo as stopped, so that no further batch can be listed. It then sends an empty batch under each listed key, which
+ * either finds the key used or keeps the real batch out for good. Commands that send the very same rows share one memo and all their
+ * keys, and so need not stop each other.
  */
 public final class SendLog {
-    /** A memo has room for about 50. Those of a command that was killed may be listed although they have their verdicts. */
+    /**
+     * The most batches that are listed at once. A memo has room for about 50. A command that was killed may leave batches listed
+     * that have their verdicts.
+     */
     private static final int MOST_LISTED = 40;
 
     private static final int KEY_REUSED = 422;
@@ -50,10 +55,10 @@ public final class SendLog {
     }
 
     /**
-     * The memo.
+     * The contents of the stored memo.
      *
-     * @param opening counts the times that it was opened, so that a command stays stopped when a later one opens it again
-     * @param comparedUntil what the first command found out with {@link OpenSamples}
+     * @param opening counts how often the log was opened, so that a stopped command stays stopped when a later one opens it again
+     * @param comparedUntil the last window to compare rows with, as the first command found it with {@link OpenSamples}
      */
     private record State(long opening, boolean isOpen, long comparedUntil, Set<Entry> listed) {
         static State parse(String memo) {
@@ -110,7 +115,10 @@ public final class SendLog {
         atStart = State.parse(before.isEmpty() ? first : before).opened();
     }
 
-    /** Returns once nothing more that a command has sent, or will send, can be accepted. It may be started again. */
+    /**
+     * Stops another command, and returns once none of its batches, sent or unsent, can be accepted any more. That command may be run
+     * again later.
+     */
     static void stop(WindlassClient client, long command) {
         StoredTexts memos = StoredTexts.ofLinks(client);
         String key = keyOf(command);
@@ -146,7 +154,10 @@ public final class SendLog {
         }
     }
 
-    /** One write lists all batches that have come while the one before was under way. */
+    /**
+     * Lists a batch in the stored memo, unless that has been done. One write lists all batches that have come while the previous
+     * write was under way.
+     */
     private synchronized void list(Entry entry) {
         if (!unlisted.contains(entry)) {
             return;
@@ -195,7 +206,7 @@ public final class SendLog {
         return refusal.status() == KEY_REUSED || refusal.status() == HttpURLConnection.HTTP_CONFLICT;
     }
 
-    /** The number is the version of the memo. */
+    /** Returns the key under which a command's memo is stored. The 1 in it is the version of the memo's format. */
     private static String keyOf(long command) {
         return "file-sending-1-" + HexFormat.of().toHexDigits(command);
     }

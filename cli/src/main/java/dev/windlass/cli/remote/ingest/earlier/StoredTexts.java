@@ -11,9 +11,9 @@ import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
 
 /**
- * Keeps a text in the cluster, as the memo of a lasting key.
+ * Stores a short text in the cluster, as the <em>memo</em> of an idempotency key that never expires.
  *
- * @param sendEmpty sends a batch without rows under a key
+ * @param sendEmpty sends a batch without rows under a key, which is how a memo is written
  */
 public record StoredTexts(WindlassClient client, BiConsumer<String, Turn> sendEmpty) {
     private static final int KEY_REUSED = 422;
@@ -41,7 +41,8 @@ public record StoredTexts(WindlassClient client, BiConsumer<String, Turn> sendEm
             try {
                 sendEmpty.accept(key, next);
             } catch (WindlassException e) {
-                // Another command's empty batch has another body if it names its file.
+                // Both statuses mean that another command wrote first. Its empty batch may differ from ours by its
+                // file's name, and so count as a reused key.
                 if (e.status() != HttpURLConnection.HTTP_CONFLICT && e.status() != KEY_REUSED) {
                     throw e;
                 }

@@ -9,14 +9,15 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * The files of a job's records that were first sent after one of them. A record that this file had refused may have been sent in one of
- * those since, as the manual advises, and must then not go in from this file too. Only their windows tell which may have held it.
+ * Tracks which files of a job's records were first sent after this one. If the cluster refused a record of this file, the user may
+ * have sent it in one of those since, as the manual advises. It must then not be sent from this file too. Only the files' ranges of
+ * windows tell which of them may hold it.
  */
 final class LaterRecordFiles {
-    /** The number is the version of its memo, which lists the latest files, newest first. */
+    /** The key whose stored text lists the latest files, newest first. The 1 is the version of that text's format. */
     private static final String KEY = "record-files-1";
 
-    /** So many fit into a memo. */
+    /** The most files that are listed, which is as many as fit into the stored text. */
     private static final int MOST = 120;
 
     private record Sent(long source, long firstWindow, long lastWindow) {
@@ -31,7 +32,10 @@ final class LaterRecordFiles {
         this.own = new Sent(Hashing.xxh3_64().hashCharsToLong(source.keys() + source.mark()), firstWindow, lastWindow);
     }
 
-    /** Lists this file as the newest. This comes before the first of its records is sent, and never afterwards. */
+    /**
+     * Lists this file as the newest, unless it is listed already. Call it before the first of its records is sent, and never
+     * afterwards.
+     */
     void register() {
         var _ = memos.update(KEY, memo -> {
             List<Sent> others = parse(memo);
@@ -43,7 +47,10 @@ final class LaterRecordFiles {
         });
     }
 
-    /** Tells whether any may have records in a range of windows. If this file is no longer listed, nobody knows what came after it. */
+    /**
+     * Tells whether any later file may have records in a range of windows. If this file has dropped off the list, that is unknown,
+     * and the answer is true.
+     */
     boolean mayReach(long firstWindow, long lastWindow) {
         List<Sent> all = parse(memos.read(KEY));
         return !all.contains(own)

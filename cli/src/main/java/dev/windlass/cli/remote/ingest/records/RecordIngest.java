@@ -85,7 +85,7 @@ public final class RecordIngest {
         }
     }
 
-    /** The records are in the order of their windows. */
+    /** Tells whether a later file may hold some of these records, which must be in the order of their windows. */
     private boolean mayBeInOneOf(LaterRecordFiles later, Rows records) {
         boolean mayBe = later.mayReach(
                 cluster.windowOf(records.get(0, LateRows.TIME)),

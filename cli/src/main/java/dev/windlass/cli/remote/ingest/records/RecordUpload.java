@@ -75,7 +75,10 @@ public final class RecordUpload implements AutoCloseable {
         this.batch = new Rows(input.width());
     }
 
-    /** Names the source, before any records are added. Refused records that {@code mayBeInOtherFile} are not sent again. */
+    /**
+     * Sets the source of the records. Call it before any are added. Refused records for which {@code mayBeInOtherFile} is true are
+     * not sent again.
+     */
     void takeFrom(RecordSource records, Predicate<Rows> mayBeInOtherFile) {
         this.source = records;
         this.mayBeInOtherFile = mayBeInOtherFile;

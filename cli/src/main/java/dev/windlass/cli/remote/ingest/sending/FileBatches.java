@@ -22,9 +22,9 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
- * Cuts a file's links into batches. The cuts and the keys depend only on the links and the windows' length, never on
- * the cluster's state, so a second run sends the very same batches and the cluster knows which it has. That run may allow ids that the first
- * refused, so such links go in {@link AllowedIdLinks batches of their own}.
+ * Cuts a file's links into batches. The cuts and the keys depend only on the links and the windows' length, never on the cluster's
+ * state, so a second run sends the very same batches and the cluster knows which it has. A second run may allow ids that the first
+ * refused, so links with such ids go in {@link AllowedIdLinks batches of their own}.
  */
 public final class FileBatches {
     private static final int MAX_LINKS = 1 << 15;

@@ -2,7 +2,7 @@ package dev.windlass.cli.remote.ingest.sending;
 
 import dev.windlass.client.Retractions.Match;
 
-/** When the cluster has a row: from one time to another, both included. */
+/** The range of times, both ends included, within which the cluster has stored a row. */
 public record Sighting(long earliest, long latest) {
     public static Sighting at(long time) {
         return new Sighting(time, time);

@@ -72,7 +72,10 @@ public final class WatermarkLimit {
         this.moreFollows = moreFollows;
     }
 
-    /** Takes no row for a stray, since a cluster has published them all, and lets the windows close up to a given one. */
+    /**
+     * Returns the limit for loading an export, which lets windows close up to {@code lastWindow}. No row's time is doubted, since a
+     * cluster has already published them all.
+     */
     public static WatermarkLimit ofExport(Status cluster, long lastWindow) {
         WatermarkLimit watermarkLimit =
                 new WatermarkLimit(cluster, System.currentTimeMillis(), /* moreFollows= */ false, _ -> {});

@@ -26,7 +26,7 @@ import tools.jackson.databind.json.JsonMapper;
 final class ConnectSchemas {
     private static final String PAYLOAD = "/payload/";
 
-    /** No id or time has more. */
+    /** The most digits of a decimal that is read. No id or time has more. */
     private static final int MOST_DIGITS = 128;
 
     private static final JsonMapper MAPPER = JsonMapper.builder()
@@ -39,8 +39,10 @@ final class ConnectSchemas {
     }
 
     /**
-     * @param start a record's bytes up to the end of its schema
-     * @param types those of the fields that need one
+     * One parsed schema.
+     *
+     * @param start a record's bytes up to the end of its schema, by which the same schema is recognised
+     * @param types the conversions for the fields that need one
      */
     @SuppressWarnings("ArrayRecordComponent") // It is never compared.
     private record Schema(byte[] start, Map<String, Type> types) {
@@ -55,14 +57,17 @@ final class ConnectSchemas {
 
     private final List<String> fields;
 
-    /** A topic's records nearly all have the same. */
+    /** Caches the last schema, since a topic's records nearly all have the same one. */
     private volatile Schema last = NONE;
 
     ConnectSchemas(List<String> names) {
         fields = names.stream().filter(name -> name.startsWith(PAYLOAD)).toList();
     }
 
-    /** Returns what takes a field's name and the parser on its value in this record, and gives a parser on the value that is meant. */
+    /**
+     * Returns a function that converts this record's values by its schema. It takes a field's name and a parser at its value, and
+     * returns a parser at the converted value.
+     */
     BiFunction<String, JsonParser, JsonParser> valuesOf(byte[] json) {
         Map<String, Type> types = fields.isEmpty() ? Map.of() : schemaOf(json).types();
         return (name, value) -> {
@@ -98,7 +103,7 @@ final class ConnectSchemas {
                 parser.skipChildren();
             }
         } catch (JacksonException _) {
-            // Reading the record's fields says what is wrong with it.
+            // The JSON is malformed. Reading the record's fields will report that.
         }
         return NONE;
     }
@@ -130,7 +135,7 @@ final class ConnectSchemas {
                 .orElse(MAPPER.missingNode());
     }
 
-    /** With decimal.format=NUMERIC it is a number, which may have the zeros of its scale. */
+    /** Returns a decimal's value as JSON. It is base64, or with decimal.format=NUMERIC a number, which may have trailing zeros. */
     private static String decimal(JsonParser value, String scale) {
         return spell(value.currentToken().isNumeric() ? value.getDecimalValue() : decode(value.getString(), scale));
     }
@@ -145,7 +150,10 @@ final class ConnectSchemas {
         return new BigDecimal(new BigInteger(Base64.getDecoder().decode(base64)), Integer.parseInt(scale));
     }
 
-    /** A whole number is spelled as in a Parquet file. Past 64 bits, an id must be text. */
+    /**
+     * Writes a number as JSON without trailing zeros, as it would be read from a Parquet file. An integer beyond 64 bits is quoted,
+     * since such an id must be text.
+     */
     private static String spell(BigDecimal number) {
         if (number.precision() > MOST_DIGITS || Math.abs((long) number.scale()) > MOST_DIGITS) {
             throw new ArithmeticException("Too many digits");

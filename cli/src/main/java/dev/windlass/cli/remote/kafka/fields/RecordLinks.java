@@ -29,7 +29,7 @@ final class RecordLinks implements RecordParser {
 
     private static final int TIME = 0;
 
-    /** The time, and then the fields of the rules. */
+    /** The fields to read from a record: the time, and then those that the {@code --link} rules name. */
     private final List<String> names = new ArrayList<>();
 
     private final LinkRules rules;
