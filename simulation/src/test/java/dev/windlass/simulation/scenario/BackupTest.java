@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.windlass.api.PublishedWindow;
 import dev.windlass.api.Rows;
 import dev.windlass.components.ComponentsJob;
+import dev.windlass.components.contraction.removal.Expiry;
 import dev.windlass.components.contraction.removal.Retraction;
 import dev.windlass.components.contraction.removal.RetractionReader;
 import dev.windlass.components.contraction.removal.RetractionRows;
@@ -279,6 +280,38 @@ class BackupTest {
                     .mapToObj(part -> pagesOf(original, 0, part))
                     .toList();
             made.add(new Backup(workload, call(original, node -> node.backups().head(0)), pages, List.of(), List.of()));
+        });
+
+        Scenario s = scenario(2, workload);
+        s.run(() -> {
+            restore(s, made.getFirst());
+            close(s, 10);
+            assertThat(results(s, 10)).contains("2 accounts in 2 components");
+        });
+    }
+
+    /** The backup of window 1 has the later tombstones of both the request and the expiry. Only the pair that the request names stays. */
+    @Test
+    void anExpiryForgetsItsAccountsAlthoughTheBackupHasItsTombstonesAlready() {
+        RetractedLinks workload = new RetractedLinks(
+                ACCOUNTS, 0, Map.of(Expiry.AGES, "%2A=1000", Expiry.EVERY, "2000", Expiry.FORGETS, "true"));
+        Rows first = new Rows(LinkRows.WIDTH);
+        IntStream.rangeClosed(1, 5).forEach(pair -> LinkRows.add(first, -2L * pair, 1 - 2L * pair, 0));
+        RetractionRows names = new RetractionRows();
+        names.addPair(AccountId.of(-1), AccountId.of(-2), null);
+        var retraction = Submission.ordered("cut", 0, workload.retraction(names, Seen.of(0, 0, null)), new byte[0]);
+        Scenario original = scenario(1, workload);
+        List<Backup> made = new ArrayList<>();
+        original.run(() -> {
+            submit(original, "first", first);
+            close(original, 0);
+            call(original, node -> node.submit(retraction));
+            IntStream.range(2, 20).forEach(window -> publish(original, window));
+            original.world.sleep(30_000);
+            var pages = IntStream.range(0, original.partitions)
+                    .mapToObj(part -> pagesOf(original, 1, part))
+                    .toList();
+            made.add(new Backup(workload, call(original, node -> node.backups().head(1)), pages, List.of(), List.of()));
         });
 
         Scenario s = scenario(2, workload);
