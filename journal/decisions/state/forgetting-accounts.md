@@ -16,8 +16,8 @@ The definition leaves three cases open. We chose so that the answer depends on t
 | A later request overtakes the expiry, and removes the same link sooner | is alone until the expiry shows, and then goes | The scan cannot know whether it will be overtaken. |
 
 A request with both `seen` and names is carried out in the expiry's own lane. At first its names were cut beside the scan, so a link that only they and the expiry matched counted for the expiry. We knew that, and taught it to both oracles as a corner.
-A check from outside rightly called it a wrong answer. In such a window the scan now waits until all partitions have cut the names, and then reads their tombstones. One case is left, by reading: a backup from the middle of that scan may hold
-the scan's later tombstones, which a restored cluster takes for the names'. It then keeps an account alone that it should have forgotten.
+A check from outside rightly called it a wrong answer. In such a window the scan now waits until all partitions have cut the names, and then reads their tombstones.
+It [tells them from its own](../../bugs/state/restored-expiry-forgot-nobody.md) by a bit in the tombstone.
 
 ## Where the bits are
 

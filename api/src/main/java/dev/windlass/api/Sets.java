@@ -49,6 +49,12 @@ public interface Sets extends SetsView {
     /** Removes what was added to a value before one of a lane's fences, if anything. Like adding, it never reads. */
     void remove(int lane, long until, long key, long value, byte[] bytes, int offset, int length);
 
+    /**
+     * Like {@link #remove} at a fence above 1, but every {@link #past} up to that fence shows the removal. A backup may hold removals that
+     * were made after its window. So only this tells a job's first removals at a fence from those that it makes on seeing them.
+     */
+    void removeOpenly(int lane, long until, long key, long value, byte[] bytes, int offset, int length);
+
     /** Lifts a lane's earliest fence. */
     void lift(int lane);
 

@@ -2,6 +2,7 @@ package dev.windlass.engine.sets;
 
 import dev.windlass.api.HeapGate;
 import dev.windlass.api.Rows;
+import dev.windlass.api.Sets;
 import dev.windlass.api.SetsView;
 import java.util.Arrays;
 
@@ -12,7 +13,7 @@ import java.util.Arrays;
  * sighting has replaced the true one. So the greater of two ends is the right one for both.
  *
  * <p>An entry is such a <em>span</em> of sightings, or a <em>tombstone</em> for the sightings before its first time. A tombstone's end is
- * less than twice that time, by one more than its lane.
+ * less than twice that time, by one more than its lane. That of an {@linkplain Sets#removeOpenly open} one is less by a further two.
  */
 public final class Entries {
     /** Apart from its text. */
@@ -88,6 +89,11 @@ public final class Entries {
     public void addTombstone(int lane, long key, long value, long until, byte[] bytes, int offset, int length) {
         add(key, value, until, until, bytes, offset, length);
         ends[size - 1] -= 1 + lane;
+    }
+
+    /** Makes the tombstone that was added last an open one. */
+    public void openLastTombstone() {
+        ends[size - 1] -= Sets.LANES;
     }
 
     /** Returns all entries or the last of each value, as {@link SetsView} describes them. */
@@ -237,6 +243,10 @@ public final class Entries {
     /** Tells whether an entry is a tombstone whose time is at most that of its lane. */
     boolean isTombstoneThrough(int index, long[] times) {
         return isTombstone(index) && firsts[index] <= times[(int) (~ends[index] & 1)];
+    }
+
+    boolean isOpenTombstoneThrough(int index, long time) {
+        return ends[index] >>> 1 < firsts[index] - 1 && firsts[index] <= time;
     }
 
     boolean hasTombstones() {

@@ -31,9 +31,14 @@ public final class RangeRead {
      *
      * @param latestTime what was added later is left out
      * @param tombstonesThrough and so are a lane's later tombstones
+     * @param openThrough apart from the {@linkplain Sets#removeOpenly open} ones up to this time
      * @param bounds whether a span that goes on beyond the latest time ends at that as a bound, and not at its first time
      */
-    public record Sight(long latestTime, long[] tombstonesThrough, Folding folding, boolean bounds) {}
+    public record Sight(long latestTime, long[] tombstonesThrough, long openThrough, Folding folding, boolean bounds) {
+        public Sight(long latestTime, long[] tombstonesThrough, Folding folding, boolean bounds) {
+            this(latestTime, tombstonesThrough, 0, folding, bounds);
+        }
+    }
 
     /** Its end moves forward during a read. */
     public static final class Range {
@@ -152,7 +157,8 @@ public final class RangeRead {
         boolean isSpan = !block.isTombstone(index);
         if (isSpan
                 ? block.firsts[index] > sight.latestTime
-                : !block.isTombstoneThrough(index, sight.tombstonesThrough)) {
+                : !block.isTombstoneThrough(index, sight.tombstonesThrough)
+                        && !block.isOpenTombstoneThrough(index, sight.openThrough)) {
             return false;
         }
         found.reserve(1);

@@ -180,6 +180,24 @@ final class StoredSets implements Sets, Part {
 
     @Override
     public void remove(int lane, long until, long key, long value, byte[] bytes, int offset, int length) {
+        if (addTombstone(lane, until, key, value, bytes, offset, length)) {
+            sortIfFull();
+        }
+    }
+
+    @Override
+    public void removeOpenly(int lane, long until, long key, long value, byte[] bytes, int offset, int length) {
+        if (until <= 1) {
+            throw new IllegalArgumentException("The sets '" + name + "' take no open removal at " + until);
+        }
+        if (addTombstone(lane, until, key, value, bytes, offset, length)) {
+            unsorted.openLastTombstone();
+            sortIfFull();
+        }
+    }
+
+    /** Tells whether one was needed, which it is not for a value that is too long to have been added. */
+    private boolean addTombstone(int lane, long until, long key, long value, byte[] bytes, int offset, int length) {
         if (until != checkedFences[lane] || until == 0) {
             if (fences(lane).noneMatch(fence -> fence == until)) {
                 throw new IllegalStateException(
@@ -187,11 +205,12 @@ final class StoredSets implements Sets, Part {
             }
             checkedFences[lane] = until;
         }
-        if (length <= MAX_VALUE_BYTES) {
-            unsorted.addTombstone(lane, key, value, until, bytes, offset, length);
-            hasUnsortedRemovals = true;
-            sortIfFull();
+        if (length > MAX_VALUE_BYTES) {
+            return false;
         }
+        unsorted.addTombstone(lane, key, value, until, bytes, offset, length);
+        hasUnsortedRemovals = true;
+        return true;
     }
 
     @Override
@@ -224,7 +243,8 @@ final class StoredSets implements Sets, Part {
     public SetsView past(long before, long... removalsThrough) {
         long latest = latestBefore(before);
         Folding folding = new Folding(new long[LANES], new Fences(fences).standingThrough(latest), 0);
-        var sight = new RangeRead.Sight(latest, Arrays.copyOf(removalsThrough, LANES), folding, /* bounds= */ true);
+        var sight =
+                new RangeRead.Sight(latest, Arrays.copyOf(removalsThrough, LANES), before, folding, /* bounds= */ true);
         return new SetsReader(store, this::currentRuns, sight, /* showsPast= */ true);
     }
 

@@ -166,6 +166,37 @@ class SetsRemovalTest {
     }
 
     @Test
+    void thePastShowsAnOpenRemovalBeforeTheOthersOfItsFence() {
+        state.enter(0, 0);
+        Sets sets = state.sets(SETS);
+        sets.add(1, 1, 0);
+        sets.add(1, 2, 0);
+        sets.fence(1, WINDOW_MILLIS);
+        var _ = state.changes();
+        state.enter(1, 0);
+        sets.removeOpenly(1, WINDOW_MILLIS, 1, 1, new byte[0], 0, 0);
+        sets.remove(1, WINDOW_MILLIS, 1, 2, new byte[0], 0, 0);
+        var _ = state.changes();
+        merge(state, 1, Integer.MAX_VALUE);
+
+        for (CarriedState copy : List.of(state, restore(state, 1, 10))) {
+            copy.enter(2, 0);
+            Sets own = copy.sets(SETS);
+            assertThat(removedIn(own.past(WINDOW_MILLIS, 0, 0))).containsExactly(1L);
+            assertThat(removedIn(own.view(WINDOW_MILLIS, WINDOW_MILLIS, 0))).isEmpty();
+            assertThat(removedIn(own.view(WINDOW_MILLIS, 0, WINDOW_MILLIS))).containsExactly(1L, 2L);
+        }
+    }
+
+    private static List<Long> removedIn(SetsView view) {
+        Rows rows = view.read(Position.START, 1, 10);
+        return IntStream.range(0, rows.size())
+                .filter(row -> rows.get(row, SetsView.FIRST_TIME) == SetsView.REMOVED)
+                .mapToObj(row -> rows.get(row, SetsView.VALUE))
+                .toList();
+    }
+
+    @Test
     void aCopyRefusesAWindowWhoseValuesItsAttachmentLacks() {
         CarriedState follower = newState();
         for (int window = 0; window < 40; window++) {

@@ -33,6 +33,9 @@ final class Cutter {
     final long firstFence;
     final long until;
 
+    /** Whether a {@link SeenScan} waits for these tombstones, and so must be able to tell them from its own. */
+    final boolean precedesScan;
+
     final int partition;
     final long window;
     private final Sets links;
@@ -50,6 +53,7 @@ final class Cutter {
         this.lane = lane;
         this.firstFence = firstFence;
         until = Progress.TAKEN_UP.get(step, lane.number);
+        precedesScan = lane == Lane.SLOW && SeenScan.waitsForNames(step, firstFence, until);
         this.listener = listener;
         cutLinks = new CutLinks(step, context, lane, listener);
         expired = new Expired(step);
@@ -146,7 +150,12 @@ final class Cutter {
     }
 
     private void addTombstone(long key, long neighbour, byte[] kind, long fence) {
-        links.remove(lane.number, fence, key, LinkStore.valueOf(neighbour), kind, 0, kind.length);
+        long value = LinkStore.valueOf(neighbour);
+        if (precedesScan) {
+            links.removeOpenly(lane.number, fence, key, value, kind, 0, kind.length);
+        } else {
+            links.remove(lane.number, fence, key, value, kind, 0, kind.length);
+        }
         work++;
         writtenBytes += BYTES_PER_TOMBSTONE + kind.length;
     }

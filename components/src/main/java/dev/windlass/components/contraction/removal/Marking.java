@@ -161,11 +161,9 @@ public final class Marking implements Loop {
     private static boolean cut(Cutter cutter, boolean goesOn) {
         Listings listings = new Listings(cutter);
         Names names = new Names(cutter, listings);
-        boolean waits =
-                cutter.lane == Lane.SLOW && SeenScan.waitsForNames(cutter.step, cutter.firstFence, cutter.until);
         Optional<SeenScan> scan =
-                cutter.lane == Lane.SLOW && !waits ? Optional.of(new SeenScan(cutter)) : Optional.empty();
-        if (waits && goesOn) {
+                cutter.lane == Lane.SLOW && !cutter.precedesScan ? Optional.of(new SeenScan(cutter)) : Optional.empty();
+        if (cutter.precedesScan && goesOn) {
             cutter.step.voteToContinue();
         }
         cutter.receive();

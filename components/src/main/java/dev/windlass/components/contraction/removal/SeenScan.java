@@ -85,19 +85,12 @@ final class SeenScan {
     private final SetsView links;
     private final SeenRules rules;
     private final int weight;
-
-    /** It then sees its own tombstones too, so the first owner to find a link has to speak for both ends. */
-    private final boolean followsNames;
-
     private final Optional<DueLinks> dueLinks;
 
     SeenScan(Cutter cutter) {
         this.cutter = cutter;
         List<SeenRules.Rule> due = rulesOf(cutter.step, cutter.firstFence, cutter.until);
-        followsNames = followsNames(due, cutter.until);
-        links = cutter.step
-                .sets(LinkStore.LINKS)
-                .past(cutter.until, cutter.until, followsNames ? cutter.until : cutter.firstFence - 1);
+        links = cutter.step.sets(LinkStore.LINKS).past(cutter.until, cutter.until, cutter.firstFence - 1);
         rules = new SeenRules(due);
         dueLinks = DueLinks.of(cutter.step, due);
         weight = Math.min(MOST_WEIGHT, 1 + due.size() / RuleTree.RULES_PER_LEAF);
@@ -302,7 +295,7 @@ final class SeenScan {
         Set<Pair> keptHere = otherEndsKeptHere();
         for (Found cut : found) {
             Link link = cut.link;
-            if (followsNames || keptHere.contains(otherEndOf(link))) {
+            if (keptHere.contains(otherEndOf(link))) {
                 cutter.cutBothEnds(link.own, link.other, link.kind, cut.firstTime, cut.fence, cut.forgets);
             } else {
                 cutter.cutOwnEnd(link.own, link.other, link.kind, cut.firstTime, cut.fence, cut.forgets);
