@@ -22,7 +22,7 @@ class FaultsIT {
         assertThat(report)
                 .contains("exact: the label, size and tags in ", "readable p99")
                 .containsPattern("\\Rcalm +[0-9.]+ s .*\\Rkill +[0-9.]+ s .*\\Rpause +[0-9.]+ s ");
-        // A phase has its row even if no node was struck in it.
+        // Check the progress log too, since the report has a row for each phase even if no node was struck in it.
         assertThat(Bench.progressIn(scratch)).contains(": kill node ", ": pause node ");
     }
 }

@@ -14,8 +14,8 @@ class InterfacesIT {
     Path scratch;
 
     /**
-     * A link of two UUIDs holds 32 bytes of ids and 16 of their hashes, and has three copies. The bound leaves the hashes
-     * out, since the figure is the difference of two sizes of folders, between which a node may also free some space.
+     * A link of two UUIDs stores 32 bytes of ids and 16 of their hashes, in three copies. The test's lower bound leaves the hashes
+     * out, since the figure is the difference between two sizes of a folder, and a node may free some space in between.
      */
     @Test
     void sizingTellsWhatLinksTakeFromWhatAccountsDo() throws Exception {

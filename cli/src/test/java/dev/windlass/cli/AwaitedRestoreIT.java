@@ -21,7 +21,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Nothing that is written to a cluster before its restore may outlast that. */
+/** Nothing that is written to a cluster before its restore may survive the restore. */
 class AwaitedRestoreIT {
     private static final Path SAMPLE = Launch.LAUNCHER.resolveSibling("cli/src/test/resources/backups/format-1");
 

@@ -110,7 +110,8 @@ class BackupIT {
 
             List<String> labels = sorted(five, "/v1/labels");
             five.ask(0, node -> node.post("/v1/clock", "{\"mode\": \"wall\"}")).text();
-            // A window of the past may be published first, and would expire while its labels are read.
+            // Wait for a window of the present. One of the past may be published first, and would expire while its
+            // labels are read.
             long present = System.currentTimeMillis() / 1_000;
             RunningCluster.await(
                     "the present",
@@ -203,7 +204,8 @@ class BackupIT {
                     directory.resolve("since.csv"), "src,dst,time\na,b," + (lacked + WINDOW_MILLIS) + "\n");
             windlass(second, "ingest", since, "--keep-open").output();
             assertThat(second.get(0, "/v1/writers").text()).contains(writer);
-            // Going live is refused while a mark is over a minute old, as the backup's is by now on a slow machine.
+            // Move the writer's mark forward. Going live is refused while a mark is over a minute old, which the
+            // backup's may be on a slow machine.
             long reached = Math.max(lacked, System.currentTimeMillis() - 20 * WINDOW_MILLIS);
             if (reached > lacked) {
                 var _ = source.writers().mark(writer, reached, Duration.ofHours(1));

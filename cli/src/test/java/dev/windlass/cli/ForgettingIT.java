@@ -50,7 +50,7 @@ class ForgettingIT {
         }
     }
 
-    /** Links two accounts, and closes windows until that link has expired. */
+    /** Links two accounts, closes windows until that link has expired, and returns the sizes of their rings then. */
     private List<Long> sizesAfterExpiry(RunningCluster cluster, String src, String dst) {
         try (WindlassClient client = new WindlassClient(URI.create(urlOf(cluster)))) {
             long time = ++window * DAY;

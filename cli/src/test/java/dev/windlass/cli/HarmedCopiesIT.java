@@ -155,7 +155,10 @@ class HarmedCopiesIT {
                 .collect(toMap(row -> Integer.valueOf(row[0]), row -> Integer.valueOf(row[1])));
     }
 
-    /** A table's files are named after its place among the parts, where the tables that allow removal follow all others. */
+    /**
+     * Returns the file name of the table of accounts. A table's files are named after its position among all tables, and those that
+     * allow removal come last.
+     */
     private static String fileOfAccounts() {
         List<String> tables = JobSpec.usual().load().declared(TableSpec.class).stream()
                 .sorted(Comparator.comparing(TableSpec::allowsRemoval))

@@ -11,7 +11,10 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The system gives a dead node's process id to another program. Only in a namespace of its own can a test choose that. */
+/**
+ * Tests what happens when the system gives a dead node's process id to another program. A test can arrange that only in its own PID
+ * namespace.
+ */
 class ReusedProcessIdIT {
     private static final List<String> OWN_PROCESS_IDS = List.of("unshare", "--pid", "--kill-child", "--mount-proc");
 

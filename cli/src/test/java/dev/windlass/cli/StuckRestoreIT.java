@@ -25,7 +25,10 @@ class StuckRestoreIT {
     @TempDir
     private Path directory;
 
-    /** The backup changes a setting, after which the call waits for a second before it stores the lists. Its caller never leaves. */
+    /**
+     * The restore changes a setting, after which its call waits for a second before it stores the lists. The node is paused then,
+     * while the caller stays connected.
+     */
     @Test
     void aCallThatWasStuckInAPausedNodeUndoesNothingThatFollowedTheRestore() throws IOException, InterruptedException {
         Path backup = directory.resolve("backup");

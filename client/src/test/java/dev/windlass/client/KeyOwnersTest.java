@@ -76,7 +76,10 @@ class KeyOwnersTest {
         return client.send(Batch.of(key, List.of(new Link("1", "2", 3)))).accepted();
     }
 
-    /** Its verdicts have its partition as their count. */
+    /**
+     * Returns a fake node that claims some partitions. Its verdicts give its partition as the number of accepted links, so a test
+     * can see which node answered.
+     */
     private static FakeNode owning(String partitions, BooleanSupplier isDown) throws IOException {
         FakeNode node = new FakeNode();
         node.healthy = true;

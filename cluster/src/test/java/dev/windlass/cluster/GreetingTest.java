@@ -25,7 +25,7 @@ class GreetingTest {
                 .hasMessageContaining("this node speaks version " + NEWEST_VERSION);
     }
 
-    /** Such a node would confirm links without a receipt, and close windows during a replay. */
+    /** A node of release 0.6.0 would acknowledge links without a receipt, and close windows during a replay. */
     @Test
     void aNodeOfRelease6IsRefused() {
         assertThatThrownBy(() -> greetWith(5, 5)).hasMessageContaining("it speaks protocol version 5");

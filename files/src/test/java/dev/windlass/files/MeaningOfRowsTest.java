@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A column or a cell may say that a row is not the one link that it seems. */
+/** Tests files in which a column or a cell shows that a row is not simply one link, such as a non-match or a list of ids. */
 class MeaningOfRowsTest {
     private static final String[] FIRST_TWO = {"--src=1", "--dst=2", "--header"};
 

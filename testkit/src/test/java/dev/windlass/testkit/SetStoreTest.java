@@ -36,7 +36,7 @@ class SetStoreTest {
         CLEAR
     }
 
-    /** {@code result} and {@code size} are what a HashSet gave. */
+    /** One call on a key's set. {@code result} and {@code size} are what the same call gave on a {@link java.util.HashSet}. */
     private record Call(int order, int key, Verb verb, int value, boolean result, int size) {}
 
     private record Arc(String to, double weight) {}
@@ -154,7 +154,10 @@ class SetStoreTest {
         }
     }
 
-    /** Each key makes one of its calls in each round, so crashes come between them. Another result fails the window. */
+    /**
+     * Returns a job in which each key makes one of its calls in each round, so that crashes come between them. A result other than
+     * the expected one fails the window.
+     */
     private static <K, V> Job replaying(
             SetStore<K, V> store, Class<K> keyType, IntFunction<K> keyOf, IntFunction<V> valueOf) {
         return flow -> {
@@ -194,7 +197,7 @@ class SetStoreTest {
         };
     }
 
-    /** Gives key 0 all of a window's numbers. */
+    /** Returns a job that passes all of a window's numbers, and the set of key 0, to {@code action}. */
     private static <V> Job onOneSet(SetStore<Long, V> store, BiConsumer<Set<V>, List<Long>> action) {
         return flow -> {
             var loop = KeyedLoop.over(flow.source(Long.class), Long.class, Long.class, (n, to) -> to.accept(0L, n));

@@ -15,7 +15,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class LookupLogTest {
-    /** More than one of the log's blocks holds. */
+    /** Enough answers to fill more than one of the log's blocks. */
     private static final int RIGHT_ANSWERS = 20_000;
 
     private final Traffic traffic =

@@ -35,7 +35,7 @@ class TimelineTest {
         assertThatThrownBy(() -> print(new NodeTrace("a", List.of("Ready")))).hasMessageContaining("trace");
     }
 
-    /** Returns a node whose one superstep ends 75 ms after it began, however long the node computes. */
+    /** Returns the trace of a node whose one superstep ends 75 ms after it began, however long the node computes. */
     private static NodeTrace node(String name, long clockLead, long computing) {
         return new NodeTrace(
                 name,

@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** Holds the judge against a plain search of each window's links. */
+/** Compares the {@link GiantJudge} with a plain search of each window's links. */
 class GiantJudgeTest {
     private static final long FIRST = 1_000;
     private static final int ACCOUNTS = 600;
@@ -36,7 +36,7 @@ class GiantJudgeTest {
     void rightAnswersPassAndAreCounted(Giant.Kind kind) {
         Cuts cuts = cuts(kind);
         GiantJudge judge = new GiantJudge(cuts, GRAPH, FIRST);
-        // The judge takes the windows in any order.
+        // Check the windows out of order, since the judge must allow that.
         for (int step : List.of(3, -1, STEPS + 2, 0, 2, 1)) {
             List<Lookup> answers = answers(cuts, step);
             IntStream.range(0, ACCOUNTS).forEach(account -> judge.hear(account, answers.get(account)));

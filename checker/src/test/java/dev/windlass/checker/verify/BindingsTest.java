@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 
 /** The manual's example, in which a device has a cap of 2. */
 class BindingsTest {
-    /** Its id starts with {@code card:}. */
+    /** The number of an account whose id starts with {@code card:}, so that the cap applies to it. */
     private static final int DEVICE = 63;
 
     private static final long WINDOW_MS = 1_000;

@@ -224,7 +224,7 @@ final class ModelCluster {
         return results;
     }
 
-    /** Gives an account's neighbours as a search of one hop does. Only the account itself has the tag. */
+    /** Returns the answer of a one-hop search from an account. Only the account itself has the tag. */
     private static Result neighbours(Result.OwnLinks own) {
         Map<Integer, Result.Nearby> accounts = new LinkedHashMap<>();
         accounts.put(own.account(), new Result.Nearby(own.account(), 0, false, true, null));

@@ -34,7 +34,10 @@ import org.openqa.selenium.remote.RemoteWebDriver;
 record Browser(RemoteWebDriver driver, Path downloads, List<String> exceptions) implements AutoCloseable {
     private static final Path SCREENSHOTS = Launch.LAUNCHER.resolveSibling("cli/target/screenshots/" + Drivers.NAME);
 
-    /** A toast goes after some seconds, or when the next comes, so each page keeps its own for {@link #awaitToast}. */
+    /**
+     * A script that records every toast message in the page, for {@link #awaitToast}, since a toast disappears after some seconds or
+     * when the next comes.
+     */
     private static final String RECORD_TOASTS = """
             () => {
               window.toasts = [];
@@ -43,7 +46,7 @@ record Browser(RemoteWebDriver driver, Path downloads, List<String> exceptions) 
                 .observe(document, { childList: true, subtree: true });
             }""";
 
-    /** A view that is being read is about to be replaced, and a part that is being read will move those below it. */
+    /** Selects whatever is still loading. Such a view is about to be replaced, and such a part will move the elements below it. */
     private static final String UNSETTLED = "main[aria-busy=true], main [aria-busy=true]";
 
     static Browser start(Path directory) throws IOException {
@@ -150,7 +153,10 @@ record Browser(RemoteWebDriver driver, Path downloads, List<String> exceptions) 
         click(text, target);
     }
 
-    /** A step to a later window is disabled until the page has heard of one. */
+    /**
+     * Clicks an element, and waits until it is enabled. For example, the button for a later window is disabled until the page has
+     * heard of one.
+     */
     private void click(String what, By target) {
         onceSettled(what, () -> {
             WebElement element = driver.findElement(target);
@@ -170,13 +176,13 @@ record Browser(RemoteWebDriver driver, Path downloads, List<String> exceptions) 
         return text;
     }
 
-    /** Waits until the question before a retraction shows its preview, and returns its text. */
+    /** Waits until the dialog that confirms a retraction shows its preview, and returns the dialog's text. */
     String awaitPreview() {
         await("#question[open] .outlook[aria-busy=false]");
         return texts("#question").getFirst();
     }
 
-    /** Agrees to a retraction, and returns the question's text. */
+    /** Confirms a retraction in its dialog, and returns the dialog's text. */
     String agreeToRetract(String reason) {
         String question = awaitPreview();
         press("#question input", reason, Keys.ENTER);
@@ -209,7 +215,7 @@ record Browser(RemoteWebDriver driver, Path downloads, List<String> exceptions) 
         });
     }
 
-    /** Presses keys in a field at once, also while a view is being read. */
+    /** Types into a field without waiting for the view to finish loading. */
     void press(String selector, CharSequence... keys) {
         untilDone(selector, () -> driver.findElement(By.cssSelector(selector)).sendKeys(keys));
     }
@@ -283,7 +289,10 @@ record Browser(RemoteWebDriver driver, Path downloads, List<String> exceptions) 
         untilDone(what, step);
     }
 
-    /** A view may not be there yet, a live one may be replaced at any moment, and a toast may cover a part of it. */
+    /**
+     * Retries a step until it succeeds. A view may not be there yet, a live one may be replaced at any moment, and a toast may cover
+     * a part of it.
+     */
     private static void untilDone(String what, Runnable step) {
         RunningCluster.await(what, () -> {
             try {

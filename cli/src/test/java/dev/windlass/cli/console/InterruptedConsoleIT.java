@@ -324,7 +324,8 @@ class InterruptedConsoleIT {
             browser.open(gateway.url() + "#ring?account=slow:1&window=" + before);
             browser.await("#members");
             browser.await("#window-age", "1 window ago");
-            // The search for splits reads members too.
+            // Let the page finish loading first. Its search for splits also reads members, and must not be the call
+            // that is held.
             browser.awaitSettled();
             gateway.hold("GET /v1/components/members");
             goOn.run();
@@ -367,7 +368,8 @@ class InterruptedConsoleIT {
         for (String typedMeanwhile : List.of("", "0")) {
             browser.open(gateway.url() + "#ring?account=late:1&window=" + first);
             browser.await("#members");
-            // The search for splits reads members too.
+            // Let the page finish loading first. Its search for splits also reads members, and must not be the call
+            // that is held.
             browser.awaitSettled();
             gateway.hold("GET /v1/components/members");
             browser.click("#later");
@@ -428,7 +430,7 @@ class InterruptedConsoleIT {
     private void confirmRetraction(String account) {
         publish(account + "," + account + ":card", account + "," + account);
         browser.open(gateway.url() + "#ring?account=" + account);
-        // The page gives a call up after 30 s, and a slow machine may hold one for longer than that.
+        // Turn off the page's time-out of 30 s for a call, since on a slow machine the test may hold one for longer.
         browser.driver().executeScript("AbortSignal.timeout = () => new AbortController().signal");
         browser.click(RETRACT);
         browser.agreeToRetract("");

@@ -29,7 +29,10 @@ class NearConsoleIT {
     private static String home;
     private static long latestWindow = -1;
 
-    /** Ann and Bob share a device, which Cy fills. Ann and Di share a shop. S1 to s9 are a chain, whose ends are linked later. */
+    /**
+     * Ann and Bob share a device, which Cy takes over its cap. Ann and Di share a shop. S1 to s9 are a chain, whose ends are linked
+     * later.
+     */
     @BeforeAll
     static void start(@TempDir Path directory) throws IOException {
         browser = Browser.start(directory);
@@ -55,7 +58,7 @@ class NearConsoleIT {
     static void stop() {
         try (var _ = browser;
                 var _ = cluster) {
-            // Both are closed, whichever of them started.
+            // The block is empty: it only closes both, even if one failed to start.
         }
     }
 

@@ -34,7 +34,7 @@ class RepairedConsoleIT {
         browser = Browser.start(directory);
         cluster = RunningCluster.create(directory, 1, "--clock", "manual");
         home = "http://127.0.0.1:" + cluster.port() + "/";
-        // With few accounts, each retraction would rebuild all rings.
+        // Add many unrelated accounts. With only a few, each retraction would be applied by a rebuild of all rings.
         publish(IntStream.range(0, 3_000).mapToObj(at -> "a" + at + ",b" + at).toArray(String[]::new));
     }
 
@@ -48,7 +48,7 @@ class RepairedConsoleIT {
     static void stop() {
         try (var _ = browser;
                 var _ = cluster) {
-            // Both are closed, whichever of them started.
+            // The block is empty: it only closes both, even if one failed to start.
         }
     }
 
@@ -88,7 +88,10 @@ class RepairedConsoleIT {
         browser.await("#history", "Among the links that it lost is the one without a kind between e2 and e3.");
     }
 
-    /** This and the next come first, since many retractions start a rebuild, after which each part of a history is one account. */
+    /**
+     * This test and the next must run first. The other tests' retractions start a rebuild, after which each part of a history is a
+     * single account.
+     */
     @Test
     @Order(1)
     void aPartThatHasLostAccountsIsNotPassedOffAsTheRingThatJoined() {

@@ -107,7 +107,7 @@ class ExportIT {
         }
     }
 
-    /** Hubs have their links in two places, and repeats make later sightings replace earlier ones. */
+    /** Sends a window with hubs, whose links are stored in two partitions, and with repeats, whose later sightings replace earlier ones. */
     private void sendWindow(RunningCluster cluster, int window) {
         StringBuilder csv = new StringBuilder();
         for (int link = random.nextBoolean() ? 30_000 : 40; link > 0; link--) {

@@ -260,7 +260,7 @@ class IngestAgainIT {
         }
     }
 
-    /** It is sent again while its window is open, or with restamping once that has closed. */
+    /** The first file is sent again while the record's window is open, or with restamping once that has closed. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aJobsRecordThatWasThenSentAloneDoesNotGoInFromItsFirstFileToo(boolean restamps) throws IOException {

@@ -40,7 +40,7 @@ class IngestTagsIT {
     void eachAccountHasItsTagFromTheWindowOfItsTime() throws IOException {
         Random random = new Random(1);
         long[] linked = random.longs(PAIRS, START, START + WINDOWS * MINUTE).toArray();
-        // Some come before their links, and some after the last of all.
+        // Some tags are dated before their accounts' links, and some after the last link of all.
         long[] tagged =
                 random.longs(PAIRS, START, START + (WINDOWS + 300) * MINUTE).toArray();
         String links = file("payer,card,at\n", IntStream.range(0, PAIRS).mapToObj(n -> n + "," + n + "," + linked[n]));

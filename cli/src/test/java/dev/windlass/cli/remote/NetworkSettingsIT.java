@@ -68,12 +68,13 @@ class NetworkSettingsIT {
                 "http://" + address,
                 "--config",
                 config)) {
-            // A client gets its token before it connects.
+            // The test's socket stands in for the token server, which a Kafka client calls before it connects to a
+            // broker.
             awaitConnectionFrom(source);
         }
     }
 
-    /** This JVM has no IPv6 sockets itself, so it asks the source's JVM what that was started with. */
+    /** The test's JVM has no IPv6 sockets itself, so it checks which flags the source's JVM was started with. */
     @Test
     void aSourceIsNotConfinedToIpv4() throws Exception {
         String address = "127.0.0.1:" + peer.getLocalPort();
@@ -86,7 +87,7 @@ class NetworkSettingsIT {
         }
     }
 
-    /** By default a JVM remembers for 10 s that a name was missing. */
+    /** By default a JVM caches a failed DNS lookup for 10 s. */
     @Test
     void aNameThatWasMissingIsSoonLookedUpAgain() throws Exception {
         Path hosts = Files.writeString(directory.resolve("hosts"), "127.0.0.1 localhost\n");

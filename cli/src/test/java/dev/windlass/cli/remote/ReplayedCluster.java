@@ -32,7 +32,7 @@ abstract class ReplayedCluster {
 
     long start;
 
-    /** Gives a class's cluster further options. */
+    /** Annotates a test class with further options for its cluster. */
     @Retention(RetentionPolicy.RUNTIME)
     @interface StartedWith {
         String[] value();

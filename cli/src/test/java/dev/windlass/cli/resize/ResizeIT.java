@@ -213,7 +213,7 @@ class ResizeIT {
         assertThat(process.exitValue()).isEqualTo(Departure.STAY_DOWN);
     }
 
-    /** Goes by the lock on the node's pid file, since its process id may be another program's by now. */
+    /** Waits until a node has stopped. It checks the lock on the node's pid file, since the process id may be another program's by now. */
     private static void awaitEnd(JsonNode entry) {
         await("a node to stop", () -> {
             try (FileChannel pidFile = FileChannel.open(pidFileOf(entry), StandardOpenOption.WRITE)) {

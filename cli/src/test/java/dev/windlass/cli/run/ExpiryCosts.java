@@ -40,7 +40,7 @@ final class ExpiryCosts {
         this.runner = runner;
     }
 
-    /** The links of each expiry come in a period of their own, and all others in the period after those. */
+    /** Each expiry's links get a period of time of their own, and all other links are in the period after those. */
     public static void main(String[] words) {
         int links = Integer.parseInt(words[0]);
         int each = Integer.parseInt(words[1]);

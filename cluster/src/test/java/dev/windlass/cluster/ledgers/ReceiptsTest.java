@@ -34,7 +34,10 @@ class ReceiptsTest {
     @TempDir
     private Path root;
 
-    /** A notary that is killed has the receipt in its journal, and one that is stopped has it in its file of ends. */
+    /**
+     * The notary must keep the receipt either way: if it is killed it finds it in its journal, and if it is stopped, in its file of
+     * known ends.
+     */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void twoWholeDisksThatAreAMomentOldDoNotOutvoteAThirdThatStaysAway(boolean isKilled) throws Exception {
@@ -62,7 +65,10 @@ class ReceiptsTest {
         }
     }
 
-    /** The two disks are then byte for byte what a power cut leaves, after which a cluster is to go on without its third node. */
+    /**
+     * Without a fourth node there is no receipt. The two disks then look exactly as after a power cut, when a cluster must go on
+     * without its third node.
+     */
     @Test
     @KnownBug(fails = KEPT)
     void norDoTheyInAClusterOfThree() throws Exception {
@@ -118,7 +124,10 @@ class ReceiptsTest {
         }
     }
 
-    /** The witness has the same bytes as one that was put back from a snapshot, but the last entry has no receipt. */
+    /**
+     * The one surviving copy looks like a disk that was put back from a snapshot. But the last entry has no receipt, so the ledger
+     * may end before it.
+     */
     @Test
     void oneWitnessStillSealsBeforeAnEntryThatOnlyTwoDeadCopiesGot() throws Exception {
         try (TestCluster cluster =
@@ -165,7 +174,7 @@ class ReceiptsTest {
         }
     }
 
-    /** The copies have the entry when the seal asks, and one of them may then lose it. */
+    /** The copies have the entry when the ledger is sealed, but one of them may lose it afterwards, so the writer must not confirm it. */
     @Test
     void anEntryIsNotConfirmedIfItsReceiptComesAfterASealHasAsked() throws Exception {
         try (TestCluster cluster = new TestCluster(root, 4).startAll()) {
@@ -245,14 +254,14 @@ class ReceiptsTest {
                 .collect(MoreCollectors.onlyElement());
     }
 
-    /** Returns a ledger of eleven entries on nodes 0, 1 and 2. */
+    /** Returns a ledger of eleven entries on nodes 0, 1 and 2, and checks that it has the given notary. */
     private static Ledgers.Writer withNotary(TestCluster cluster, int notary) {
         Ledgers.Writer writer = append(cluster.writeOn(10, 0, 1, 2), 1);
         assertThat(LedgerRecords.notary(cluster.record(writer.id()))).contains(notary);
         return writer;
     }
 
-    /** Confirms one more entry, stops the three holders, and gives nodes 0 and 1 their disks of just before it. */
+    /** Confirms one more entry, stops the three nodes with copies, and puts the disks of nodes 0 and 1 back to just before that entry. */
     private static long confirmWhatTwoDisksThenLose(TestCluster cluster, Ledgers.Writer writer) throws Exception {
         cluster.backUp(0);
         cluster.backUp(1);

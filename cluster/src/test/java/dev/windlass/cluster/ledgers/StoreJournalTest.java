@@ -22,7 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** How a store makes the entries durable that arrive together. */
+/** Tests how a store makes entries durable when several arrive together. */
 @Timeout(120)
 class StoreJournalTest {
     private static final int MEDIUM = StoreJournal.MIN_UNCOPIED_BYTES;

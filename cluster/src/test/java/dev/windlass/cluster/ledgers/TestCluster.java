@@ -275,7 +275,8 @@ final class TestCluster implements AutoCloseable {
         for (long entryId = 0; entryId < store.highestIdOfRun(ledgerId); entryId++) {
             earlier.add(store.read(ledgerId, entryId));
         }
-        // A checkpoint that is under way would note the last entry once more.
+        // Wait for the checkpoint, since one that is still under way would record the last entry again after it is
+        // deleted.
         await("the last entry is in a checkpoint", () -> store.ends().lastEntryOf(ledgerId) == earlier.size());
         store.delete(ledgerId);
         for (ByteBuf entry : earlier) {

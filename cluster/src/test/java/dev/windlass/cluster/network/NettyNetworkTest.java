@@ -69,7 +69,7 @@ class NettyNetworkTest {
         }
     }
 
-    /** Each frame takes the receiver a millisecond, and it begins once all are on their way. */
+    /** Each frame takes the receiver a millisecond, and the receiver starts only once all have been sent. */
     @Test
     @Timeout(120)
     void aFloodOfLightFramesIsCutShort() throws Exception {
@@ -109,7 +109,7 @@ class NettyNetworkTest {
         BlockingQueue<Thread> threads = new LinkedBlockingQueue<>();
         receiver.listen((_, _) -> threads.add(Thread.currentThread()));
 
-        // The first are read before the connection has moved.
+        // Keep sending, since the first frames are read before the connection has moved to the thread for light frames.
         do {
             sender.sendLightly(0, FRAME);
         } while (!threads.take().equals(ofTasks.get()));

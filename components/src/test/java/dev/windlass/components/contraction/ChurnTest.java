@@ -33,7 +33,7 @@ class ChurnTest {
     private static final Effort SMALL = new Effort(8, 150, 60);
     private static final int KEPT = 3;
 
-    /** After a change to sweeps, try {@code -Dchurn.seeds=1000}. */
+    /** Returns the seeds to run. After a change to {@code Sweep}, try more with {@code -Dchurn.seeds=1000}. */
     static IntStream seeds() {
         return IntStream.range(0, Integer.getInteger("churn.seeds", 12));
     }
@@ -110,7 +110,7 @@ class ChurnTest {
         }
     }
 
-    /** With a slice in each window, a cluster with long windows and a small heap would stay full for days. */
+    /** If a sweep did only one slice in each window, a cluster with long windows and a small heap would stay full for days. */
     @Test
     void aSweepThatHasBegunAsksForPassesWithoutWaitingForTheNextWindow() {
         try (RetractingRun run = smallRun()) {
@@ -166,7 +166,10 @@ class ChurnTest {
         return states.stream().map(CarriedState.class::cast).toList();
     }
 
-    /** The ids in use are a range of numbers that moves on. Most that it leaves behind are retracted or forgotten, and a few of those come back. */
+    /**
+     * A random workload. The ids in use are a range of numbers that moves up. Most ids that fall below it are retracted or
+     * forgotten, and a few of those come back.
+     */
     private static final class Mix {
         static final int WINDOWS = 50;
 
@@ -212,7 +215,7 @@ class ChurnTest {
             run = new RetractingRun(job, binding, options);
         }
 
-        /** Runs one window, or one backlog. */
+        /** Runs one window, or several together as a backlog. */
         void advance() {
             int spare = leisure == 0 ? oneOf(0, 9, 15, 50, 1_000) : 1_000;
             run.runner.setSpare(new PassHeadroom(

@@ -10,7 +10,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** A window on a node with so much heap to spare for a reader. It notes the most that readers hold, with the answers that they are reading, and how often they ask each query. */
+/**
+ * Wraps a window, with a given amount of spare heap for readers. It records the most memory that readers hold, including the answers
+ * that they are reading, and how often they ask each query.
+ */
 final class CountingWindow implements PublishedWindow {
     private final PublishedWindow real;
     private final long spareBytes;
@@ -24,7 +27,7 @@ final class CountingWindow implements PublishedWindow {
         this.spareBytes = spareBytes;
     }
 
-    /** Has a query answer with no rows from now on. */
+    /** Makes a query answer with no rows from now on. */
     CountingWindow without(String query) {
         unanswered.add(query);
         return this;

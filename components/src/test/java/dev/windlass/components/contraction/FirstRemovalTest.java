@@ -10,13 +10,13 @@ import dev.windlass.traffic.Giant;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
-/** The first removals in a giant wait only for a small part of its flood of heights. */
+/** The first removals in a huge ring wait only until a small part of that ring has got its heights. */
 class FirstRemovalTest {
     private static final int ACCOUNTS = 300_000;
     private static final int LINKS = 40;
     private static final int PARTITIONS = 4;
 
-    /** Its flood has slices as much smaller than the usual ones as the giant is. */
+    /** The test's ring is far smaller than a real giant, so the flood of heights gets proportionally smaller slices. */
     private static final Effort EFFORT = new Effort(16, 1 << 20, 1 << 13);
 
     private final RemovalCosts costs = new RemovalCosts(

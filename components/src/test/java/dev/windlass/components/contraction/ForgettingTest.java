@@ -93,7 +93,10 @@ class ForgettingTest {
         }
     }
 
-    /** The first expiry takes a rebuild, during which the next ones are marked. Their accounts share one row of masks. */
+    /**
+     * The first expiry needs a rebuild, during which the next expiries are marked. Their accounts share one row of bit masks in
+     * {@code Expired}.
+     */
     @Test
     void expiriesThatWaitBehindARebuildForgetNobodyBeforeTheyShow() {
         Contraction job = new Contraction().with(new Effort(Effort.LEAST_SMALL_RING, 1, 4));
@@ -112,7 +115,7 @@ class ForgettingTest {
         }
     }
 
-    /** Only a rebuild frees what moved accounts leave behind. */
+    /** Only a rebuild frees the memory that moved accounts leave behind, so one must start eventually. */
     @Test
     void expiriesThatAreAllPreparedInSlicesStillLeadToARebuild() {
         Meter meter = new Meter();
@@ -160,7 +163,7 @@ class ForgettingTest {
         }
     }
 
-    /** After a change, try {@code -Dforgetting.seeds=1000}. */
+    /** Returns the seeds to run. After a change to forgetting, try more with {@code -Dforgetting.seeds=1000}. */
     static IntStream seeds() {
         return IntStream.range(Integer.getInteger("forgetting.first", 0), Integer.getInteger("forgetting.seeds", 16));
     }
@@ -244,7 +247,7 @@ class ForgettingTest {
                             .withRestoreAtEverySuperstep(random.nextInt(16) == 0));
         }
 
-        /** Runs one window, or one backlog. */
+        /** Runs one window, or several together as a backlog. */
         void advance() {
             int spare = switch (leisure) {
                 case 0 -> oneOf(0, 15, 40);

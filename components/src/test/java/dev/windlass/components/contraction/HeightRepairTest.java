@@ -36,7 +36,7 @@ class HeightRepairTest {
         return IntStream.range(Integer.getInteger("splits.first", 0), Integer.getInteger("splits.seeds", 24));
     }
 
-    /** With little effort, searches are put off, trees are planted anew, and repairs are given up for rebuilds. */
+    /** With a small {@link Effort}, searches are put off, trees of heights are replaced, and repairs are given up for rebuilds. */
     @ParameterizedTest
     @MethodSource("seeds")
     void everyWindowShowsWhatIsLeft(int seed) {
@@ -94,7 +94,7 @@ class HeightRepairTest {
         }
     }
 
-    /** The rebuild drops all trees, and the next repair plants new ones over their rows. */
+    /** The rebuild drops all trees of heights, and the next repair starts new ones in the same rows. */
     @Test
     void twoPartsThatAreTooLargeToSearchGoToARebuildEarly() {
         Effort effort = new Effort(16, 8_000, 1 << 17);
@@ -119,7 +119,7 @@ class HeightRepairTest {
         }
     }
 
-    /** A bad feed takes a rebuild, while each window removes a link of the giant and adds another. */
+    /** Retracting a bad feed starts a rebuild. Meanwhile each window removes one link of the giant and adds another. */
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2})
     void theSecondForestIsRepairedOnceAndKeepsItsTrees(int seed) {
@@ -160,7 +160,10 @@ class HeightRepairTest {
         }
     }
 
-    /** The rings are equally large, so the tree of an absorbed one may be the stronger, and take the other's accounts over. */
+    /**
+     * The rings are equally large, so an absorbed ring's tree of heights may be the stronger one, and take over the other ring's
+     * accounts.
+     */
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2, 3, 4, 5})
     void ringsWithTreesOfTheirOwnMergeAndPartAgain(int seed) {
@@ -196,7 +199,7 @@ class HeightRepairTest {
         }
     }
 
-    /** Links that are sent often are stored at their other ends, and each read of such an account leads to further pages. */
+    /** A busy account's links are stored in its neighbours' partitions, so each read of such an account leads to further pages. */
     @Test
     void aSearchThatGoesRoundACycleOfBusyAccountsEnds() {
         try (RetractingRun run = new RetractingRun(StoredHeights.around(new Contraction()), OPTIONS)) {
@@ -214,7 +217,7 @@ class HeightRepairTest {
         }
     }
 
-    /** The small ring was as large as the other once, and has had more trees since. */
+    /** The small ring was once as large as the other, and has had more trees since, which makes its tree the stronger. */
     @Test
     void aRingThatAbsorbsAStrongerTreeGetsANewOne() {
         try (RetractingRun run = meteredRun()) {
@@ -254,7 +257,7 @@ class HeightRepairTest {
         return new RetractingRun(meter.around(JobPlan.of(job, Map.of())), OPTIONS.withPartitions(3));
     }
 
-    /** A rebuild would hide a search that never ends. */
+    /** Checks that no repair was given up, since the rebuild that follows would hide a search that never ends. */
     private void assertNoneGivenUp() {
         assertThat(meter.takeLog()).isNotEmpty().noneMatch(line -> line.contains("given up"));
     }

@@ -37,7 +37,7 @@ class HistoryFiguresTest {
         }
     }
 
-    /** The order of the first link's ends makes the label's account the part's root. */
+    /** The first link's ends are ordered so that the account which is the part's label also becomes its root. */
     @Test
     void suchAPartIsNotNamedByAnIdThatHasTakenTheRowOfItsLabel() {
         var options = LocalRunner.Options.defaults().withPartitions(1).withKeptWindows(1);
@@ -101,14 +101,14 @@ class HistoryFiguresTest {
         }
     }
 
-    /** The ids decide which of the two accounts becomes the root. */
+    /** It tries several ids, since they decide which of the two accounts becomes the root. */
     @ParameterizedTest
     @ValueSource(longs = {10, 11, 12, 13, 14, 15})
     void anAccountThatLosesItsOnlyLinkAndGetsAnotherInOneWindowIsNotNewThere(long account) {
         try (RetractingRun run = start()) {
             run.link(account, 1);
             run.close(1);
-            // Once it has been retracted, it exists only as long as it has a link.
+            // Once an account has been retracted, it exists only as long as it has a link.
             retract(run, account);
             run.link(account, 2);
             run.retractPair(AccountId.of(account), AccountId.of(2), null);

@@ -20,7 +20,7 @@ import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** The cases of removals that are prepared in slices which have a name. {@link PreparedRemovalTest} mixes them at random. */
+/** Specific cases of removals that are so large that they are prepared in slices. {@link PreparedRemovalTest} mixes them at random. */
 class LargeRemovalTest {
     private static final Effort EFFORT = new Effort(Effort.LEAST_SMALL_RING, 4_000, 200).preparing(2, 100_000);
     private static final int HUB = 0;
@@ -47,7 +47,10 @@ class LargeRemovalTest {
         assertThat(windowsToRetractHub(6)).isLessThan(2 * undisturbed);
     }
 
-    /** The first slice finds that two accounts keep a later link. Once that has gone too, they must not hang on their earlier ones. */
+    /**
+     * The first slice finds that two accounts stay connected by a later link. Once that link is retracted too, they must not stay
+     * attached by their removed earlier links.
+     */
     @Test
     void aRetractionByNameOvertakesOneByTime() {
         try (RetractingRun run = newRun()) {
@@ -72,7 +75,10 @@ class LargeRemovalTest {
         }
     }
 
-    /** The hub's ring is absorbed by a link of an account that is cut off. So its band, which the slices have proved whole, has to leave too. */
+    /**
+     * An account that is cut off gets a link to a larger ring, which absorbs the hub's ring. The hub's other accounts, which the
+     * slices have already proved connected, then have to leave too.
+     */
     @Test
     void aLinkFromAStagedAccountToALargerRingMayComeAtAnyTime() {
         boolean wasPending = true;
@@ -92,7 +98,7 @@ class LargeRemovalTest {
         }
     }
 
-    /** A window that has a little time now and then is no reason to let it wait in all others. */
+    /** A large removal must keep advancing in late windows, even if an occasional window has a little time to spare. */
     @Test
     void itGetsOnWhileMostWindowsAreLate() {
         assertThat(windowsToRetractHub(window -> window % 4 == 0 ? 12 : 0)).isLessThan(2 * windowsToRetractHub(_ -> 8));
@@ -139,7 +145,7 @@ class LargeRemovalTest {
         }
     }
 
-    /** A first removal gives the band its heights. */
+    /** Returns the heap that retracting a hub takes. An earlier removal gives the ring its heights, so that those are not counted. */
     private long heapToRetractHub(int pairs) {
         try (RetractingRun run = newRun()) {
             linkBand(run, BAND, 2_000);
@@ -154,7 +160,10 @@ class LargeRemovalTest {
         }
     }
 
-    /** The first round gives the giant its heights. */
+    /**
+     * Returns the messages that removing some redundant links of a giant takes. A first round gives the giant its heights, and is
+     * not counted.
+     */
     private long messagesToRemoveChords(int giant) {
         try (RetractingRun run = newRun()) {
             IntStream.range(1, giant).forEach(account -> run.link(account, account / 2));
@@ -205,7 +214,10 @@ class LargeRemovalTest {
                 Harness.REPEATABLE.withPartitions(2));
     }
 
-    /** In one window the hub gets links to so many accounts, and to a band. In the next those get a partner each, and the band its own links. */
+    /**
+     * In one window the hub gets links to {@code pairs} accounts, and to one larger group. In the next, those accounts get a partner
+     * each, and the group its own links.
+     */
     private static void linkHub(RetractingRun run, int pairs) {
         IntStream.range(0, pairs).forEach(pair -> run.link(HUB, 2L * pair + 1));
         run.link(HUB, BAND);
@@ -215,7 +227,7 @@ class LargeRemovalTest {
         run.close(1);
     }
 
-    /** Links each account to two earlier ones, so that no way is long. */
+    /** Links each account to two much earlier ones, so that all paths are short. */
     private static void linkBand(RetractingRun run, int first, int count) {
         for (int number = 1; number < count; number++) {
             run.link(first + number, first + number / 2);

@@ -23,12 +23,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** While windows of a second are late, removals add nothing to their passes, and are still applied in the end. */
+/** While one-second windows are late, removals add no supersteps to their passes, and are still applied in the end. */
 class LateWindowsTest {
     private static final long WINDOW_MILLIS = 1_000;
     private static final int ACCOUNTS = 20_000;
 
-    /** A pass with links may have so many without any removal. */
+    /** A pass with links may take this many supersteps even without any removal. */
     private static final int USUAL_SUPERSTEPS = 8;
 
     private final LocalRunner runner = new LocalRunner(

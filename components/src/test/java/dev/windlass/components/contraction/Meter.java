@@ -192,7 +192,7 @@ final class Meter {
             super(phase);
         }
 
-        /** Registers and other small counters are left out. */
+        /** Returns a table whose writes are counted, unless it holds only registers or other small counters. */
         @Override
         public Table table(TableSpec spec) {
             return spec.isNumbered()

@@ -43,7 +43,10 @@ class MixedRunTest {
         assertExact(seed, window -> window % 40 < 35 ? 0 : Long.MAX_VALUE);
     }
 
-    /** In the first two, a repair ends a ring that a suspended comparison of the forests is climbing. After a change to caps, try {@code -Dbinding.seeds=1000}. */
+    /**
+     * The first two seeds once found a bug: a repair ends a ring in which a suspended comparison of the two forests is looking for a
+     * root. After a change to caps, try {@code -Dbinding.seeds=1000}.
+     */
     static IntStream bindingSeeds() {
         return IntStream.concat(IntStream.of(143, 480), IntStream.range(0, Integer.getInteger("binding.seeds", 16)));
     }

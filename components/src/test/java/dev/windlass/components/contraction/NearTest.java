@@ -57,7 +57,7 @@ class NearTest {
     private static final int ACCOUNTS = 400;
     private static final AccountId UNSEEN = AccountId.parse("never linked");
 
-    /** With so little, answers are cut short and waves are narrowed all the time. */
+    /** With so little spare memory, answers are cut short and fewer searches run together, all the time. */
     private static final long TINY_SPARE_BYTES = 40_000;
 
     /** Each account's neighbours by some kinds, and the first sighting of each kind of link to them. */
@@ -312,7 +312,7 @@ class NearTest {
                         .anyMatch(pair -> Distinct.of(
                                         pair.src(), pair.dst(), Objects.requireNonNullElse(pair.kind(), link.kind()))
                                 .equals(Distinct.of(link.src(), link.dst(), link.kind())));
-        // The truth has only the links that bind.
+        // Read the links from the store, since the oracle has only those that bind.
         LinkReader stored = Contraction.linkReader(run.runner.open(window));
         Set<Distinct> matched = Stream.concat(accounts.stream(), pairs.stream().map(Pair::src))
                 .flatMap(id -> stored.links(id, null, LinkReader.MAX_LINKS, null).stream()
@@ -491,7 +491,10 @@ class NearTest {
                 random.nextBoolean() ? inCompany(real) : real, random.nextBoolean() ? TINY_SPARE_BYTES : 64 << 20);
     }
 
-    /** Joins each request with the one before and with a copy of itself, as if other searches were under way. */
+    /**
+     * Wraps a window so that each request is sent together with the previous one and with a copy of itself, as if other searches
+     * were under way.
+     */
     private static PublishedWindow inCompany(PublishedWindow real) {
         List<Rows> requests = new ArrayList<>();
         return new RoutedWindow(real.window(), real.partitions()) {
@@ -502,7 +505,8 @@ class NearTest {
                         share -> own.addRange(share.rows(), 0, share.rows().size()));
                 requests.add(own);
                 Rows earlier = requests.get(Math.max(0, requests.size() - 2));
-                // The first of those that ask about one account is answered first, so this one gets on.
+                // Put this search's request first. Of several questions about one account the first is answered first,
+                // so it is sure to advance.
                 return NeighbourQuery.askTogether(List.of(own, earlier, own), joined -> real.ask(query, joined))
                         .getFirst();
             }

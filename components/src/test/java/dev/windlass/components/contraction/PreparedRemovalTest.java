@@ -27,7 +27,7 @@ class PreparedRemovalTest {
     private static final int HUBS = 3;
     private static final int WINDOWS_PER_CHECK = 11;
 
-    /** After a change to slices or moves, try {@code -Dprepared.seeds=1000}. */
+    /** Returns the seeds to run. After a change to slices or moves, try more with {@code -Dprepared.seeds=1000}. */
     static IntStream seeds() {
         return IntStream.range(Integer.getInteger("prepared.first", 0), Integer.getInteger("prepared.seeds", 16));
     }
@@ -57,7 +57,7 @@ class PreparedRemovalTest {
         }
     }
 
-    /** Small rings of neighbouring ids hang on a few hubs, and on a random core. */
+    /** A random workload, in which small rings of neighbouring ids are attached to a few hubs and to a random core. */
     private static final class Mix {
         final Random random;
         final RetractingRun run;
@@ -102,7 +102,7 @@ class PreparedRemovalTest {
                             .withRestoreAtEverySuperstep(random.nextInt(12) == 0));
         }
 
-        /** Runs one window, or one backlog. */
+        /** Runs one window, or several together as a backlog. */
         void advance() {
             int spare = switch (leisure) {
                 case 0 -> oneOf(0, 15, 40);
@@ -110,7 +110,8 @@ class PreparedRemovalTest {
                 case 2 -> oneOf(0, 30, 1_000);
                 default -> 1_000;
             };
-            // A rebuild needs 80 bytes of disk for each account, and so few moves need none.
+            // Leave too little disk for a rebuild, which needs 80 bytes for each account. Moving so few accounts needs
+            // no spare disk.
             run.runner.setSpare(new PassHeadroom(
                     Long.MAX_VALUE,
                     mayRebuild || ids.size() / partitions > 500 ? Long.MAX_VALUE : 40L * ids.size() / partitions,
@@ -163,7 +164,7 @@ class PreparedRemovalTest {
             }
         }
 
-        /** The last two thirds of the accounts are the core. */
+        /** Links all accounts. The last two thirds of them are the core. */
         private void linkAll(boolean withHubs) {
             int core = ids.size() / 3;
             List<Link> links = new ArrayList<>();

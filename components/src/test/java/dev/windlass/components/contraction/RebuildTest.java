@@ -306,7 +306,10 @@ class RebuildTest {
         });
     }
 
-    /** A rebuild forgets whether an account that was alone at first has been away since, so its ring may have no window of origin. */
+    /**
+     * Checks a history. A rebuild forgets whether an account that began alone was retracted in between, so its ring's
+     * {@code formedWindow} may be null.
+     */
     private static void assertHistory(RingReader.History found, Kruskal right, int window, int limit) {
         RingReader.History expected = right.history(window, found.label(), limit);
         List<RingReader.Merge> all =

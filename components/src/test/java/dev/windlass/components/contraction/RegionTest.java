@@ -15,19 +15,22 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A removal costs what it cuts off, also in a ring without heights, and where one piece is more than a search can hold. */
+/**
+ * A removal costs in proportion to what it cuts off, even in a ring without heights, and even if one piece is larger than a search
+ * can hold.
+ */
 class RegionTest {
     private static final int HUB = 0;
     private static final int PIECE = 100_000;
     private static final int GIANT = 200_000;
 
-    /** With this, one search sees at most 400 accounts. */
+    /** With this effort, one search sees at most 400 accounts. */
     private static final Effort LITTLE = new Effort(16, 800, 1 << 17).preparing(8_192, 100_000);
 
     private final Meter meter = new Meter();
     private final Random random = new Random(1);
 
-    /** Each ring of 16 has eight ends, and each account that leaves is read once more for the move. */
+    /** In each ring of 16, eight accounts lose their link to the hub. Each account that leaves is read once more, for the move. */
     @Test
     void theEndsOfAHubReadEachAccountAboutOnce() {
         int rings = 600;
@@ -51,7 +54,7 @@ class RegionTest {
         }
     }
 
-    /** An earlier removal gives the ring a tree, whose anchor is on the side of that removal. */
+    /** An earlier removal gives the ring a tree of heights, whose anchor is then on the side of that removal. */
     @ParameterizedTest
     @CsvSource({"0, 1", "100000, 1", "200000, 1", "100000, 5", "200000, 5"})
     void aPieceThatIsTooLargeForOneSearchTakesNoRebuild(int sideOfAnchor, int bridges) {
@@ -108,7 +111,7 @@ class RegionTest {
                 LocalRunner.Options.defaults().withPartitions(partitions));
     }
 
-    /** A rebuild needs 80 bytes of disk for each account. */
+    /** Leaves only {@code diskBytes} of spare disk, which must be less than the 80 bytes for each account that a rebuild needs. */
     private static void leaveNoRoomForRebuild(RetractingRun run, long diskBytes) {
         run.runner.setSpare(
                 new PassHeadroom(Long.MAX_VALUE, diskBytes, Long.MAX_VALUE, _ -> 1_000, /* isBehind= */ false));
@@ -124,7 +127,7 @@ class RegionTest {
         }
     }
 
-    /** A removal there gives the ring a tree, and the flood has time to end. */
+    /** Removes a link at an account, which gives its ring a tree of heights anchored there, and waits for the heights to spread. */
     private static void plantTreeNear(RetractingRun run, int account) {
         run.link(account, -1);
         run.retractPair(AccountId.of(account), AccountId.of(-1), null);

@@ -44,7 +44,10 @@ final class RemovalCosts implements AutoCloseable {
     private static final int LINKS_PER_INPUT = 10_000;
     private static final int MOST_WINDOWS_PER_BATCH = 2_000;
 
-    /** The links are those of a {@link Giant}, in the same order. {@code removed} gives the number of the link that goes after so many others. */
+    /**
+     * A graph whose links are ordered like a {@link Giant}'s. {@code removed} maps n to the number of the link that is removed after
+     * n others.
+     */
     record Graph(long[] links, int ordinary, int loaded, boolean hasHub, IntUnaryOperator removed) {
         static Graph of(Giant giant) {
             long[] links =
@@ -130,7 +133,7 @@ final class RemovalCosts implements AutoCloseable {
         }
     }
 
-    /** Gives each later pass so many supersteps for retractions, and each partition so much spare memory. */
+    /** Gives each later pass a number of spare supersteps for retractions, and each partition some spare memory. */
     void spare(int supersteps, long memoryBytes) {
         runner.setSpare(new PassHeadroom(
                 memoryBytes,
@@ -140,7 +143,10 @@ final class RemovalCosts implements AutoCloseable {
                 /* isBehind= */ false));
     }
 
-    /** Retracts the next so many links, which are spare ones once all others have gone. As many spare ones come in the window after. */
+    /**
+     * Retracts the next {@code count} links, which are spare ones once all others have gone. As many spare links are added in the
+     * window after.
+     */
     Batch remove(int count) {
         int[] links = IntStream.range(drawn, drawn + count)
                 .map(earlier -> earlier < graph.ordinary

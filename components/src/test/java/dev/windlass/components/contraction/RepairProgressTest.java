@@ -219,7 +219,7 @@ class RepairProgressTest {
         }
     }
 
-    /** The rows of all accounts would take 160,000 bytes in each partition. */
+    /** A row of heights for every account would take 160,000 bytes in each partition, which is more than is spare here. */
     @ParameterizedTest
     @CsvSource({"1000, 0", "40000, 0", "40000, 20000"})
     void cutsNeedNoMemoryForTheHeightsOfAllAccounts(int ringSize, long memoryBytes) {
@@ -233,7 +233,7 @@ class RepairProgressTest {
         }
     }
 
-    /** It is a long band, whose far end no search reaches before the flood has come near. */
+    /** The ring is a long chain, so a search from its far end finds no height until the flood has come near. */
     @Test
     void aCutThatNeedsManyHeightsWaitsForTheirMemoryAndSaysSo() {
         try (RetractingRun run = new RetractingRun(new Contraction().with(new Effort(16, 2_000, 1_000)), OPTIONS)) {
@@ -248,7 +248,7 @@ class RepairProgressTest {
             assertThat(run.close(1).supersteps()).isLessThan(12);
             assertThat(run.runner.open(run.window() - 1).total(Rebuild.LACKING_MEMORY))
                     .isBetween(1L, 8_200L * HeightKeeper.MEMORY_PER_ACCOUNT);
-            // A rebuild would need more.
+            // Give it enough memory for the heights, but less than a rebuild would need.
             spareMemory(run, 40_000);
             assertAppliedWithin(run, 3);
         }

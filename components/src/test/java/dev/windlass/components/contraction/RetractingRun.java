@@ -45,14 +45,17 @@ final class RetractingRun implements AutoCloseable {
     static final long WINDOW_MILLIS = 60_000;
     static final String TAG = "fraud";
 
-    /** What is left in a window. The links are those that bind. */
+    /** The right answer for a window. {@code links} has the remaining links that bind. */
     record Truth(
             Set<Link> links,
             Map<AccountId, Oracle.Component> rings,
             Set<AccountId> tagged,
             Map<AccountId, Long> full) {}
 
-    /** {@code expires} has the links that it is the first to remove, if it is an expiry that forgets. */
+    /**
+     * A retraction that the test has sent. If it is an expiry that forgets accounts, {@code expires} has the links that it is the
+     * first to remove.
+     */
     private record Sent(RetractionId id, Set<AccountId> accounts, Set<Link> removes, Set<Link> expires) {}
 
     final LocalRunner runner;
@@ -144,7 +147,7 @@ final class RetractingRun implements AutoCloseable {
                         distinct(link).equals(distinct(new Link(one, other, 0, kind == null ? link.kind() : kind))));
     }
 
-    /** The range matches nothing, but takes the request into the slow lane. */
+    /** Retracts a pair together with a range of time that matches nothing, which makes the cluster treat it as a retraction by time. */
     void retractPairWithEmptyRange(AccountId one, AccountId other) {
         RetractionRows rows = new RetractionRows();
         rows.addPair(one, other, null);
@@ -159,7 +162,10 @@ final class RetractingRun implements AutoCloseable {
         retractSeen(Seen.of(from, to, null), Summary.Origin.REQUEST);
     }
 
-    /** Adds the retraction that {@code --expire} would make in the open window. The oracle needs it after that window's others. */
+    /**
+     * Adds the retraction that {@code --expire} would make in the open window. Call it after that window's other retractions, as the
+     * oracle expects.
+     */
     void expire(@Nullable String kind, long ageMillis, boolean forgets) {
         retractSeen(
                 Seen.of(0, (window() + 1) * WINDOW_MILLIS - ageMillis, kind),

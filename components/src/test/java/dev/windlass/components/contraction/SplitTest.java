@@ -268,7 +268,7 @@ class SplitTest {
         }
     }
 
-    /** The first removal in a ring gives it its heights, which is not counted. */
+    /** Returns the messages that a repair in a giant takes. An earlier removal gives the ring its heights, and is not counted. */
     private static long messagesOfRepair(int giant) {
         try (RetractingRun run = new RetractingRun(
                 new Contraction(), LocalRunner.Options.defaults().withThreads(1))) {

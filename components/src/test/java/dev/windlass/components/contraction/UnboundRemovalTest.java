@@ -20,7 +20,7 @@ class UnboundRemovalTest {
     private static final AccountId DEVICE = AccountId.parse("device:1");
     private static final int CUSTOMERS = 900;
 
-    /** Only the first two customers were bound to the device. */
+    /** Only the first two customers' links to the device bind, so removing the others changes no ring. */
     @ParameterizedTest
     @ValueSource(strings = {"pairs", "account", "seen"})
     void theyCostARepairNothing(String how) {

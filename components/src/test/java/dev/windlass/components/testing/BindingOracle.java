@@ -11,9 +11,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 
-/** Works out from all links that are left which ids are full and which links bind, window after window, by the manual's words. */
+/**
+ * Works out from the remaining links which ids are full and which links bind, window after window. It follows the manual's rules,
+ * and uses none of the job's code.
+ */
 public final class BindingOracle {
-    /** A pair in order, and a kind. */
+    /** A distinct link: its two accounts, the smaller first, and its kind. */
     public record Distinct(AccountId low, AccountId high, String kind) {
         public static Distinct of(AccountId one, AccountId other, String kind) {
             return one.compareTo(other) < 0 ? new Distinct(one, other, kind) : new Distinct(other, one, kind);
@@ -29,7 +32,7 @@ public final class BindingOracle {
     private final long windowMillis;
     private final Map<AccountId, Long> fullFrom = new HashMap<>();
 
-    /** No {@code kinds} means all. {@code caps} go by prefix. */
+    /** An empty list of {@code kinds} means all kinds. {@code caps} maps a prefix of ids to its cap. */
     public BindingOracle(List<String> kinds, Map<String, Integer> caps, long windowMillis) {
         this.kinds = kinds;
         this.caps = caps;

@@ -12,7 +12,10 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class InputShelfTest {
-    /** A scan for a retraction may still hold a place when its partition is handed over. It then reads the journal. */
+    /**
+     * A scan for a retraction may still refer to rows on a shelf when their partition is handed over. It must then read them from
+     * the journal instead.
+     */
     @Test
     void rowsOfAClosedShelfCountAsFreed() {
         InputShelf shelf = new InputShelf(HeapRegion::new);

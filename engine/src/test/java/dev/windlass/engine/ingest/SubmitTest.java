@@ -6,7 +6,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class SubmitTest {
-    /** Stored verdicts and the Java client depend on this rule. The client's {@code KeyOwnersTest} has the same cases. */
+    /** Stored verdicts and the Java client depend on this hash. The client's {@code KeyOwnersTest} has the same cases. */
     @Test
     void aKeysPartitionNeverChanges() {
         assertThat(List.of("a", "first", "12345678", "batch-2026-03-04/000017"))

@@ -30,7 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Removed keys give their slots to others, and every copy reads each window as it was, or else not at all. */
+/** Removed keys give their slots to new ones. Every copy of the table must still read each window as it was, or else refuse to read it. */
 class RemovedKeysTest {
     private static final TableSpec TABLE = new TableSpec("table", 2).withRemoval();
     private static final JobPlan JOB = new JobPlan(Schema.of(Long.class), List.of(), List.of(TABLE, TABLE.vacancies()));

@@ -108,7 +108,8 @@ class SetsRemovalTest {
                 removeSome(window, random);
                 follower.apply(window < last ? state.deferredChanges() : state.changes(), 0);
             }
-            // The last forgotten window, up to which a merge may go, is often in the middle of a run.
+            // A merge may go up to the last forgotten window, which here often lies in the middle of a run of several
+            // windows.
             state.forgetBefore(last - KEPT_WINDOWS);
             merge(state, first - 1, random.nextInt(12));
             merge(follower, last, random.nextInt(3));

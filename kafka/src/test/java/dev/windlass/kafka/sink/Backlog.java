@@ -10,7 +10,10 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
 
-/** Watches how many records wait inside producers. Consumers get the same settings, so it must suit them too. */
+/**
+ * An interceptor that watches how many records wait inside producers. Consumers get the same settings, so it must be valid for them
+ * too.
+ */
 public final class Backlog implements ProducerInterceptor<byte[], byte[]>, ConsumerInterceptor<byte[], byte[]> {
     /** The most by which the waiting records have outnumbered those that Kafka had taken. */
     static final AtomicLong LARGEST_EXCESS = new AtomicLong();

@@ -73,7 +73,7 @@ class ClientSettingsTest extends SourceFixture {
                 && described.partitionAssignor().equals(assignor);
     }
 
-    /** An admin client's thread reports a new metric when it first connects to a broker. */
+    /** A metrics reporter that kills an admin client's thread, which calls it when it first connects to a broker. */
     public static final class KillsAnAdminThread implements MetricsReporter {
         static final AtomicBoolean HAS_KILLED = new AtomicBoolean();
 

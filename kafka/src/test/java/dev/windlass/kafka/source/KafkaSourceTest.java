@@ -506,8 +506,8 @@ class KafkaSourceTest extends SourceFixture {
         }
         producer.flush();
 
-        // The links have the present time. If a batch is slow, the source reads ahead and sees that, and then waits for
-        // the empty partitions unless they may count as idle.
+        // Let empty partitions count as idle at once. The links have the present time, so if a batch is slow, the
+        // source reads ahead, sees that, and would wait for those partitions.
         start(Duration.ZERO, NEVER);
 
         await(() -> committedOffsets() == Batch.SAFE_LINKS);

@@ -92,7 +92,10 @@ public final class ModelCluster implements AutoCloseable {
     /** Whether a restored cluster has yet to hear that all senders are there. */
     volatile boolean awaitsSenders;
 
-    /** The window of the least mark among the writers that are no Kafka groups, if a replay has any. */
+    /**
+     * The window of the earliest mark among a replay's writers other than the Kafka groups, or {@link Long#MAX_VALUE} if there are
+     * none.
+     */
     volatile long windowOfOthers = Long.MAX_VALUE;
 
     /** The writers of a replay that have said that they have caught up. */
@@ -114,12 +117,12 @@ public final class ModelCluster implements AutoCloseable {
     private long restoredWindow;
     private long greatestReplayedWindow;
 
-    /** A writer stays here beyond the switch to the wall clock, until it has caught up. */
+    /** The writers that are replaying. One stays here beyond the switch to the wall clock, until it has caught up. */
     private final Set<String> replaying = new HashSet<>();
 
     private final Map<String, Long> heldWindows = new HashMap<>();
 
-    /** Unlike the writers in {@link #heldWindows}, holds close no window of a replay. */
+    /** The window of each hold. Holds keep windows open, but unlike the writers in {@link #heldWindows} never close any in a replay. */
     private final Map<String, Long> windowsOfHolds = new HashMap<>();
 
     public ModelCluster() throws IOException {

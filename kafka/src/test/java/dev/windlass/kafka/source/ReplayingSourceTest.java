@@ -7,7 +7,7 @@ import java.time.Duration;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.junit.jupiter.api.Test;
 
-/** In a restored cluster a source only gives marks. The model refuses its watermark, which would stop it. */
+/** In a restored cluster a source must only send marks. The model cluster refuses a watermark from it, which would stop the source. */
 class ReplayingSourceTest extends SourceFixture {
     @Test
     void aSourceLeavesTheClosingToTheCluster() throws Exception {
@@ -98,7 +98,7 @@ class ReplayingSourceTest extends SourceFixture {
                 .hasSize(8);
     }
 
-    /** A mark never moves back, so the right reset would come too late. */
+    /** A mark never moves back. If a wrong reset of the offsets had advanced it, a later correct reset would come too late. */
     @Test
     void aSourceThatStopsAtAWrongResetHasNotMovedItsMark() throws Exception {
         produce(0, 0, 2, 1_000);

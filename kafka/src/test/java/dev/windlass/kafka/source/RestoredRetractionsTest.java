@@ -57,7 +57,7 @@ class RestoredRetractionsTest extends SourceFixture {
         assertThat(replay()).containsExactly("1@5000");
     }
 
-    /** The first cluster may have read it before window 4 closed, or after that. */
+    /** The backed-up cluster may have read the record before window 4 closed, or after that, so its link is in doubt. */
     @Test
     void oneWhoseRecordHasOnlyItsOwnTimeGetsALetterThatBringsItBack() throws Exception {
         write(500, 500);
@@ -113,7 +113,7 @@ class RestoredRetractionsTest extends SourceFixture {
         assertThat(inDoubt()).singleElement().asString().contains("/0/1 ");
     }
 
-    /** Returns the origin and the detail of each letter as unconfirmed. */
+    /** Returns the origin and the detail of each dead letter whose reason is {@code unconfirmed}. */
     private List<String> inDoubt() throws Exception {
         return letters((int) letterCount()).stream()
                 .filter(letter -> header(letter, "reason").equals("unconfirmed"))

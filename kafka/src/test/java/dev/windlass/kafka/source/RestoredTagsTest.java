@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 
 /** After a restore, a change of a tag gets the window in which it was written. */
 class RestoredTagsTest extends SourceFixture {
-    /** The first cluster's manual clock followed the present, which its backup does not tell. */
+    /** The backed-up cluster was on the manual clock but followed the present, which its backup does not show. */
     @Test
     void aChangeIsNotDatedBackAfterABackupOfTheManualClock() throws Exception {
         tagParser = new ContentsTest.SignedAccounts();
@@ -56,7 +56,7 @@ class RestoredTagsTest extends SourceFixture {
         assertThat(cluster.stamps()).containsExactly("+3@3000", "+7@7000", "-3@9000", "+20@20000");
     }
 
-    /** Returns once a source has started, and before the word that all senders are there. */
+    /** Restores a cluster and starts a source of tag changes. It returns before an admin has confirmed that all senders are there. */
     private void restoreWithChanges(SavedTurns backup) throws Exception {
         tagParser = new ContentsTest.SignedAccounts();
         producer.send(new ProducerRecord<>(topic, 0, 3_500L, null, "+3")).get();

@@ -337,7 +337,10 @@ public abstract class SourceFixture {
         }
     }
 
-    /** Throws why a source has stopped, unless the condition holds after that. So a test may wait for a source to stop. */
+    /**
+     * Waits for a condition. If a source stops meanwhile, this throws its failure, unless the condition then holds. So a test may
+     * wait for a source to stop.
+     */
     void await(Callable<Boolean> condition) throws Exception {
         while (true) {
             List<Running> stopped =

@@ -37,7 +37,7 @@ class CommandReaderTest {
         for (int from = 0, to; from < bytes.length(); from = to) {
             to = Math.min(bytes.length(), from + 1 + random.nextInt(mostAtOnce));
             append(bytes.substring(from, to));
-            // A connection that is held up leaves some commands for later.
+            // Sometimes leave whole commands unread until more bytes have come, as a busy connection does.
             while ((to == bytes.length() || random.nextInt(20) > 0) && reader.next()) {
                 read.add(IntStream.range(0, reader.count())
                         .mapToObj(reader::text)

@@ -11,7 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 
-/** A client that sends any bytes, and spells each reply as one line. */
+/** A test client of the Redis protocol that can send any bytes, and returns each reply as one line of text. */
 final class RespClient implements AutoCloseable {
     final Socket socket;
     private final BufferedReader in;
@@ -27,7 +27,7 @@ final class RespClient implements AutoCloseable {
                 .collect(Collectors.joining("", "*" + command.size() + "\r\n", ""));
     }
 
-    /** Takes a command's words, with spaces between them. */
+    /** Sends a command, given as its words with spaces between them. */
     void send(String command) throws IOException {
         sendRaw(spelled(List.of(command.split(" ", -1))));
     }
@@ -41,7 +41,7 @@ final class RespClient implements AutoCloseable {
         return reply();
     }
 
-    /** Returns null at the end. */
+    /** Reads the next reply, or returns null if the server has closed the connection. */
     String reply() throws IOException {
         String line = in.readLine();
         if (line == null || line.equals("$-1") || "*%$".indexOf(line.charAt(0)) < 0) {

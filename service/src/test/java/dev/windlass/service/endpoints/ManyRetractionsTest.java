@@ -37,7 +37,7 @@ class ManyRetractionsTest extends ServedInMemory {
         List<String> expected = new ArrayList<>();
         int windows = 100;
         for (int window = 0; window < windows; window++) {
-            // One has more names than a page.
+            // One retraction names more accounts than fit into a page.
             List<String> ids = IntStream.range(0, window == 50 ? 5_000 : 1)
                     .mapToObj(number -> "id-" + (expected.size() + number))
                     .toList();
@@ -66,7 +66,7 @@ class ManyRetractionsTest extends ServedInMemory {
     @CsvSource({"/v1/retractions, /v1/tags/fraud/add", "/v1/tags/fraud/add, /v1/retractions"})
     void aFloodOfOneKindOfChangeLeavesTheListsAndTheOtherKindOpen(String flooded, String other) throws Exception {
         publish(0, "1,2,0");
-        // The first change of a tag also registers its name.
+        // Change the tag once beforehand, since its first change also has to register its name.
         change("/v1/tags/fraud/add", 1);
         CountDownLatch waiting = new CountDownLatch(AT_ONCE);
         CompletableFuture<Void> released = new CompletableFuture<>();

@@ -7,7 +7,7 @@ import dev.windlass.simulation.world.World;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-/** {@code scripts/simulate --caps} runs further seeds. */
+/** Random runs with caps. {@code scripts/simulate --caps} runs further seeds. */
 class CappedRunTest {
     private static final int SEEDS = 12;
 

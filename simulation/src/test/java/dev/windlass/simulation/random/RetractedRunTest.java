@@ -28,7 +28,7 @@ class RetractedRunTest {
         assertThat(applied).isGreaterThan(SEEDS);
     }
 
-    /** All but the smallest removals are prepared in slices, or even those. */
+    /** Depending on the seed, all removals are prepared in slices, or all but the smallest. */
     @Test
     void preparedRemovalsAreExactUnderRandomFaults() {
         int waited = LongStream.rangeClosed(2_001, 2_000 + SEEDS / 3)

@@ -69,7 +69,7 @@ class BatchedLookupsTest {
         });
     }
 
-    /** It pauses for 30 ms at a time, as for a long collection of its garbage, and so is never taken for unwell. */
+    /** The node pauses for 30 ms at a time, as in a long garbage collection, which is too short to count as unwell. */
     @ParameterizedTest
     @ValueSource(ints = {0, 7})
     void aNodeThatKeepsPausingDelaysNoBatchByItsPause(int victim) {
@@ -86,7 +86,7 @@ class BatchedLookupsTest {
         });
     }
 
-    /** Each message from or to it takes about 15 ms. */
+    /** Each message from or to the slow node takes about 15 ms. */
     @Test
     void aSlowNodeIsPassedOver() {
         run(() -> {
@@ -117,7 +117,7 @@ class BatchedLookupsTest {
         });
     }
 
-    /** So many rows come to each node at once that it has other threads read its tables. */
+    /** So many rows reach each node at once that it hands the reading of its tables to other threads. */
     @Test
     void theLargestBatchesFromAllNodesAtOnceAreExact() {
         run(() -> {
@@ -232,7 +232,10 @@ class BatchedLookupsTest {
         return found.join();
     }
 
-    /** Any lookup could have joined it until it was closed, so it must not be of an earlier window than had been shown by then. */
+    /**
+     * One batch of lookups. A lookup could have joined it until it was closed, so its window must be no earlier than any that had
+     * been shown by then.
+     */
     private final class Batch implements GatheredRead<Map.Entry<Long, LabelBatch>> {
         final AccountIds ids = new AccountIds();
         final CompletableFuture<LabelBatch> outcome;

@@ -148,7 +148,8 @@ class BudgetTest {
                 s.world.sleep(Scenario.WINDOW_MILLIS);
             }
             s.await("stop writing", writer::isDone);
-            // With the tiny pages here, the indexes of the expiry's archives keep much of the room.
+            // Expect only a sixth of the room back. With this test's tiny pages, the indexes of the expiry's archives
+            // keep much of it.
             LongStream.range(0, windowsThatFit / 6).forEach(_ -> s.clients.expect("write again", this::writeWindow));
             s.clients.publish(nextWindow);
             s.clients.readWhole(nextWindow);
@@ -456,7 +457,7 @@ class BudgetTest {
                 writeWindow();
             }
             s.world.sleep(SETTLE_MILLIS);
-            // At rest it falls by about a tenth, which can still end below the mark.
+            // Fill up further until the share is still 75% at rest, since it falls by about a tenth once writing stops.
             while (status().reserves().rooms().getFirst().share() < 0.75) {
                 requireTimeLeft();
                 writeWindow();

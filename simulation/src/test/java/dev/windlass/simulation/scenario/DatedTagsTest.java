@@ -46,7 +46,7 @@ class DatedTagsTest {
         return s.clients.writer().submitInOrder(change).fromTime() / s.windowMillis;
     }
 
-    /** They are in more windows than get a part of their own. */
+    /** Returns changes of tags that are spread over more windows than a batch keeps apart, so that some are stored in a bundle. */
     private static Rows changes(Scenario s, long firstWindow, int windows) {
         Rows rows = new Rows(LinkRows.WIDTH);
         for (int row = 0; row < 150; row++) {

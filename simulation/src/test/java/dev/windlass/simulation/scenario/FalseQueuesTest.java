@@ -52,7 +52,7 @@ class FalseQueuesTest {
         });
     }
 
-    /** A retraction gets the first open window, however far behind that is. */
+    /** A retraction is dated in the first open window, however far behind that is, and must not be taken for a sender's queue. */
     @Test
     void norDoRetractions() {
         RetractedLinks links = new RetractedLinks(24, 0, Map.of());
@@ -62,7 +62,10 @@ class FalseQueuesTest {
         assertUsualLagBeside(client -> client.submitInOrder(links.retraction(names, null)));
     }
 
-    /** A change of tags gets the start of the present window, which is old for most of a long one. */
+    /**
+     * A change of tags is dated at the start of the present window. In a long window that time is old, and must not be taken for a
+     * sender's queue.
+     */
     @Test
     void aChangeOfTagsAfterAnOutageKeepsNoWindowOpen() {
         workload = new RetractedLinks(24, 0, Map.of());

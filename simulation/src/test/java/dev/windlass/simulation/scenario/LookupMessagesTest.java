@@ -14,7 +14,10 @@ class LookupMessagesTest {
     private static final int RATE = Integer.getInteger("windlass.rate", 1_250);
     private static final int MILLIS = Integer.getInteger("windlass.millis", 100);
 
-    /** Each message takes 8 ms on average, as among machines that are short of processor time. Without any repeat a lookup takes about 11. */
+    /**
+     * Each message takes 8 ms on average, as among machines that are short of processor time. Without any repeat, a lookup takes
+     * about 11 messages.
+     */
     @Test
     void aClusterThatHasBecomeSlowForAllSoonStopsRepeating() {
         Scenario s = new Scenario(1);

@@ -28,9 +28,9 @@ class PassesBeforeInputTest {
     private static final long WINDOW = 2;
     private static final TableSpec DONE = new TableSpec("done", 2);
 
-    /** It makes one change of many parts, and fails if any input comes in the middle. */
+    /** A job that makes one change in many passes before a window's input, and fails if any input comes in the middle. */
     private static final class Change implements Workload, Job {
-        /** The window of each part, by its latest run. */
+        /** The window in which each part of the change ran last. */
         final SortedMap<Long, Long> windows = new TreeMap<>();
 
         @Override

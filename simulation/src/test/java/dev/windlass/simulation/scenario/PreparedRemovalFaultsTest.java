@@ -22,7 +22,7 @@ class PreparedRemovalFaultsTest {
     private static final int GIANT = 1_000;
     private static final int DOWN_MILLIS = 3_000;
 
-    /** Each run of a test has its kill {@code stride} supersteps later in the phase, until that ends before it. */
+    /** Each repetition kills the node {@code stride} supersteps later in the phase, until the phase ends before the kill. */
     @ParameterizedTest
     @CsvSource({
         "SEARCHING, 29, false, false",
@@ -80,7 +80,7 @@ class PreparedRemovalFaultsTest {
         return steps[0] > killedStep;
     }
 
-    /** In window 0 a hub gets a link to each of many accounts. In window 1 those make small rings, and one large one. */
+    /** In window 0 a hub gets a link to each of many accounts. In window 1 those accounts form small rings, and one large one. */
     private static Rows graph(Scenario s) {
         Rows links = new Rows(LinkRows.WIDTH);
         IntStream.range(1, RINGS * RING_SIZE).forEach(account -> {

@@ -66,11 +66,13 @@ class ReplayTest {
         afterRestore(() -> {
             mark("feed", 1_000);
             call(s, doing(Node::confirmSenders));
-            // In a new cluster the coordinator itself dates these changes.
+            // Crash the coordinator first. In a new cluster it is also the node that dates changes of tags, and so
+            // would never hear late of a close.
             s.crash(s.cluster.process(Objects.requireNonNull(status().coordinator())), 5_000);
             s.world.sleep(60_000);
             for (int step = 1; step < s.nodes; step++) {
-                // One node after another, and so the one that dates the change, hears late of the close.
+                // Let each node in turn hear late that a window has closed, so that the node which dates the change is
+                // among them.
                 int coordinator = Objects.requireNonNull(status().coordinator());
                 List<Integer> deaf = List.of((coordinator + step) % s.nodes);
                 int other = (coordinator + step % (s.nodes - 1) + 1) % s.nodes;
@@ -220,7 +222,7 @@ class ReplayTest {
         });
     }
 
-    /** Tells whether the cluster has room for a batch whose sender keeps an earlier window open. It must not be late. */
+    /** Tells whether the cluster has room for a batch whose sender keeps an earlier window open. The batch must not be rejected as late. */
     private boolean isTaken(String key, long window, long heldWindow) {
         Rows records = new Rows(s.cluster.plan().inputWidth());
         IntStream.range(0, 200).forEach(_ -> workload.addRecord(records, window * 1_000, s.world.random()));

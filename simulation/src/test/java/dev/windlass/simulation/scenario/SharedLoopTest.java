@@ -61,7 +61,10 @@ class SharedLoopTest {
         });
     }
 
-    /** A history comes in requests of many windows, each of which falls on one partition. A batch here has room for 20 windows on each node. */
+    /**
+     * A history comes in requests of many windows, each of which lands on one partition. Here a batch has room for 20 windows on
+     * each node.
+     */
     @Test
     void aHistoryInLargeRequestsFillsItsBatchesAsFarAsTheNodeHasRoom() {
         Scenario s = new Scenario(1);

@@ -19,7 +19,7 @@ import java.util.random.RandomGenerator;
 
 /** The example {@link GrowingComponents}. Its model searches the whole graph anew for every window. */
 public record GrowingGraph(int vertices) implements Workload {
-    /** Each set takes a query of its own, so only those of the lowest vertices are read. */
+    /** How many vertices' sets are read. Each takes a query of its own, so only those of the lowest vertices are. */
     private static final int SETS_READ = 4;
 
     @Override

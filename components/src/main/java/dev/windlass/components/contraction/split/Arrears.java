@@ -10,7 +10,10 @@ import dev.windlass.components.contraction.store.Register;
 import dev.windlass.components.contraction.store.RowSearch;
 import dev.windlass.components.contraction.tags.TagPass;
 
-/** The links and the changes of tags that windows have given the live forest, and that the one which is being built has yet to get. */
+/**
+ * The links and the changes of tags that windows have given the live forest, and that the forest of a running {@link Rebuild} has
+ * yet to get.
+ */
 public final class Arrears {
     /**
      * The links, as rows of {@link LinksLeft} with the accounts in any order. Those before {@link Register#ARREARS_JOINED} are
@@ -18,7 +21,7 @@ public final class Arrears {
      */
     static final ArchiveSpec LINKS = new ArchiveSpec("links-for-rebuild", LinksLeft.WIDTH);
 
-    /** Rows as {@link TagPass#climbsOf} makes them. */
+    /** The changes of tags, as rows that {@link TagPass#climbsOf} makes. */
     static final ArchiveSpec CLIMBS = new ArchiveSpec("tags-for-rebuild", 3);
 
     /** The archive is rewritten without its joined links once those outnumber the waiting ones by this factor. */

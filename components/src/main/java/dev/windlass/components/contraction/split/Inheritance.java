@@ -20,12 +20,21 @@ import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
-/** Writes a window's {@link Pieces}, in one stage or in several whose pieces come in the order of their keys. */
+/**
+ * Records how rings have split in a window: the {@link Pieces} of each old ring, and its <em>heir</em>, the largest piece. That
+ * takes one stage, or several whose pieces come in the order of their keys.
+ */
 final class Inheritance {
-    /** The address of a piece's root or of an account that is gone, 1 for the latter, and the old root's address. */
+    /**
+     * Reports a piece to its owner. A row has the address of the piece's root or of an account that is gone, 1 for the latter, and
+     * the old root's address.
+     */
     static final Channel PIECES = Channel.byAddress("new-pieces", 3);
 
-    /** An old root's address, and the address and size of the largest of its pieces in one partition. */
+    /**
+     * Tells an old root of its largest piece in one partition, which <em>claims</em> to be its heir. A row has the old root's
+     * address, and the piece's address and size.
+     */
     static final Channel CLAIMS = Channel.byAddress("claims", 3).asTrailing();
 
     private static final int HEIR = 1;
@@ -33,7 +42,7 @@ final class Inheritance {
 
     private final int partition;
 
-    /** The best claim to each old root of this partition. */
+    /** For each old root of this partition, the largest piece that has been reported so far. */
     private final KeyedRows heirs;
 
     Inheritance(LoopContext context) {
@@ -50,7 +59,10 @@ final class Inheritance {
         phase.archive(Pieces.HEIRS).clear();
     }
 
-    /** Returns a stage, for the forest that has the pieces, whose entry {@linkplain #announce announces} each at least once. */
+    /**
+     * Returns a stage that stores pieces, and must run in the forest that has them. {@code entry} has to
+     * {@linkplain #announce announce} each piece at least once.
+     */
     Loop stage(Consumer<Superstep> entry) {
         return stage(Pieces.PIECES, entry);
     }
@@ -75,7 +87,7 @@ final class Inheritance {
         };
     }
 
-    /** Moves the claims that it has heard to an archive. */
+    /** Moves the claims that have been received so far from the heap to an archive. */
     void keepClaims(LoopPhase phase, ArchiveSpec spec) {
         phase.archive(spec).append(heirs.rows());
         heirs.clear();
@@ -100,7 +112,10 @@ final class Inheritance {
         rows.forEach(row -> claim(heirs, best.get(row, 0), best.get(row, HEIR), best.get(row, SIZE)));
     }
 
-    /** Hands the early heir of an old root that has been attached on to the root above it. */
+    /**
+     * For an old root whose ring has since been merged into another: passes its early heir on as a claim to {@code root}, the root
+     * of the merged ring.
+     */
     void passOn(Superstep step, SortedRows early, int node, long root) {
         int row = early.find(node);
         step.outbox(CLAIMS)
@@ -110,7 +125,10 @@ final class Inheritance {
         heirs.set(own, SIZE, Pieces.ATTACHED);
     }
 
-    /** Lets the early heirs compete with the claims that it has heard. One that has since grown is among those, and larger. */
+    /**
+     * Lets the heirs that were stored before the rebuild's switch compete with the claims received now. One that has grown since is
+     * among those claims, and wins.
+     */
     void weighEarly(SortedRows early) {
         for (long root : sortedKeys(heirs)) {
             int row = early.find(Keys.addressIndex(root));
@@ -124,13 +142,16 @@ final class Inheritance {
         }
     }
 
-    /** Stores the heirs, given the forest that had the old roots when the window began. A root that goes on has none. */
+    /**
+     * Stores the heirs. {@code old} is the forest that had the old roots when the window began. A root for which {@code goesOn} is
+     * true keeps its ring, and gets no heir.
+     */
     void end(LoopPhase old, IntPredicate goesOn) {
         old.archive(Pieces.HEIRS).append(heirsOf(heirs, old, old.tableBefore(Forest.ACCOUNTS), goesOn));
         heirs.clear();
     }
 
-    /** Returns rows of {@link Pieces#HEIRS} for the best claims. A node that is no root among {@code accounts} gets no label. */
+    /** Returns rows of {@link Pieces#HEIRS} for the best claims. An old root that is no root in {@code accounts} gets no label. */
     static Rows heirsOf(KeyedRows claims, LoopPhase old, TableView accounts, IntPredicate goesOn) {
         Rows rows = new Rows(Pieces.HEIRS.width(), claims.size());
         for (long root : sortedKeys(claims)) {

@@ -13,8 +13,8 @@ import dev.windlass.components.link.AccountId;
 import java.util.function.IntPredicate;
 
 /**
- * Finds the labels that a {@link LabelSearch} has not. Each partition finds the roots of all its accounts, a batch at a time, and names
- * its smallest id that stays in each of those rings.
+ * Finds the new labels that a {@link LabelSearch} has failed to find. Each partition looks up the roots of all its accounts, a batch
+ * at a time, and reports its smallest id that stays in each of those rings.
  */
 final class LabelScan {
 
@@ -30,7 +30,7 @@ final class LabelScan {
     private final Repair repair;
     private final Variables<Count> counts;
 
-    /** A root's address, and the slot of the smallest id so far plus one. */
+    /** For each ring that needs a label: its root's address, and the slot of this partition's smallest id in it so far, plus one. */
     private final KeyedRows wanted;
 
     private final Rows batch;
@@ -47,14 +47,14 @@ final class LabelScan {
         found = context.rows("scanned-labels", LabelSearch.FOUND.width());
     }
 
-    /** For superstep 1, at a root's owner. */
+    /** Asks all partitions to look for a ring's smallest id. The root's owner calls it in superstep 1. */
     void ask(Superstep step, long root) {
         for (int partition = 0; partition < context.partitions(); partition++) {
             step.outbox(LabelSearch.WANTED).send(Keys.address(partition, 0), 0, root);
         }
     }
 
-    /** For each later superstep. */
+    /** Scans the next batch of accounts, or answers once all are done. Call it in each superstep after the first. */
     void step(Superstep step) {
         step.inbox(LabelSearch.FOUND).forEach(answers -> found.addRange(answers, 0, answers.size()));
         for (Rows rings : step.inbox(LabelSearch.WANTED)) {

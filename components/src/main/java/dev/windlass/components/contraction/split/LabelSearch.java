@@ -21,16 +21,18 @@ import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 
 /**
- * Finds the next label of a large ring whose own leaves. Each partition tries its next few ids in order, and names the first that stays
- * in the ring, or else the last that it has tried. If the smallest of all those is not in the ring, a {@link LabelScan} finds it. */
+ * Finds the new label of a large ring whose smallest id leaves it. Each partition tries its next few ids in order, and reports the
+ * first that stays in the ring, or else the last that it has tried. If the smallest id reported is not in the ring, a
+ * {@link LabelScan} finds the label.
+ */
 final class LabelSearch implements Loop {
-    /** A partition's address, a label, and the address of its ring's root. */
+    /** Asks a partition for a new label. A row has an address in that partition, the old label, and the address of the ring's root. */
     static final Channel WANTED = Channel.byAddress("labels-wanted", 3);
 
-    /** A root's address, an id, and 1 if that stays in the ring. */
+    /** Reports a candidate to a root. A row has the root's address, an id, and 1 if that id stays in the ring. */
     static final Channel FOUND = Channel.byAddress("labels-found", 3);
 
-    /** Each takes a look at all ids. More share one scan. */
+    /** The most rings that are searched this way, since each costs a look at all ids. With more, they share one {@link LabelScan}. */
     private static final int MAX_RINGS = 16;
 
     private static final int IDS_TRIED = 2_048;
@@ -83,7 +85,7 @@ final class LabelSearch implements Loop {
         roots.entry(step);
     }
 
-    /** Returns the stage that follows, in which the roots choose. */
+    /** Returns the stage that follows this one, in which each root chooses its label among the reported ids. */
     static Loop choice(LoopContext context, Repair repair) {
         LabelScan scan = new LabelScan(context, repair);
         return new Loop() {
@@ -91,7 +93,8 @@ final class LabelSearch implements Loop {
             public void entry(Superstep step) {
                 name(step, repair.triedLabels);
                 Rows untried = repair.untriedLabels;
-                // The old label is the smallest of all, and does not stay.
+                // For the rings that were not tried, report the old label. It is the smallest of all and does not stay,
+                // so the root starts a scan.
                 for (int row = 0; row < untried.size(); row++) {
                     step.outbox(FOUND).send(untried.get(row, 2), untried.get(row, 1), 0);
                     step.outbox(FOUND).appendBytes(untried.bytes(), untried.bytesOffset(row), untried.bytesLength(row));
@@ -168,7 +171,7 @@ final class LabelSearch implements Loop {
         repair.newLabels.appendBytesOf(found, row);
     }
 
-    /** Hands over each root's row with the smallest id. */
+    /** Passes the row with the smallest id of each root to {@code action}. */
     private static void forEachSmallest(Rows found, IntConsumer action) {
         Map<Long, Integer> smallest = new TreeMap<>();
         for (int row = 0; row < found.size(); row++) {

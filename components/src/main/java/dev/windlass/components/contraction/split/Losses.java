@@ -30,7 +30,10 @@ final class Losses {
     private static final int COUNT = 2;
     static final int SUM_WIDTH = 3;
 
-    /** A {@link LabelSearch} seldom finds the label of a ring that is smaller than this many small rings in each partition. */
+    /**
+     * A ring that loses its label is joined again as a whole if it has fewer than this many small rings' accounts for each
+     * partition, since a {@link LabelSearch} would seldom find its label.
+     */
     private static final int SPARSE_RING_PER_PARTITION = 4;
 
     /** Stands in place of a ring's size if the ring has been merged into another since its leaving accounts looked up their root. */
@@ -48,7 +51,10 @@ final class Losses {
         ended = context.keyedRows("ended-rings", 1);
     }
 
-    /** Tells whether each root would still decide as it did. A ring that stays may have grown. */
+    /**
+     * Tells whether the rings that lose accounts are unchanged, so that what their roots have decided still holds. A ring that goes
+     * on may have grown.
+     */
     static boolean stillHold(Superstep step, Repair repair) {
         TableView accounts = step.table(Forest.ACCOUNTS);
         return IntStream.range(0, repair.rings.size()).allMatch(ring -> {

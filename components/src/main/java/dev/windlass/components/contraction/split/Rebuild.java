@@ -42,62 +42,72 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Grows the second {@link Generation} of the forest from the links that are left, a slice at a time, and then switches to it. Components do not
- * depend on the order of links, so each slice simply takes the {@link Arrears} too. It is all carried state, and a failure costs one slice.
+ * Builds the second {@link Generation} of the forest from the remaining links, a slice at a time, and then switches readers to it.
+ * Components do not depend on the order of links, so each slice simply adds the new links too, the {@link Arrears}. All its state is
+ * stored, so a failure loses only one slice.
  */
 public final class Rebuild {
-    /** The bytes that all partitions together lack to go on. */
+    /** The bytes of memory and of disk that all partitions together lack for the rebuild to go on. */
     public static final Aggregate LACKING_MEMORY = Aggregate.sum("rebuild-lacks-memory");
 
     public static final Aggregate LACKING_DISK = Aggregate.sum("rebuild-lacks-disk");
 
-    /** This partition has more to do in the phase, or in the switch. */
+    /** A signal: this partition has more to do in the present phase, or in the switch. */
     public static final long HAS_MORE = Repair.NEXT_SIGNAL;
 
-    /** This partition has arrears, or links of its slice, that must be joined before the next task. */
+    /** A signal: this partition has links, new or from its slice, that must be joined before the next task. */
     public static final long HAS_ARREARS = HAS_MORE << 1;
 
     public static final List<Declaration> DECLARATIONS = List.of(Suspects.QUESTIONS, Suspects.ANSWERS);
 
-    /** Changes of tags keep a pass going while they climb, so they wait until there are this many. */
+    /** Changes of tags are applied only once this many are waiting, since they make a pass longer while they travel up to their roots. */
     private static final int LEAST_CLIMBS = 4_096;
 
-    /** The most links of the arrears that a slice takes for each entry. */
+    /** A slice takes up to this many of the waiting new links for each entry of its size, or half of them if that is more. */
     private static final int ARREARS_PER_ENTRY = 2;
 
     private static final int RETRACTED_PER_READ = 4_096;
 
     private static final int ACCOUNTS_PER_EXTRA_NODE = 4;
-    /** Where further moves would soon take the memory for a first rebuild, which alone frees theirs. */
+    /**
+     * Replaces {@link #ACCOUNTS_PER_EXTRA_NODE} if memory is tight. Further extra nodes would then take the memory for the rebuild
+     * that alone can free them.
+     */
     static final int ACCOUNTS_PER_EXTRA_NODE_IF_TIGHT = 16;
 
     private static final int TOLERATED_EXTRA_NODES = 1 << 15;
 
-    /** A row without a key, and its share of larger roots and of recent old values. */
+    /**
+     * The bytes of memory that the second forest takes for each account: a row without a key, and a share of larger roots and of
+     * recent old values.
+     */
     public static final int MEMORY_PER_ACCOUNT = 13;
 
-    /** A hook, a group's share, and the old values of two writes. */
+    /** The bytes of disk that a rebuild writes for each account: a hook, a share of a group, and the old values of two writes. */
     public static final int DISK_PER_ACCOUNT = 80;
 
-    /** Resetting or counting a row takes a fraction of the time of joining a link. */
+    /** Resetting or counting this many rows takes about the time of joining one link. */
     private static final int ROWS_PER_ENTRY = 8;
 
     private static final int RINGS_PER_ENTRY = 2;
 
-    /** The order is part of the stored format. */
+    /** The phases of a rebuild. Their ordinals are stored, so the order must not change. */
     public enum Phase {
         IDLE,
         CLEARING,
         JOINING,
         COUNTING,
-        /** It lacks only the latest retractions and links. */
+        /** The second forest is complete, except for the latest retractions and links. */
         COUNTED,
-        /** From here on neither forest is repaired. If little is left to do, the next three are passed over. */
+        /**
+         * Decides whether the switch is large enough to need the next three phases, which prepare it. From here on neither forest is
+         * repaired.
+         */
         WEIGHING,
         FILING_PIECES,
         FILING_HEIRS,
         DRAINING,
-        /** From here on each pass ends by giving its links to the second forest. */
+        /** From here on each pass ends by giving its own links to the second forest too. */
         CATCHING_UP,
         READY
     }
@@ -123,7 +133,7 @@ public final class Rebuild {
     private final Filing filing;
     private final Rows links;
 
-    /** The stored links of this slice that have yet to be among those. */
+    /** The links that this slice has read from the link store, and that have not fitted into {@link #links} yet. */
     private final Rows unjoined;
 
     private final Rows climbs;
@@ -161,7 +171,7 @@ public final class Rebuild {
         return PHASES.get((int) Register.BUILD_PHASE.get(phase));
     }
 
-    /** Tells whether the second forest must be given all that happens to the live one. */
+    /** Tells whether a rebuild has got so far that the second forest must be given all new links and tags too. */
     public static boolean isFollowing(LoopPhase phase) {
         return phase(phase).compareTo(Phase.JOINING) >= 0;
     }
@@ -195,7 +205,10 @@ public final class Rebuild {
         start(step);
     }
 
-    /** Begins one, or begins it again, for all that will be marked once the second forest is clear. */
+    /**
+     * Begins a rebuild, or begins it again. It will apply all retractions that have been marked by the time that the second forest
+     * is cleared.
+     */
     public static void start(LoopPhase phase) {
         Arrears.clear(phase);
         phase.archive(Suspects.ARCHIVE).clear();
@@ -206,7 +219,7 @@ public final class Rebuild {
         enter(phase, Phase.CLEARING);
     }
 
-    /** Tells whether this partition has the room for one. */
+    /** Tells whether this partition has the memory and the disk for a rebuild. */
     public static boolean wouldFit(Superstep step) {
         NodeTable nodes = ForestPhase.nodes(ForestPhase.building(step));
         return memoryToBuild(step) <= step.headroom().memoryBytes()
@@ -218,14 +231,17 @@ public final class Rebuild {
         return (long) ForestPhase.nodes(ForestPhase.building(phase)).missingRows() * MEMORY_PER_ACCOUNT;
     }
 
-    /** Tells whether it waits for the room to begin in this partition, and may be holding up retractions that a repair could apply. */
+    /**
+     * Tells whether a rebuild is waiting for the room to begin in this partition, and may be holding up retractions that a repair
+     * could apply.
+     */
     public static boolean isInTheWay(LoopPhase phase) {
         return phase(phase) == Phase.CLEARING
                 && Register.BUILD_IS_NEEDED.get(phase) == 0
                 && Register.LACKS_MEMORY.get(phase) + Register.LACKS_DISK.get(phase) > 0;
     }
 
-    /** Ends one that is still clearing, and lets the live forest be repaired again. */
+    /** Cancels a rebuild that is still clearing the second forest, and lets the live forest be repaired again. */
     public static void callOff(LoopPhase phase) {
         Stream.of(Register.LACKS_MEMORY, Register.LACKS_DISK).forEach(register -> register.set(phase, 0));
         end(phase);
@@ -236,7 +252,7 @@ public final class Rebuild {
         enter(phase, Phase.IDLE);
     }
 
-    /** Says what it lacks, and when it wants its next pass. */
+    /** Publishes how much memory and disk the rebuild lacks, and asks for its next pass. */
     public static void publish(Finish finish, long window) {
         finish.publish(LACKING_MEMORY, Register.LACKS_MEMORY.get(finish));
         finish.publish(LACKING_DISK, Register.LACKS_DISK.get(finish));
@@ -245,7 +261,7 @@ public final class Rebuild {
         }
     }
 
-    /** Returns the links that it has taken, as rows of {@link LinksLeft} with the accounts in any order. */
+    /** Returns the links that {@link #takeLinks} has chosen, as rows of {@link LinksLeft} with the accounts in any order. */
     public Rows links() {
         return links;
     }
@@ -259,7 +275,7 @@ public final class Rebuild {
                 | (slice.is(Slice.HAS_ARREARS) ? HAS_ARREARS : 0);
     }
 
-    /** Tells whether the pass must wait for the links that were taken, since they come faster than they are joined. */
+    /** Tells whether the pass must go on until the chosen links are joined, since new links come faster than the rebuild joins them. */
     public boolean isUrgent() {
         return slice.is(Slice.IS_URGENT);
     }
@@ -286,7 +302,7 @@ public final class Rebuild {
         Register.SLICE_WINDOW.set(step, context.window());
     }
 
-    /** Resets a slice of each of the second forest's tables. */
+    /** Resets the next range of rows in each of the second forest's tables. */
     public void clear(Superstep building) {
         NodeTable nodes = ForestPhase.nodes(building);
         int from = (int) Register.BUILD_CURSOR.get(building);
@@ -333,7 +349,10 @@ public final class Rebuild {
         slice.set(Slice.HAS_ARREARS, count < due || !unjoined.isEmpty());
     }
 
-    /** Takes their changes of tags, if those are many or {@code all} are wanted. They are gone from the disk, so the pass must count them. */
+    /**
+     * Takes the waiting changes of tags, if those are many or {@code all} are wanted. That removes them from the disk, so this pass
+     * must apply them.
+     */
     public void takeClimbs(LoopPhase phase, boolean all) {
         if (phase.archive(Arrears.CLIMBS).size() >= (all ? 1 : Math.min(LEAST_CLIMBS, entries()))) {
             Rows taken = Arrears.takeClimbs(phase);
@@ -358,9 +377,12 @@ public final class Rebuild {
         }
     }
 
-    /** Comes after all that was taken has been joined. Until then, it would be taken again. */
+    /**
+     * Records that the chosen links have been joined in the second forest. Until this is called, a failure would have them joined
+     * again.
+     */
     public void noteJoined(Superstep phase, LoopContext pass) {
-        // Each hook has a link, so this keeps ahead of the joining.
+        // Each hook comes from a link, so saving this many hooks keeps ahead of the joining.
         FiledHooks.fileSome(phase, pass, entries() + 2L * links.size());
         ForestPhase.building(phase).endEra();
         Arrears.noteJoined(phase, (int) slice.get(Slice.ARREARS));
@@ -372,7 +394,10 @@ public final class Rebuild {
         climbs.clear();
     }
 
-    /** Counts a slice of the roots, and takes some rings to {@link #listing}. New accounts come on top, so that the count catches up. */
+    /**
+     * Enters the next roots of the second forest in its size index, and picks some rings for {@link #listing}. It does extra for the
+     * links just joined, so that it catches up with new accounts.
+     */
     public void count(Superstep phase) {
         int joined = (int) slice.get(Slice.JOINED);
         int rings = Math.min(RINGS_PER_ENTRY * (entries() + joined), Effort.fitting(phase));
@@ -389,7 +414,10 @@ public final class Rebuild {
                                 < building.archive(SizeIndex.ENTRIES).size());
     }
 
-    /** Enters the roots among the next rows, up to so many, in the size index, and tells whether more are left. An account that is gone stays so. */
+    /**
+     * Enters the roots among the next {@code rows} slots in the size index, up to {@code mostRoots}, and tells whether more slots
+     * are left. An account that is gone in the live forest stays gone.
+     */
     private boolean count(LoopPhase step, int rows, int mostRoots) {
         ForestPhase building = ForestPhase.building(step);
         NodeTable nodes = ForestPhase.nodes(building);
@@ -417,18 +445,21 @@ public final class Rebuild {
         return slot < nodes.size();
     }
 
-    /** Returns the stage that lists rings of the second forest: all that were taken, or in the switch the next few. */
+    /**
+     * Returns the stage that lists the members of some rings of the second forest: all that were picked, or during the switch the
+     * next few.
+     */
     public Loop listing(boolean switching) {
         return suspects.listing(
                 step -> switching ? Math.ceilDiv(effort.forRepair(step, context, Lane.QUICK), 2) : Integer.MAX_VALUE);
     }
 
-    /** Returns the stage that finds those in the live forest. */
+    /** Returns the stage that looks the listed accounts up in the live forest, to find which rings have split. */
     public Loop comparing(LoopContext own) {
         return suspects.searching(own);
     }
 
-    /** Comes after a slice's last stage, and goes on to the next phase if no partition has more. */
+    /** Ends a slice, and moves on to the next phase if no partition has more to do in this one. */
     public void endSlice(LoopPhase phase, long signals, long runningWindow) {
         if (phase(phase) == Phase.COUNTING) {
             suspects.keep(phase);
@@ -458,14 +489,14 @@ public final class Rebuild {
         }
     }
 
-    /** Comes once the second forest lacks all links that the live one does. */
+    /** Notes that the second forest has now had all the removals that the live one has. */
     public static void noteRepaired(LoopPhase phase) {
         if (phase(phase) == Phase.COUNTED) {
             setPhase(phase, Phase.WEIGHING);
         }
     }
 
-    /** Signals whether the switch would have more than a window's slice of pieces to find, or the pass before it of links to join. */
+    /** Signals whether the switch would have too many pieces to find, or the pass before it too many links to join, for one window. */
     public void weigh(Superstep step) {
         int most = effort.forSlice(step, context, 1);
         slice.set(Slice.HAS_MORE, step.archive(Suspects.ARCHIVE).size() > most);
@@ -481,12 +512,15 @@ public final class Rebuild {
         }
     }
 
-    /** Counts the accounts that have come since the last slice. */
+    /** Enters the accounts that have arrived since the last slice in the second forest's size index. */
     public void countNew(LoopPhase phase) {
         count(phase, Integer.MAX_VALUE, Integer.MAX_VALUE);
     }
 
-    /** Returns the stage that chooses what this slice files: some suspects, or else some heirs. */
+    /**
+     * Returns the stage that chooses what this slice stores ahead of the switch: the next rings that may have split, or with
+     * {@code heirs} the next old rings' heirs.
+     */
     public Loop choosing(boolean heirs) {
         NextKeys next = heirs ? filing.claims : filing.suspects;
         return LocalStage.before(
@@ -497,7 +531,7 @@ public final class Rebuild {
         suspects.take(filing.foundSuspects());
     }
 
-    /** Returns the stage that stores the early pieces among the rings that were compared last. */
+    /** Returns the stage that stores, ahead of the switch, the pieces among the rings that were compared last. */
     public Loop filing() {
         return inheritance.stage(Pieces.EARLY_PIECES, step -> suspects.announce(step, /* all= */ false));
     }
@@ -511,7 +545,7 @@ public final class Rebuild {
         filing.storeHeirs(live(phase), ForestPhase.building(phase));
     }
 
-    /** Comes once it also has all that the live one has. */
+    /** Notes that the second forest now has all links that the live one has, and is ready for the switch. */
     public void noteCaughtUp(LoopPhase phase) {
         countNew(phase);
         setPhase(phase, Phase.READY);
@@ -533,7 +567,7 @@ public final class Rebuild {
         });
     }
 
-    /** Makes the second forest the live one, and this window its retractions' own. */
+    /** Makes the second forest the live one, so that the rebuild's retractions take effect in this window. */
     public void endSwitch(LoopPhase phase) {
         ForestPhase old = live(phase);
         inheritance.weighEarly(Filing.heirs(ForestPhase.building(phase)));

@@ -31,10 +31,10 @@ public final class Removed implements RemovalListener {
     static final int UNTIL = 2;
     static final int WIDTH = 3;
 
-    /** In place of the other account, for one that is retracted itself. */
+    /** Stands in a note's {@link #OTHER} field if the account itself is retracted. */
     static final long ITSELF = -1;
 
-    /** The slot of each account that has ever been retracted, and the first {@code until} of that in each lane, or 0. */
+    /** The slot of each account that has ever been retracted, and for each lane the {@code until} of its first retraction there, or 0. */
     private static final TableSpec ACCOUNTS = new TableSpec("retracted-accounts", 3).startingEmpty();
 
     private final Rows quick;
@@ -84,7 +84,7 @@ public final class Removed implements RemovalListener {
         accounts.set(row, fieldOf(lane), first == 0 ? until : Math.min(first, until));
     }
 
-    /** Comes after the last note of a superstep. */
+    /** Writes the notes that are still in the heap to the disk. Call it after the last note of a superstep. */
     public void store(LoopPhase phase) {
         for (Lane lane : Lane.values()) {
             if (!unstored(lane).isEmpty()) {

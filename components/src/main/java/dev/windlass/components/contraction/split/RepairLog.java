@@ -13,7 +13,7 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.stream.Collectors;
 
-/** Has the first partition log what a repair has cost, and why if it was given up. */
+/** Makes partition 0 log what a repair has cost, and the reason if it was given up. */
 final class RepairLog {
     static final Aggregate MOST_SPENT = Aggregate.max("most-spent");
     static final Aggregate LEAVING = Aggregate.sum("leaving-accounts");

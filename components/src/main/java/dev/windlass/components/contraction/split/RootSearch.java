@@ -10,19 +10,21 @@ import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.Joins;
 import dev.windlass.components.contraction.store.Nodes;
 
-/** Finds the root and the size of the ring of each account in some rows. The size is 0 for one that is gone.
- * If this window has attached any node on the way, its root may not have grown yet, and the size is {@link Long#MAX_VALUE}. */
+/**
+ * Finds the root and the size of the ring of each account in some rows. The size is 0 for an account that is gone. If this window
+ * has attached any node on the way, the root's size may be out of date, and {@link Long#MAX_VALUE} is given instead.
+ */
 final class RootSearch implements Loop {
-    /** An account's address, or the complement of a node's. */
+    /** The field with the account's address, or with {@code ~address} to start at a node instead. */
     static final int ACCOUNT = 0;
 
     static final int ROOT = 1;
     static final int SIZE = 2;
 
-    /** Further fields are the caller's. */
+    /** The number of fields that the search uses. The caller may have further ones. */
     static final int WIDTH = 3;
 
-    // In place of the size of an attached node.
+    // Answers in place of a size, for a node that is not a root: it was attached in an earlier window, or in this one.
     private static final long ATTACHED_EARLIER = -1;
     private static final long ATTACHED_NOW = -2;
 
@@ -30,7 +32,10 @@ final class RootSearch implements Loop {
     private final Rows accounts;
     private final Inquiry parents;
 
-    /** A row of the accounts, that of the answer that it waits for, and the least size that it has passed. */
+    /**
+     * The searches that are under way. Each has its row of {@link #accounts}, the row of the answer that it waits for, and the
+     * lowest size answered on its way.
+     */
     private final Rows climbing;
 
     RootSearch(LoopContext context, Rows accounts) {
@@ -76,7 +81,7 @@ final class RootSearch implements Loop {
         return climbing.isEmpty();
     }
 
-    /** Frees the heap of a search that is done, after which it may have another entry. */
+    /** Frees the heap of a search that is done, after which it may be started again with other accounts. */
     void forget() {
         accounts.clear();
         parents.forget();

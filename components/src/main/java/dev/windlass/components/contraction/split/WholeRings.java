@@ -12,9 +12,12 @@ import dev.windlass.components.contraction.store.Joins;
 import dev.windlass.components.contraction.store.MergeLog;
 import dev.windlass.components.contraction.store.Nodes;
 
-/** Goes down the {@linkplain MergeLog tree of members} of each ring that all accounts are to leave. */
+/** Lists all accounts of each ring that they all are to leave, by going down its {@linkplain MergeLog tree of members}. */
 final class WholeRings {
-    /** The address of a group's first hook, how many members it had, and the ring's root. */
+    /**
+     * Asks a partition to list one group of a ring's members. A row has the address of the group's first hook, its number of
+     * members, and the ring's root.
+     */
     static final Channel GROUPS = Channel.byAddress("leaving-groups", 3);
 
     private final int partition;
@@ -46,7 +49,10 @@ final class WholeRings {
         }
     }
 
-    /** Takes a node that had this state when it last was a root, and its groups. */
+    /**
+     * Adds a node's account to those that leave, and asks for the groups below it. {@code state} is the node's state when it last
+     * was a root.
+     */
     private void leave(Superstep step, int node, long state, long root) {
         TableView accounts = step.table(Forest.ACCOUNTS);
         if (!Nodes.isEmpty(accounts, node)) {

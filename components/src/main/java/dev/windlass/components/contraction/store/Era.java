@@ -1,13 +1,13 @@
 package dev.windlass.components.contraction.store;
 
 /**
- * When hooks were made. Links that a retraction left are joined <em>anew</em> as if in a window of their own: by a repair just before
- * the links of its window, and by a rebuild, in many rounds, before all windows.
+ * When hooks were made. After a retraction, the remaining links are joined <em>anew</em>, as if in a window of their own. A repair
+ * does that just before its window's own links. A rebuild does it in many rounds, which count as before all windows.
  *
  * @param round 0 for the window's own links
  */
 public record Era(long window, int round) {
-    /** The {@link #number} of a rebuild. */
+    /** The {@link #number} of the era of a rebuild. */
     public static final long REBUILT = 0;
 
     /** Returns the number of the era of a window's own links. */
@@ -37,12 +37,12 @@ public record Era(long window, int round) {
         return round > 0;
     }
 
-    /** Orders eras. All rounds of a rebuild have the same. */
+    /** Returns a number by which eras are ordered. All rounds of a rebuild have the same number. */
     public long number() {
         return isAnew() ? ofRepair(window) : of(window);
     }
 
-    /** Like {@link #number}, but it orders the rounds of a rebuild too, and is negative for those. */
+    /** Like {@link #number}, but it also orders the rounds of a rebuild, which get negative values. */
     public long moment() {
         return number() == REBUILT ? (long) Integer.MIN_VALUE + round : number();
     }

@@ -27,17 +27,20 @@ import java.util.function.IntPredicate;
  * within that window. The parent is the root that survived that pass, which was at least half its size, so the depth is logarithmic.
  */
 public final class Forest {
-    /** The name carries the version of all that this job stores: a cluster refuses state under other names. */
+    /** The table of accounts. Its name carries the version of all that this job stores, since a cluster refuses state under other names. */
     public static final TableSpec ACCOUNTS =
             new TableSpec("forest-v1", 3).packedBy(ForestPacking::new).withRemoval();
 
     /** For each pass that brought this partition new accounts: the window, and the first new slot. */
     public static final ArchiveSpec ARRIVALS = new ArchiveSpec("arrivals", 2);
 
-    /** A root's slot with a tag's number, and how many accounts below it have the tag. It goes stale when the root is attached. */
+    /**
+     * For a root's slot and a tag's number, how many accounts below that root have the tag. A row is out of date once its root is
+     * attached to another.
+     */
     public static final TableSpec TAG_COUNTS = new TableSpec("tag-counts", 2).startingEmpty();
 
-    /** The reference to no row. */
+    /** The value of a reference that refers to no row. */
     public static final int NONE = -1;
 
     public static final int VALUE = 1;
@@ -55,7 +58,7 @@ public final class Forest {
     private static final int KIND_SHIFT = 62;
     public static final int MAX_REFERENCE = (1 << REFERENCE_BITS) - 2;
 
-    /** The size of the largest component. */
+    /** The largest number that a state can hold, which limits the size of a component. */
     public static final long MAX_NUMBER = (1L << (KIND_SHIFT - REFERENCE_BITS)) - 1;
 
     private static final long REFERENCE_MASK = (1 << REFERENCE_BITS) - 1;
@@ -145,7 +148,7 @@ public final class Forest {
         return (state & REFERENCE_MASK) != 0;
     }
 
-    /** Adds a row whose key is the label that a root has, or had, with this value and state. */
+    /** Appends a row to {@code out} whose key is a root's label, given the value and the state that the root has or had. */
     public static int addLabel(TableView accounts, TableView labelTexts, int slot, long value, long state, Rows out) {
         return switch (kind(state)) {
             case OWN_LABEL -> AccountLayout.addKey(accounts, slot, out);
@@ -183,12 +186,15 @@ public final class Forest {
         return (long) kind << KIND_SHIFT | pack(number, reference);
     }
 
-    /** {@code wasRing} is 1 or 0. */
+    /**
+     * Returns the state of an attached account whose hook is in a given row. {@code wasRing} is 1 if it was the root of several
+     * accounts, and otherwise 0.
+     */
     static long attachedState(long hook, long wasRing) {
         return (long) ATTACHED << KIND_SHIFT | hook << REFERENCE_BITS | wasRing;
     }
 
-    /** Packs a number of 34 bits, and a slot or row of 28 bits, or {@link #NONE}. */
+    /** Packs a number of 34 bits, and a slot or row of 28 bits or {@link #NONE}, into one long. */
     static long pack(long number, int reference) {
         if (number > MAX_NUMBER) {
             throw new IllegalStateException("Contraction holds at most 2^34 accounts in a component");

@@ -11,7 +11,10 @@ import dev.windlass.api.TableSpec;
 import dev.windlass.api.TableView;
 import org.jspecify.annotations.Nullable;
 
-/** Shows a query the {@link Generation} that is live in its window, with its accounts as {@link Nodes}. */
+/**
+ * Wraps a query's view of a partition so that it shows the {@link Generation} of the forest that is live in its window, with the
+ * accounts as {@link Nodes}.
+ */
 public final class ForestView implements PartitionView {
     private final PartitionView stored;
     private final Generation generation;

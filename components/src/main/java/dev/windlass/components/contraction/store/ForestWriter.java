@@ -36,7 +36,7 @@ public final class ForestWriter {
     /** The root that is being attached or grown. */
     private final RootRow root;
 
-    // What the root that is being grown adds up to so far.
+    // The size, newest group and label that the root which is being grown has reached so far.
     private final Group grown = new Group();
     private int newestGroup;
     private boolean hasNewLabel;
@@ -63,7 +63,10 @@ public final class ForestWriter {
         firstJoin = Joins.next(phase);
     }
 
-    /** For a caller that is about to change each of some accounts in turn, and has got to one. It overlaps their cache misses. */
+    /**
+     * Prefetches the next accounts' rows now and then, to overlap their cache misses. A caller that changes each of {@code slots} in
+     * turn calls it with each index.
+     */
     public void prefetch(int[] slots, int index) {
         if (index % PREFETCH_ROWS == 0) {
             accounts.prefetchWithKeys(slots, index, Math.min(slots.length, index + PREFETCH_ROWS));
@@ -74,7 +77,7 @@ public final class ForestWriter {
         joins.reserve(count);
     }
 
-    /** Makes an empty group that of the roots which are attached next. */
+    /** Starts an empty group for the roots that will be attached to {@code survivor} next. */
     public void beginGroup(long survivor, Group group) {
         group.survivor = survivor;
         group.firstHook = Keys.address(partition, firstJoin + joins.size());
@@ -86,7 +89,7 @@ public final class ForestWriter {
         setHook(hooks, hook, group.survivor, root.size() == 1 ? Forest.NONE : addFormerRing());
     }
 
-    /** Does the same for a root whose group has been added up elsewhere. */
+    /** Attaches a root to {@code parent} with a hook, where the group's size and label have been added up elsewhere. */
     public void attach(Rows hooks, int hook, long parent) {
         root.read(Keys.addressIndex(hooks.get(hook, Edge.NEAR)));
         unlistRoot();
@@ -98,7 +101,7 @@ public final class ForestWriter {
         setHook(hooks, hook, Forest.parent(accounts, Keys.addressIndex(hooks.get(hook, Edge.NEAR))), formerRing);
     }
 
-    /** Comes before a survivor gets its groups of this pass, and {@link #endGrowth} after. */
+    /** Starts to add this pass's groups to a root that survives. Call {@link #addGroup} for each, and then {@link #endGrowth}. */
     public void beginGrowth(int survivor) {
         grown.clear();
         takeRoot(survivor, grown);
@@ -129,7 +132,7 @@ public final class ForestWriter {
         }
     }
 
-    /** Takes accounts that have left a ring off its size. Its label is now the key of the one row of {@code label}. */
+    /** Subtracts the accounts that have left a ring from its size, and sets its label to the key of the one row of {@code label}. */
     public void shrink(int node, long accountsLeft, Rows label) {
         beginGrowth(node);
         grown.size -= accountsLeft;
@@ -138,7 +141,7 @@ public final class ForestWriter {
         endGrowth();
     }
 
-    /** Ends a ring that had so many accounts, all of which have left. */
+    /** Deletes a ring of {@code size} accounts, all of which have left it. */
     public void dissolve(int node, long size) {
         if (isListed(node)) {
             sizes.unlist(size);
@@ -151,7 +154,7 @@ public final class ForestWriter {
         sizes.list(slot, Forest.size(accounts, slot), 0);
     }
 
-    /** Notes that this pass's new accounts arrived, and lists those that are still alone. */
+    /** Records the arrival of this pass's new accounts, and enters those that are still alone in the {@link SizeIndex}. */
     public void listNewAccounts() {
         if (!era.isAnew() && accounts.size() > firstNewSlot) {
             arrivals.add(era.window(), firstNewSlot);
@@ -174,7 +177,7 @@ public final class ForestWriter {
         }
     }
 
-    /** This pass's new nodes are not in any count yet. */
+    /** Tells whether a node is counted in the {@link SizeIndex}. This pass's new nodes are not yet. */
     private boolean isListed(int node) {
         return node < (Nodes.isExtra(node) ? firstNewNode : firstNewSlot);
     }

@@ -13,14 +13,17 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * One of the two forests over the same accounts. Readers see one, while the other is built or lies idle. Code is written for the first,
- * and a {@link ForestPhase} or a {@link ForestView} shows it either one's parts under those names.
+ * One of the two forests over the same accounts. Readers see one, while the other is being rebuilt or lies idle. Code uses the first
+ * forest's table names, and a {@link ForestPhase} or a {@link ForestView} maps those to either forest's tables.
  */
 public enum Generation {
     FIRST(Register.EXTRA_0, Register.LISTED_0, Register.GONE_0, Register.NOTES_LABELS_0),
     SECOND(Register.EXTRA_1, Register.LISTED_1, Register.GONE_1, Register.NOTES_LABELS_1);
 
-    /** What each has of its own. The second's accounts are keyed by their slots in the first's, which has the ids. */
+    /**
+     * The tables that each forest has for itself. The second forest's accounts are keyed by their slots in the first's table, which
+     * alone has the ids.
+     */
     public static final List<TableSpec> TABLES = Stream.concat(
                     Stream.of(Forest.ACCOUNTS, Nodes.EXTRA, SizeIndex.SIZES, MainParts.TAKEOVERS, Forest.TAG_COUNTS),
                     HeightParts.TABLES.stream())
@@ -65,7 +68,7 @@ public enum Generation {
         this.notesLabels = notesLabels;
     }
 
-    /** Declares what a forest without retractions does not use. */
+    /** Declares the tables and archives that are used only once there has been a retraction. */
     public static void declareIn(Dataflow flow) {
         flow.declare(Register.TABLE, Nodes.EXTRA, Pieces.PIECES, Pieces.HEIRS, Bypasses.ARCHIVE);
         flow.declare(SizeList.GAPS, Pieces.EARLY_PIECES, Pieces.EARLY_HEIRS, LabelUses.TABLE);

@@ -6,7 +6,7 @@ import dev.windlass.api.Rows;
 import dev.windlass.api.Table;
 import org.jspecify.annotations.Nullable;
 
-/** {@link Nodes} for writing. It is valid for one call of a loop. */
+/** A writable view of the {@link Nodes}. It is valid for one call of a loop. */
 public final class NodeTable extends Nodes implements Table {
     private final LoopPhase stored;
     private final Table ids;
@@ -28,7 +28,10 @@ public final class NodeTable extends Nodes implements Table {
         registers = stored.table(Register.TABLE);
     }
 
-    /** Takes an account out of its node, and leaves it gone. The node is {@code needed} if its ring goes on. */
+    /**
+     * Takes an account out of its node, so that it is gone. If {@code needed}, its ring goes on, and the empty node is kept for the
+     * nodes below it.
+     */
     public void leave(int slot, boolean needed) {
         addRowsUpTo(slot + 1);
         long state = values.get(slot, Forest.STATE);
@@ -80,7 +83,7 @@ public final class NodeTable extends Nodes implements Table {
         return node;
     }
 
-    /** Makes the accounts in some slots alone, in their first nodes. */
+    /** Makes each account in a range of slots a ring of one, in its first node. */
     public void reset(int from, int to) {
         addRowsUpTo(to);
         for (int slot = from; slot < to; slot++) {
@@ -90,12 +93,15 @@ public final class NodeTable extends Nodes implements Table {
         }
     }
 
-    /** Returns how many accounts take no memory in this generation yet. */
+    /** Returns how many accounts have no row in this generation's table yet. */
     public int missingRows() {
         return ids.size() - values.size();
     }
 
-    /** A link names each of these accounts, so any that was gone is back. */
+    /**
+     * Returns the slot of each row's id, and adds the ids that are new. A link names each of these accounts, so any that was gone
+     * comes back.
+     */
     @Override
     public int[] insertKeysOf(Rows rows) {
         int[] slots = withRows(ids.insertKeysOf(rows));
@@ -201,7 +207,7 @@ public final class NodeTable extends Nodes implements Table {
         }
     }
 
-    /** The last slot stands in for each node that has no row. */
+    /** Returns slots to prefetch for some nodes. The last slot stands in for each node that has no row in the table. */
     private int[] slotsAmong(int[] nodes, int from, int to) {
         int last = values.size() - 1;
         int[] slots = new int[last < 0 ? 0 : to - from];

@@ -45,7 +45,7 @@ public enum Register {
     SUSPENDED_BUILD,
     /** The window in which the live forest's last repair began. */
     REPAIR_WINDOW,
-    /** 1 if that repair waits for the start of a window. */
+    /** 1 if the live forest's repair has finished its search, and waits for the start of a window to take effect. */
     REPAIR_WAITS,
     /** How often the live forest's present repair has kept a window's links waiting without finishing. */
     VAIN_HOLDS,
@@ -56,7 +56,7 @@ public enum Register {
      * repair has ended.
      */
     BUILD_HAS_SEARCHED,
-    /** The window in which the last slice began. */
+    /** The window in which the rebuild's last slice began. */
     SLICE_WINDOW,
     /** How many of the links that this partition has kept for the second forest are joined there. */
     ARREARS_JOINED,
@@ -68,9 +68,12 @@ public enum Register {
      */
     UNNOTED_QUICK,
     UNNOTED_SLOW,
-    /** This partition's accounts when the live forest took over. */
+    /** How many slots this partition had when a rebuild's forest last became the live one. */
     REBUILT_SLOTS,
-    /** For each generation in this partition: its extra {@link Nodes}, those of them that the {@link SizeIndex} has, and the accounts that are gone. */
+    /**
+     * For each generation in this partition: how many extra {@link Nodes} it has, how many of those the {@link SizeIndex} has, and
+     * how many accounts are gone.
+     */
     EXTRA_0,
     EXTRA_1,
     LISTED_0,

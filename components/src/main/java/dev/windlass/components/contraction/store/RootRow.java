@@ -5,13 +5,16 @@ import dev.windlass.api.TableView;
 import dev.windlass.components.common.AccountLayout;
 import org.jspecify.annotations.Nullable;
 
-/** A copy of one root's row in the {@link Forest}, as it is now and as the window found it. One instance serves for many in turn. */
+/**
+ * A copy of one root's row in the {@link Forest}, as it is now and as it was when the window began. One instance is reused for many
+ * roots.
+ */
 final class RootRow {
     int slot;
     long value;
     long state;
 
-    // For a new account these two are zero, as for any that is alone.
+    // The row when the window began. For a new account both are zero, as for any account that is alone.
     long valueBefore;
     long stateBefore;
 
@@ -39,7 +42,7 @@ final class RootRow {
         slot = root;
         value = accounts.get(root, Forest.VALUE);
         state = accounts.get(root, Forest.STATE);
-        // A root changes only by growing.
+        // A root only ever grows, so one that is alone now was alone before, and its old row need not be read.
         stateBefore = hasNewNode() || size() == 1 ? 0 : before.get(root, Forest.STATE);
         valueBefore = stateBefore == state ? value : stateBefore == 0 ? 0 : before.get(root, Forest.VALUE);
     }

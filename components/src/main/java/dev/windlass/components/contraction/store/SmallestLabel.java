@@ -13,7 +13,7 @@ final class SmallestLabel {
 
     private long key;
 
-    /** Of the text, which for an integer is 0. */
+    /** The length of the smallest id's text. It is 0 for an integer, and {@link #NONE} before the first id. */
     private int length = NONE;
 
     private byte[] text = new byte[AccountId.MAX_BYTES];
@@ -31,7 +31,7 @@ final class SmallestLabel {
         return length > 0;
     }
 
-    /** Tells whether an integer is the smallest so far. */
+    /** Offers an integer id, and tells whether it is the smallest so far. */
     boolean consider(long integer) {
         boolean isSmallest = length != 0 || integer < key;
         key = isSmallest ? integer : key;
@@ -39,7 +39,7 @@ final class SmallestLabel {
         return isSmallest;
     }
 
-    /** Does the same for the id that a row holds in one of its fields and its bytes. */
+    /** Offers the id that a row holds in one of its fields and its bytes, and tells whether it is the smallest so far. */
     boolean consider(RowView rows, int row, int field) {
         int otherLength = rows.bytesLength(row);
         if (otherLength == 0) {
@@ -61,7 +61,7 @@ final class SmallestLabel {
         out.appendBytes(text, 0, length);
     }
 
-    /** Returns the label's slot in a table of texts. */
+    /** Stores the label's text in a table of texts, unless it is there already, and returns its slot. */
     int insertInto(Table texts) {
         int slot = texts.reuse(key, text, 0, length);
         return slot == KeyedRows.ABSENT ? texts.insert(key, text, 0, length) : slot;

@@ -34,7 +34,7 @@ public final class StoredHeights {
 
     private StoredHeights() {}
 
-    /** Returns a job that can also answer these questions. */
+    /** Wraps a job so that it also answers this class's queries. */
     public static Job around(Job job) {
         return flow -> {
             ForestView.declare(flow, ROWS, COUNTING);
@@ -42,7 +42,7 @@ public final class StoredHeights {
         };
     }
 
-    /** Checks every tree that counts against the links that bind, and returns how many accounts are in those trees. */
+    /** Checks every valid tree of heights against the links that bind, and returns how many accounts are in those trees. */
     public static int assertInvariant(PublishedWindow window, Set<Link> links) {
         Set<Set<AccountId>> pairs = links.stream()
                 .map(link -> Set.copyOf(List.of(link.src(), link.dst())))

@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class NotesTest {
-    /** That is too many to be written anew. */
+    /** More notes than {@link Notes} rewrites at once, so that it has to use both its archives. */
     private static final int PER_EXPIRY = 40_000;
 
     private static final int EXPIRIES = 10;
