@@ -2,7 +2,6 @@ package dev.windlass.cli.remote.changes;
 
 import dev.windlass.cli.remote.CsvCommand;
 import dev.windlass.cli.remote.DashedIdOption;
-import dev.windlass.cli.remote.IdArguments;
 import dev.windlass.client.DeniedLinks;
 import dev.windlass.client.DenyList;
 import dev.windlass.client.WatchFeed;
@@ -33,28 +32,10 @@ public final class ListCommands {
 
     /** Prints a list, after making the change that its options ask for. */
     abstract static class Edit extends CsvCommand {
-        @Option(
-                names = "--add",
-                paramLabel = "ID",
-                arity = "1..*",
-                preprocessor = DashedIdOption.class,
-                converter = DashedIdOption.class,
-                description = "Accounts to add.")
-        List<String> added = new ArrayList<>();
-
-        @Option(
-                names = "--remove",
-                paramLabel = "ID",
-                arity = "1..*",
-                preprocessor = DashedIdOption.class,
-                converter = DashedIdOption.class,
-                description = "Accounts to remove.")
-        List<String> removed = new ArrayList<>();
-
         @Mixin
-        IdArguments ids;
+        AccountChanges changes;
 
-        /** A token may be allowed to change a list and not to read it, and the change must not look refused then. */
+        /** Prints the list. A token may be allowed to change it but not to read it, and the change must not look refused then. */
         final int printAfter(boolean changed, IntSupplier printing) {
             try {
                 return printing.getAsInt();
@@ -105,16 +86,16 @@ public final class ListCommands {
         @Override
         protected int run(WindlassClient client) {
             DenyList list = client.denyList();
-            ids.requireUndamaged(added, client);
-            ids.requireUndamaged(removed, client, list::accounts);
-            ids.requirePrefixes(addedPrefixes, List::of);
-            ids.requirePrefixes(removedPrefixes, list::prefixes);
-            change(added, list::add);
+            changes.ids.requireUndamaged(changes.added, client);
+            changes.ids.requireUndamaged(changes.removed, client, list::accounts);
+            changes.ids.requirePrefixes(addedPrefixes, List::of);
+            changes.ids.requirePrefixes(removedPrefixes, list::prefixes);
+            change(changes.added, list::add);
             change(addedPrefixes, list::addPrefixes);
-            change(removed, list::remove);
+            change(changes.removed, list::remove);
             change(removedPrefixes, list::removePrefixes);
             boolean changed =
-                    Stream.of(added, addedPrefixes, removed, removedPrefixes).anyMatch(some -> !some.isEmpty());
+                    Stream.of(changes.added, addedPrefixes, changes.removed, removedPrefixes).anyMatch(some -> !some.isEmpty());
             return printAfter(changed, () -> print(list));
         }
 
@@ -165,23 +146,23 @@ public final class ListCommands {
         protected int run(WindlassClient client) {
             Watchlist list = client.watchlist(name);
             if (delete) {
-                if (!added.isEmpty() || !removed.isEmpty() || owner != null) {
+                if (!changes.added.isEmpty() || !changes.removed.isEmpty() || owner != null) {
                     throw new CommandFailure("--delete does not go with --add, --remove or --owner");
                 }
                 list.delete();
                 return 0;
             }
-            ids.requireAccounts(added, client);
-            ids.requireUndamaged(removed, client, list::accounts);
-            if (!added.isEmpty()) {
-                list.add(added);
+            changes.ids.requireAccounts(changes.added, client);
+            changes.ids.requireUndamaged(changes.removed, client, list::accounts);
+            if (!changes.added.isEmpty()) {
+                list.add(changes.added);
             }
             if (owner != null) {
                 list.handOver(owner);
             }
-            return removed.isEmpty()
-                    ? printAfter(!added.isEmpty() || owner != null, () -> print(list.accounts()))
-                    : print(list.remove(removed));
+            return changes.removed.isEmpty()
+                    ? printAfter(!changes.added.isEmpty() || owner != null, () -> print(list.accounts()))
+                    : print(list.remove(changes.removed));
         }
     }
 
