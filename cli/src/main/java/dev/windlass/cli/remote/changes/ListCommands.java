@@ -94,8 +94,8 @@ public final class ListCommands {
             change(addedPrefixes, list::addPrefixes);
             change(changes.removed, list::remove);
             change(removedPrefixes, list::removePrefixes);
-            boolean changed =
-                    Stream.of(changes.added, addedPrefixes, changes.removed, removedPrefixes).anyMatch(some -> !some.isEmpty());
+            boolean changed = Stream.of(changes.added, addedPrefixes, changes.removed, removedPrefixes)
+                    .anyMatch(some -> !some.isEmpty());
             return printAfter(changed, () -> print(list));
         }
 
