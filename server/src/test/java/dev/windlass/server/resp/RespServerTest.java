@@ -36,7 +36,7 @@ class RespServerTest {
     private final MemoryAccount memory = new MemoryAccount(HEAP_BYTES, 1);
     private final LongAccumulator mostReserved = new LongAccumulator(Math::max, 0);
 
-    /** While the test holds reads back, each read waits here until the test gives it a window. */
+    /** While reads are held, each waits here to be given its window. */
     private final BlockingQueue<LongConsumer> held = new LinkedBlockingQueue<>();
 
     private volatile boolean holdsReads;
@@ -140,7 +140,7 @@ class RespServerTest {
                 .containsExactly("\"a@8\"", "\"b@8\"", "+PONG");
     }
 
-    /** The pipeline's replies total 130 MB, far more than the sockets' buffers hold. */
+    /** Its replies are 130 MB, and no socket holds those. */
     @Test
     void aPipelineThatIsSentWholeBeforeAnyReplyIsReadTakesLittleMemory() throws IOException {
         int commands = 32_000;

@@ -19,12 +19,9 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/**
- * Wraps a loop's phase so that its tables are those of one {@link Generation} of the forest, with the accounts as {@link Nodes}. It
- * also tells a {@link ForestWriter} in which {@link Era} it writes.
- */
+/** Shows a loop one {@link Generation}, with its accounts as {@link Nodes}, and tells a {@link ForestWriter} in which {@link Era} it writes. */
 public final class ForestPhase extends ForwardingPhase {
-    /** The key of row 0 in the table of repaired roots. That row holds the numbers of hooks and of extra rows after the repair. */
+    /** The key of row 0 of the repaired roots, which counts the hooks and the extra rows after the repair. */
     private static final long FIRST_HOOK = -1;
 
     private final LoopPhase stored;
@@ -45,7 +42,7 @@ public final class ForestPhase extends ForwardingPhase {
         return new ForestPhase(phase, liveIn(phase), new Era(window, 0));
     }
 
-    /** Returns the live forest, for a repair that runs before a window's own links. */
+    /** Returns the live forest, for a repair before those. */
     public static ForestPhase repairing(LoopPhase phase, long window) {
         return repairing(phase, window, 1);
     }
@@ -60,7 +57,7 @@ public final class ForestPhase extends ForwardingPhase {
         return new ForestPhase(phase, liveIn(phase).other(), new Era(0, (int) Register.BUILD_ROUND.get(phase) + 1));
     }
 
-    /** Wraps a loop so that each of its calls sees the forest that {@code forest} selects. */
+    /** Returns a loop that runs another in a forest. */
     public static Loop in(Function<LoopPhase, ForestPhase> forest, Loop loop) {
         return new Loop() {
             @Override
@@ -80,12 +77,12 @@ public final class ForestPhase extends ForwardingPhase {
         };
     }
 
-    /** Returns the table of accounts of a phase, which must be a {@link ForestPhase}. */
+    /** Returns the accounts of a phase that is in a forest. */
     public static NodeTable nodes(LoopPhase phase) {
         return (NodeTable) phase.table(Forest.ACCOUNTS);
     }
 
-    /** Empties this forest's archives, and frees its extra nodes. The caller still has to reset each row of its tables. */
+    /** Empties the archives, and frees the extra nodes. Each row of the tables has to be reset too. */
     public void beginToClear() {
         Generation.ARCHIVES.forEach(spec -> archive(spec).clear());
         Stream.of(generation.extra, generation.listed, generation.gone).forEach(register -> register.set(this, 0));
@@ -93,7 +90,7 @@ public final class ForestPhase extends ForwardingPhase {
         Register.SHRINKS.add(this, 1);
     }
 
-    /** Ends a round of joining links anew. The links that follow then treat the forest as if an earlier window had left it so. */
+    /** Comes after links have been joined anew. Whatever follows then takes the forest for that of an earlier window. */
     public void endEra() {
         if (isBuilding()) {
             Register.BUILD_ROUND.add(this, 1);
@@ -135,7 +132,7 @@ public final class ForestPhase extends ForwardingPhase {
         return stored.archive(generation.own(spec));
     }
 
-    /** Returns a table as it was before this window. For the accounts, it shows the roots as this window's repair has left them. */
+    /** Of the accounts, it shows the roots as this window's repair has left them. */
     @Override
     public TableView tableBefore(TableSpec spec) {
         if (!spec.equals(Forest.ACCOUNTS)) {
@@ -169,7 +166,7 @@ public final class ForestPhase extends ForwardingPhase {
         return stored.windowTable(era.isAnew() ? name + "-anew" : name, width);
     }
 
-    /** Returns a cached object. Each forest has its own cache, which is emptied whenever a ring has shrunk. */
+    /** Each forest has its own, which are lost when a root has shrunk. */
     @Override
     public <T> T memo(Class<T> type, Supplier<T> create) {
         Memos memos = stored.memo(Memos.class, Memos::new);
@@ -188,7 +185,7 @@ public final class ForestPhase extends ForwardingPhase {
         return era;
     }
 
-    /** Returns the first row of the {@link Joins} whose hook may still be replaced by an earlier link of this era. */
+    /** Returns the first row of the {@link Joins} that an edge of this era may displace. */
     int firstOpenHook(int firstOfWindow) {
         if (era.isAnew()) {
             return Integer.MAX_VALUE;
@@ -197,17 +194,17 @@ public final class ForestPhase extends ForwardingPhase {
         return repaired.size() == 0 ? firstOfWindow : (int) repaired.get(0, 1);
     }
 
-    /** Returns the slot from which roots are not in the {@link SizeIndex} yet, because a rebuild has still to count them. */
+    /** The roots in the slots from this one on are left out of the {@link SizeIndex}, until a rebuild counts them. */
     int firstUncountedSlot() {
         return isBuilding() ? (int) Register.BUILD_CURSOR.get(this) : Nodes.FIRST_EXTRA;
     }
 
-    /** Returns the first extra node that is not in the {@link SizeIndex} yet. */
+    /** Extra nodes from this one on are not in the {@link SizeIndex} yet. */
     int firstNewNode() {
         return Nodes.FIRST_EXTRA + (int) generation.listed.get(this);
     }
 
-    /** Notes that all extra nodes are now in the {@link SizeIndex}, and returns the node after the last. */
+    /** Notes that they are now, and returns the node after the last. */
     int noteListed() {
         generation.listed.set(this, nodes.extraRows());
         return firstNewNode();
