@@ -9,6 +9,12 @@ public interface Finish extends LoopPhase {
     Aggregate WORK_AT_STAKE = Aggregate.sum("work-at-stake");
 
     /**
+     * While a job publishes this above 0, somebody waits for large work of its own. Its {@link Headroom} then has supersteps to spare even if
+     * they make windows late by about 2 s, and for a third of each window's length however late that is. Each of those stands for 10 ms.
+     */
+    Aggregate URGENT_WORK = Aggregate.sum("urgent-work");
+
+    /**
      * The bytes of memory by which a partition may yet have to grow for work that frees room. The cluster refuses input that would take them,
      * and they stay in the job's {@link Headroom}. It holds until the next pass, and the largest of all partitions counts for each.
      */

@@ -48,6 +48,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Windows come first. Once they are <em>late</em>, no pass holds or begins such work for a while. So a cluster catches up after a failure or a burst
  * before it removes anything, and one that stays late serves all removals of that while with one hold. The supersteps of a preparation are
  * long, so it pauses as soon as a pass has no time left to spare. But it always gets its {@linkplain Preparation#hasHadItsShare share} of the links' supersteps, at a low pace.
+ * One that all later retractions wait for is {@linkplain Preparation#isUrgent urgent}, and the engine lets it make windows somewhat late. Such a one
+ * shares all supersteps, since most of its own are short, and leaves only its reading for those with time to spare.
  */
 final class RetractingPass implements Loop {
     /** Has the bits below from any partition. */
@@ -72,6 +74,9 @@ final class RetractingPass implements Loop {
 
     /** While windows are late, holds are this far apart in the windows' time. */
     private static final int LATE_PAUSE_MILLIS = 20_000;
+
+    /** A cluster has so long to catch up after an urgent preparation, before its move makes a window wait. */
+    private static final int PAUSE_BEFORE_MOVE_MILLIS = 3_000;
 
     /** Without time to spare, a repair shares only so many of a window's passes, since each has to copy its state and perhaps to save it. */
     private static final int BUSY_PASSES = 2;
@@ -130,7 +135,7 @@ final class RetractingPass implements Loop {
 
     static void declareIn(Dataflow flow) {
         HeightKeeper.declareIn(flow);
-        flow.declare(ALARMS, Finish.WORK_AT_STAKE, Stages.SIGNALS);
+        flow.declare(ALARMS, Finish.WORK_AT_STAKE, Finish.URGENT_WORK, Stages.SIGNALS);
         Removed.declareIn(flow);
         Rebuild.declareIn(flow);
         Preparation.declareIn(flow);
@@ -241,13 +246,18 @@ final class RetractingPass implements Loop {
                 && Register.SUSPENDED_REPAIR.get(finish) != 0
                 && window > Register.REPAIR_WINDOW.get(finish) + WINDOWS_OF_YOUNG_REPAIR;
         finish.publish(Finish.WORK_AT_STAKE, isAtStake ? 1 : 0);
+        boolean awaitsMove =
+                Preparation.phase(finish) == Preparation.Phase.READY && Register.REPAIR_WAITS.get(finish) != 0;
+        boolean isUrgent = RepairPlan.isAllowed(finish)
+                && !lacksRoom
+                && !awaitsMove
+                && Preparation.isUrgent(finish, context, effort);
+        finish.publish(Finish.URGENT_WORK, isUrgent ? 1 : 0);
         Rebuild.publish(finish, window);
         Sweep.publish(finish, window, effort);
         if (Move.isUnderWay(finish)) {
             finish.passBeforeInput(window);
-        } else if (Preparation.phase(finish) == Preparation.Phase.READY
-                && Register.REPAIR_WAITS.get(finish) != 0
-                && !flags.is(Flag.PUTS_WORK_OFF)) {
+        } else if (awaitsMove && !flags.is(Flag.PUTS_WORK_OFF)) {
             finish.passBeforeInput(window + 1);
         }
         if (RepairPlan.isAllowed(finish) && HeightKeeper.hasWork(ForestPhase.live(finish, window))) {
@@ -301,7 +311,7 @@ final class RetractingPass implements Loop {
         Repair.Stage stage = repairStages.current();
         return isRaised(step, NO_TIME_TO_PREPARE)
                 && !flags.is(Flag.HOLDS)
-                && (stage == null || stage.compareTo(Repair.Stage.CHECK) <= 0);
+                && (stage == null || (stage.compareTo(Repair.Stage.CHECK) <= 0 && !Preparation.holdsUpOthers(step)));
     }
 
     /** Tells whether windows are late, and have been so for less than a pause since the last hold. */
@@ -313,8 +323,11 @@ final class RetractingPass implements Loop {
         } else if (context.pass() == 0 && Register.LATE_FROM.get(step) == 0) {
             Register.LATE_FROM.set(step, context.window());
         }
+        int pause = Preparation.phase(step) == Preparation.Phase.READY && Preparation.holdsUpOthers(step)
+                ? PAUSE_BEFORE_MOVE_MILLIS
+                : LATE_PAUSE_MILLIS;
         return Register.LATE_FROM.get(step) != 0
-                && context.window() < Register.LATE_FROM.get(step) + LATE_PAUSE_MILLIS / context.windowMillis();
+                && context.window() < Register.LATE_FROM.get(step) + pause / context.windowMillis();
     }
 
     private boolean putsRoundOff() {

@@ -160,7 +160,8 @@ final class Committer {
                         true,
                         window < control.watermark().firstOpen()
                                 ? early.spareOnceClosed(control, window, /* othersWait= */ false)
-                                : early.spareWhileOpen(control, clusterTime));
+                                : early.spareWhileOpen(control, clusterTime),
+                        clusterTime);
             }
             return commitEmptyBelow(control, knownBelow, clusterTime);
         }
@@ -195,7 +196,7 @@ final class Committer {
             boolean isLateAndDue = window >= due
                     && passes.count() == 0
                     && window + 1 < control.watermark().firstOpen();
-            start(control, first, false, isLateAndDue ? early.spareAsIfOpen() : spare);
+            start(control, first, false, isLateAndDue ? early.spareAsIfOpen() : spare, clusterTime);
         }
         return commitEmptyBelow(control, waiting.getFirst().window(), clusterTime);
     }
@@ -247,7 +248,7 @@ final class Committer {
         return catalog.job().overlapsWindows() ? batchRecords * members : batchRecords;
     }
 
-    private void start(Control control, long[] windows, boolean isEarly, SpareTime spareTime) {
+    private void start(Control control, long[] windows, boolean isEarly, SpareTime spareTime, long clusterTime) {
         early.noteStart(control.passes().count());
         batch = new Batch(
                 ++batches,
@@ -259,7 +260,7 @@ final class Committer {
                 control.watermark().clock() == ClockMode.WALL
                         ? control.watermark().firstOpen() - 1
                         : 0,
-                spareTime,
+                Overtime.orElse(spareTime, node.settings(), control, windows, clusterTime),
                 scale.halvings(),
                 control.results().wantsPassBeforeInput(windows[0]));
     }

@@ -50,6 +50,10 @@ record Results(History history, long lastWithInput, Underway underway) {
         return latest(Finish.WORK_AT_STAKE) > 0;
     }
 
+    boolean hasUrgentWork() {
+        return latest(Finish.URGENT_WORK) > 0;
+    }
+
     long latest(Aggregate wanted) {
         for (Commit.Total total :
                 underway.passes().count() > 0 ? underway.passes().totals() : history.totals()) {

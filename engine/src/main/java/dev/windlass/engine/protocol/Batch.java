@@ -11,7 +11,7 @@ import dev.windlass.api.LoopContext;
  * @param early whether this is a pass over one window that is still open
  * @param spareMemoryBytes with {@code spareDiskBytes}, by how much each partition may grow beyond what the accepted input needs
  * @param lastDue the latest window that the wall clock has closed, or 0 on the manual clock
- * @param spareTime of the first window and of the last. The others have none.
+ * @param spareTime of the first window and of the last. The others have none, unless it is overtime.
  * @param halvings how often to halve the size of a pass, since larger ones have lately outgrown a heap
  * @param beforeInput whether this is a pass over one window that takes no input, as the job has asked
  */

@@ -287,10 +287,11 @@ final class BatchRun {
 
     /** A window that has closed has its spare time on top of the supersteps that its input usually takes. */
     private IntUnaryOperator spareSupersteps(int index) {
-        if (index > 0 && index < batch.windows().length - 1) {
+        boolean isOvertime = batch.spareTime().isOvertime();
+        if (!isOvertime && index > 0 && index < batch.windows().length - 1) {
             return _ -> 0;
         }
-        int usual = batch.windows()[index] <= batch.lastDue() ? USUAL_SUPERSTEPS : 0;
+        int usual = !isOvertime && batch.windows()[index] <= batch.lastDue() ? USUAL_SUPERSTEPS : 0;
         AtomicLong since = new AtomicLong(node.fibers().now());
         return superstep -> {
             long now = node.fibers().now();

@@ -51,6 +51,10 @@ public final class Heights {
     private long countedTree = Tree.NONE;
     private long counted;
 
+    // The last slot that was looked for among the sparse rows. Callers mostly ask about one several times in a row.
+    private int foundSlot = -1;
+    private int foundRow;
+
     Heights(LoopPhase phase, int partition) {
         this.partition = partition;
         rows = phase.table(HeightParts.ROWS);
@@ -174,15 +178,20 @@ public final class Heights {
         if (slot < rows.size()) {
             return rows.get(slot, field);
         }
-        int row = sparse.size() == 0 ? KeyedRows.ABSENT : sparse.find(slot);
-        return row == KeyedRows.ABSENT ? 0 : sparse.get(row, field);
+        if (slot != foundSlot) {
+            foundSlot = slot;
+            foundRow = sparse.size() == 0 ? KeyedRows.ABSENT : sparse.find(slot);
+        }
+        return foundRow == KeyedRows.ABSENT ? 0 : sparse.get(foundRow, field);
     }
 
     private void set(int slot, long tree, long place) {
         if (slot < rows.size()) {
             rows.setPair(slot, TREE, tree, place);
         } else {
-            sparse.setPair(sparse.insert(slot), TREE, tree, place);
+            foundSlot = slot;
+            foundRow = sparse.insert(slot);
+            sparse.setPair(foundRow, TREE, tree, place);
         }
     }
 

@@ -82,6 +82,9 @@ public final class Proof {
     /** With so many unsettled ends in a partition, those of a slice that have no height explore a {@link Region} together. */
     private static final int LEAST_ENDS_FOR_REGION = 8;
 
+    /** While a large ring has no tree, only so many of those ends in each partition search by themselves. */
+    private static final int SEARCHES_FOR_FIRST_TREE = 16;
+
     private enum Term {
         IS_CHECKING,
         QUIET_SUPERSTEPS,
@@ -91,6 +94,7 @@ public final class Proof {
 
     private final int partition;
     private final HeightKeeper keeper;
+    private final Reach reach;
     private final Scope scope;
     private final Rings rings;
     private final Ends ends;
@@ -100,6 +104,9 @@ public final class Proof {
     private final Leavers leavers;
     private final Variables<Term> terms;
 
+    /** In the running superstep. */
+    private boolean awaitsFirstTree;
+
     /**
      * What a proof is about.
      *
@@ -107,8 +114,9 @@ public final class Proof {
      * @param searched those and any others whose links no way may use
      * @param joinedBefore the start of a window, before which the forest has all stored links
      * @param isOfStaged whether the {@link Staged} accounts leave by the same removals. The links that it reads are then joined in a later window.
+     * @param isUrgent whether it is given time in every window, and never pauses
      */
-    public record Scope(Cut cut, Cut searched, long joinedBefore, boolean isOfStaged) {}
+    public record Scope(Cut cut, Cut searched, long joinedBefore, boolean isOfStaged, boolean isUrgent) {}
 
     /**
      * The state of {@code context} lasts through both stages.
@@ -118,12 +126,13 @@ public final class Proof {
     public Proof(LoopContext context, HeightKeeper keeper, Reach reach, Scope scope, Rows links) {
         this.partition = context.partition();
         this.keeper = keeper;
+        this.reach = reach;
         this.scope = scope;
         rings = new Rings(context, keeper);
         ends = new Ends(context, rings, scope.isOfStaged);
         searches = new Searches(context, reach, keeper, rings, ends, scope.isOfStaged);
         probes = new Probes(partition, ends);
-        region = new Region(context, reach, keeper, ends);
+        region = new Region(context, reach, scope.isUrgent ? Pace.URGENT : Pace.STEADY, keeper, ends);
         leavers = new Leavers(context, ends, scope.isOfStaged ? Long.MAX_VALUE : scope.joinedBefore, links);
         terms = new Variables<>(context, "proof-terms");
     }
@@ -202,8 +211,8 @@ public final class Proof {
         Heights heights = new Heights(phase, partition);
         KeyedRows wear = new KeyedRows(2);
         for (int end = 0; end < ends.size(); end++) {
-            long tree = heights.treeOf(ends.slotOf(end));
-            if (tree != Tree.NONE && ends.stateOf(end) != Ends.State.LEAVING) {
+            long tree = ends.stateOf(end) == Ends.State.LEAVING ? Tree.NONE : heights.treeOf(ends.slotOf(end));
+            if (tree != Tree.NONE) {
                 int row = wear.insert(tree);
                 wear.set(row, 1, wear.get(row, 1) + 1);
             }
@@ -311,7 +320,12 @@ public final class Proof {
             region.goOnFromQuiet(step, heights);
         }
         long[] state = {0};
+        awaitsFirstTree = false;
         ends.settle(end -> {
+            if (awaitsFirstTree) {
+                // Most of the others are in the same ring, and judging them all would take longer than those searches.
+                return false;
+            }
             long needs = judge(step, heights, end, retries);
             state[0] |= needs;
             return needs == 0;
@@ -336,8 +350,21 @@ public final class Proof {
         }
         return scope.isOfStaged
                 && !terms.is(Term.IS_CHECKING)
-                && ends.unsettled() >= LEAST_ENDS_FOR_REGION
+                && (ends.unsettled() >= LEAST_ENDS_FOR_REGION || (region.exists() && !region.isClosing()))
                 && heights.heightIn(ends.treesOf(heights, end), ends.slotOf(end)) == Trees.UNRANKED;
+    }
+
+    /** A region needs a tree, and a few searches are enough to plant one. Those of all ends would crowd at the ring's busiest accounts. */
+    private boolean awaitsFirstTree(Superstep step, int end) {
+        int ring = ends.ringOf(end);
+        awaitsFirstTree = searches.running() >= SEARCHES_FOR_FIRST_TREE
+                && rings.treesOf(ring).current() == Tree.NONE
+                && rings.sizeOf(ring) > reach.mostVisits();
+        if (awaitsFirstTree) {
+            // News of a tree is missed if it comes while the search is suspended.
+            rings.refresh(step, ring);
+        }
+        return awaitsFirstTree;
     }
 
     /** Starts a search if an end needs one. Returns what the end adds to the {@link #STATE}, which is nothing once it is settled. */
@@ -352,7 +379,8 @@ public final class Proof {
         if (prefersRegion(heights, end)
                 && (!rings.isKnown(ends.ringOf(end))
                         || region.isClosing()
-                        || region.add(step, heights, end, ends.treesOf(heights, end)))) {
+                        || region.add(step, heights, end, ends.treesOf(heights, end))
+                        || awaitsFirstTree(step, end))) {
             return IS_SEARCHING;
         }
         if (state == Ends.State.PARKED && keeper.lacksMemory() && ends.timesParked(end) >= TRIES_WITHOUT_MEMORY) {

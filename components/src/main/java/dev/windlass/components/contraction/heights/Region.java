@@ -92,7 +92,13 @@ final class Region {
      */
     private static final int MOST_DELAY = 3;
 
-    /** One thread reads up to so many accounts in a superstep, which takes some tens of milliseconds. */
+    /** Until the flood has got far enough, it reads no further than this from the ends. It would only grow into the ring, with no tree to meet. */
+    private static final int DEPTH_BEFORE_FLOOD = 1;
+
+    /** It waits so many supersteps for that, since a flood may stand still. */
+    private static final int MOST_FLOOD_WAITS = 24;
+
+    /** One thread usually reads so many accounts in a superstep, which takes some tens of milliseconds. */
     private static final int READS_PER_THREAD = 6_144;
 
     /** So many links take the heap of one account. */
@@ -104,11 +110,15 @@ final class Region {
         IS_CLOSING,
         /** The current tree of the largest ring that an own end is in, and that end. */
         STRONGEST_TREE,
-        END_OF_STRONGEST
+        END_OF_STRONGEST,
+        FLOOD_WAITS,
+        /** The superstep from which it reads beyond {@link #DEPTH_BEFORE_FLOOD}. */
+        DEEP_FROM
     }
 
     private final int partition;
     private final Reach reach;
+    private final Pace pace;
     private final HeightKeeper keeper;
     private final Ends ends;
 
@@ -122,9 +132,10 @@ final class Region {
     private boolean hasSent;
     private boolean isHeldBack;
 
-    Region(LoopContext context, Reach reach, HeightKeeper keeper, Ends ends) {
+    Region(LoopContext context, Reach reach, Pace pace, HeightKeeper keeper, Ends ends) {
         partition = context.partition();
         this.reach = reach;
+        this.pace = pace;
         this.keeper = keeper;
         this.ends = ends;
         accounts = context.keyedRows("region", BOUND_LEVEL + 1);
@@ -186,6 +197,14 @@ final class Region {
         for (Rows arrived : step.inbox(LINKS)) {
             for (int row = 0; row < arrived.size(); row++) {
                 takeLink(step, heights, binding, arrived, row);
+            }
+        }
+        Rows lowered = keeper.lowered();
+        for (int row = 0; exists() && row < lowered.size(); row++) {
+            // This only saves reads. A height that comes while it is suspended is found later.
+            int account = accounts.find(lowered.get(row, 0));
+            if (account != KeyedRows.ABSENT && isUndecided(account)) {
+                var _ = spreadOwnHeight(step, heights, account);
             }
         }
         if (passed() < accounts.size()) {
@@ -293,11 +312,16 @@ final class Region {
     }
 
     private void read(Superstep step, Heights heights, Binding binding, Pages pages, long joinedBefore) {
-        int allowed = Pace.ofSlice(step.headroom(), READS_PER_THREAD);
+        int allowed = pace.shareOf(step.headroom(), READS_PER_THREAD);
+        if (wantsFlood(heights) && counts.get(Count.FLOOD_WAITS) < MOST_FLOOD_WAITS) {
+            counts.add(Count.FLOOD_WAITS, 1);
+            counts.set(Count.DEEP_FROM, step.number() + MOST_DELAY + 1L);
+        }
+        long mostDepth = step.number() < counts.get(Count.DEEP_FROM) ? DEPTH_BEFORE_FLOOD : Long.MAX_VALUE;
         long room = Math.min(reach.mostHeld() - rows(), keeper.roomForHeights(step) - accounts.size());
         int next = passed();
         for (; next < accounts.size() && (room <= 0 || accounts.get(next, DUE) <= step.number()); next++) {
-            if (allowed == 0) {
+            if (allowed == 0 || accounts.get(next, DEPTH) > mostDepth) {
                 isHeldBack = true;
                 break;
             }

@@ -172,8 +172,12 @@ final class Searches {
         return own;
     }
 
+    long running() {
+        return counts.get(Count.RUNNING);
+    }
+
     boolean isBusy() {
-        return counts.get(Count.RUNNING) > 0;
+        return running() > 0;
     }
 
     /** Tells whether this superstep has sent fewer probes than it might, to spare a window. */
@@ -389,7 +393,7 @@ final class Searches {
      * would unpack a block of the store by itself. It begins slowly, since the first searches may show that the others should wait for a tree.
      */
     private long furtherProbes(Superstep step) {
-        int most = Pace.ofSlice(step.headroom(), SLICE_PROBES_PER_THREAD);
+        int most = Pace.STEADY.shareOf(step.headroom(), SLICE_PROBES_PER_THREAD);
         long bySearches = PROBES_PER_SEARCH_OF_SLICE * counts.get(Count.RUNNING);
         long byAge = (long) PROBES_PER_SPARE_SUPERSTEP << Math.min(Short.SIZE, step.number() / 2);
         return isOfSlice ? Math.min(most, Math.min(bySearches, byAge)) : 0;

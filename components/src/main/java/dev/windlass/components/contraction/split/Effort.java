@@ -33,6 +33,9 @@ public record Effort(
     private static final int HEAP_BYTES_PER_ENTRY = 128;
     private static final int SHARES_OF_BUSIEST = 4;
 
+    /** A repair takes one note for so many accounts that may leave in it. With more, it would probably be given up half way. */
+    static final int LEAVERS_PER_NOTE = 2;
+
     /** Each removed link takes the heap of this many. */
     static final int ENTRIES_PER_REMOVED_LINK = 4;
 
@@ -99,13 +102,19 @@ public record Effort(
         return within(mostForRepair, Long.MAX_VALUE, step);
     }
 
-    /** Returns what bounds a slice that searches, in place of {@link #mostForSlice}. */
-    long forSearching(Superstep step) {
-        return Math.max(mostForSlice, mostForSearching / step.headroom().partitionsPerThread());
+    /** Returns what bounds a slice that searches, in place of {@link #mostForSlice}. Nothing can overtake an urgent one, so it gains nothing from ending soon. */
+    long forSearching(Superstep step, boolean isUrgent) {
+        return Math.max(
+                mostForSlice, mostForSearching / (isUrgent ? 1 : step.headroom().partitionsPerThread()));
     }
 
     long leavingAtOnce(LoopContext context) {
         return mostAtOnce * shortWindowsIn(context);
+    }
+
+    /** Returns how many notes a partition may have for a repair of the live forest that was not prepared. */
+    long notesAtOnce(LoopContext context) {
+        return leavingAtOnce(context) / LEAVERS_PER_NOTE;
     }
 
     long forMove(Superstep step, LoopContext context) {
@@ -120,7 +129,7 @@ public record Effort(
 
     /** Returns how many accounts or links a part of a {@link Move} takes. A pass may have up to twice that. */
     int forPart(Superstep step) {
-        return Math.min(mostForSlice, Math.ceilDiv(fitting(step), 2));
+        return Math.min(Math.max(mostForSlice, mostForSearching), Math.ceilDiv(fitting(step), 2));
     }
 
     private static long shortWindowsIn(LoopContext context) {

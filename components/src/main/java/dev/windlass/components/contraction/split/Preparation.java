@@ -3,6 +3,7 @@ package dev.windlass.components.contraction.split;
 import dev.windlass.api.ArchiveSpec;
 import dev.windlass.api.Dataflow;
 import dev.windlass.api.Finish;
+import dev.windlass.api.LoopContext;
 import dev.windlass.api.LoopPhase;
 import dev.windlass.components.contraction.removal.Cut;
 import dev.windlass.components.contraction.removal.Lane;
@@ -96,6 +97,19 @@ public final class Preparation {
             case READY -> Repair.Task.LAST;
             case MOVING -> throw new IllegalStateException("No repair may begin while accounts are being moved");
         };
+    }
+
+    /** Tells whether one is under way that no retraction can overtake. */
+    public static boolean holdsUpOthers(LoopPhase phase) {
+        return isUnderWay(phase) && Register.OVERTAKING_FROM.get(phase) == NEVER;
+    }
+
+    /** Tells whether such a one is under way, or whether this partition has so many notes that one has to begin. */
+    public static boolean isUrgent(LoopPhase phase, LoopContext context, Effort effort) {
+        return isUnderWay(phase)
+                ? holdsUpOthers(phase)
+                : Rebuild.phase(phase) == Rebuild.Phase.IDLE
+                        && Removed.countByName(phase) > effort.notesAtOnce(context);
     }
 
     /** Tells whether it may pause in a pass that has no time to spare. Without a share, it would hardly get on in a cluster that is mostly late. */

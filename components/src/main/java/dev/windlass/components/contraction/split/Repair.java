@@ -207,6 +207,7 @@ public final class Repair {
         LACKING_MEMORY,
         LACKING_DISK,
         TASK,
+        IS_URGENT,
         /** No way may use a link that the slow lane removes up to this. */
         SEARCHED_SLOW,
         /** Those that the end of a slice has raised. */
@@ -263,6 +264,7 @@ public final class Repair {
     /** Prepares to take a forest from one cut to a later one. */
     public Stage begin(Superstep step, Task task, Cut from, Cut to) {
         terms.set(Term.TASK, TASKS.indexOf(task));
+        terms.set(Term.IS_URGENT, task != Task.WHOLE && Preparation.holdsUpOthers(step));
         terms.set(
                 Term.SEARCHED_SLOW,
                 Math.max(to.slow(), isLive ? Preparation.cut(step).slow() : 0));
@@ -285,7 +287,9 @@ public final class Repair {
                         LEAST_SUPERSTEPS,
                         MAX_SUPERSTEPS));
         terms.set(Term.ENTRIES_FOR_BUSIEST, Effort.forBusiest(step, terms.get(Term.ENTRIES_ALLOWED)));
-        terms.set(Term.MOST_FOR_SLICE, task == Task.SEARCHING ? effort.forSearching(step) : effort.mostForSlice());
+        terms.set(
+                Term.MOST_FOR_SLICE,
+                task == Task.SEARCHING ? effort.forSearching(step, terms.is(Term.IS_URGENT)) : effort.mostForSlice());
         terms.set(Term.MOST_OF_PIECE, isLive ? effort.forPiece(step, context) : 0);
         log.begin(step);
         if (losses().get(step) >= MOST_LOSSES && (!isLive || Rebuild.wouldFit(step))) {
@@ -414,7 +418,11 @@ public final class Repair {
 
     public Proof.Scope scope() {
         return new Proof.Scope(
-                to(), new Cut(to().quick(), terms.get(Term.SEARCHED_SLOW)), joinedBefore(), task() != Task.WHOLE);
+                to(),
+                new Cut(to().quick(), terms.get(Term.SEARCHED_SLOW)),
+                joinedBefore(),
+                task() != Task.WHOLE,
+                terms.is(Term.IS_URGENT));
     }
 
     /** Returns how many accounts may leave from this partition, apart from the bound on the entries. */

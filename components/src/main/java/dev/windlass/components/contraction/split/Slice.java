@@ -11,6 +11,7 @@ import dev.windlass.components.contraction.removal.Lane;
 import dev.windlass.components.contraction.stages.Variables;
 import dev.windlass.components.contraction.store.Register;
 import dev.windlass.components.contraction.store.Staged;
+import java.util.Arrays;
 import java.util.stream.IntStream;
 
 /** What one {@link Repair} takes from the {@link Preparation}, and what it stores there once it has ended. */
@@ -59,10 +60,12 @@ final class Slice {
     /** Returns the next rows of {@link Removed} to search from. */
     Rows nextNotes(Superstep step) {
         Rows notes = new Rows(Removed.WIDTH);
+        // A further slice would take as many supersteps for a small rest as for all.
+        long most = notesLeft(step) < 2L * size(step) ? Long.MAX_VALUE : size(step);
         long left = 0;
         for (Lane lane : Lane.values()) {
             int from = (int) Preparation.notesSearched(lane).get(step);
-            int to = Removed.addSome(step, lane, repair.from(), repair.to(), from, size(step), notes);
+            int to = Removed.addSome(step, lane, repair.from(), repair.to(), from, most, notes);
             counts.set(notesOf(lane), to);
             left += Removed.countFrom(step, lane, repair.from(), repair.to(), to);
         }
@@ -226,6 +229,13 @@ final class Slice {
     private int size(LoopPhase phase) {
         long stored = Register.SLICE_SIZE.get(phase);
         return (int) (stored == 0 ? Math.ceilDiv(repair.entriesOfSlice(), FIRST_ENTRIES_PER_ITEM) : stored);
+    }
+
+    private long notesLeft(LoopPhase phase) {
+        return Arrays.stream(Lane.values())
+                .mapToLong(lane -> Removed.countFrom(phase, lane, repair.from(), repair.to(), (int)
+                        Preparation.notesSearched(lane).get(phase)))
+                .sum();
     }
 
     private long leftOver() {

@@ -25,9 +25,6 @@ final class Survey {
 
     private static final int ROWS_PER_ENTRY = 2;
 
-    /** A repair takes one note for so many accounts that may leave in it. With more, it would probably be given up half way. */
-    private static final int LEAVERS_PER_NOTE = 2;
-
     /** Retractions by name cannot overtake a repair for one by time, so that goes to slices sooner. */
     private static final int SMALLER_IF_BY_TIME = 2;
 
@@ -107,7 +104,7 @@ final class Survey {
     /** Returns none if it gives the repair up. */
     private Rows allNotes(Superstep step) {
         long most = Math.min(
-                repair.entriesLeft() / Effort.ENTRIES_PER_REMOVED_LINK, repair.mostLeaving() / LEAVERS_PER_NOTE);
+                repair.entriesLeft() / Effort.ENTRIES_PER_REMOVED_LINK, repair.mostLeaving() / Effort.LEAVERS_PER_NOTE);
         most /= repair.from().slow() == repair.to().slow() ? 1 : SMALLER_IF_BY_TIME;
         Rows notes = Removed.between(step, repair.from(), repair.to(), most);
         if (!Removed.hasAllLinks(step, repair.from(), repair.to())) {
