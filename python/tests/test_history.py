@@ -158,6 +158,8 @@ def test_tags_caps_and_retractions(client: Client) -> None:
         ("cy", 2, ["mule"]),
     ]
     assert near.accounts[2].via in (("bob", "cy", time, ""), ("cy", "bob", time, ""))
+    assert near.accounts[2].binds
+    assert not client.near("h0", deadline=DEADLINE).accounts[1].binds
     assert [each.busy for each in client.near("h0", max_degree=2, deadline=DEADLINE).accounts] == [False, True]
     asked = pd.DataFrame({"id": ["ann", "ann", "bob", None], "time": [time, time + MINUTE, time + MINUTE, time]})
     counts = client.near_frame(asked, "id")[["id.reached", *(f"id.near:mule:{distance}" for distance in range(3))]]

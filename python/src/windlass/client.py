@@ -144,6 +144,7 @@ class Client:
                 each.get("tags", []),
                 each.get("busy", False),
                 Link(*(each["via"][name] for name in Link._fields)) if "via" in each else None,
+                each.get("via", {}).get("binds", True),
             )
             for each in reply["accounts"]
         ]

@@ -74,6 +74,8 @@ class Neighbour:
     busy: bool
     """Whether it has too many neighbours for the search to go on from it."""
     via: Link | None
+    binds: bool = True
+    """False if its kind or a cap keeps `via` from putting its accounts into one ring."""
 
 
 @dataclass(frozen=True)

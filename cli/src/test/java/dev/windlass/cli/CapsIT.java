@@ -35,6 +35,7 @@ class CapsIT {
         try (original) {
             InvestigationIT.follow("caps.md", 3, original);
             assertOnlyTheExceptionsHaveFields(original);
+            assertSearchesTellWhichLinksBind(original);
             assertThat(CommandRun.of("backup", backup, "--url", urlOf(original)).exitCode())
                     .isZero();
         }
@@ -116,6 +117,25 @@ class CapsIT {
         JsonNode status = cluster.get(0, "/v1/status").json();
         assertThat(status.get("bind_kinds") + " " + status.get("caps"))
                 .isEqualTo("[\"card\",\"device\"] {\"device:\":2}");
+    }
+
+    private static void assertSearchesTellWhichLinksBind(RunningCluster cluster) {
+        assertThat(CommandRun.of("near", "device:1", "--hops=1", "--url", urlOf(cluster))
+                        .out()
+                        .lines())
+                .containsExactlyInAnyOrder(
+                        "account,hops,busy,tags,via,time,kind,binds",
+                        "device:1,0,false,,,,,",
+                        "ann,1,false,,device:1,1772442000000,device,true",
+                        "bob,1,false,,device:1,1772532000000,device,true",
+                        "cy,1,false,,device:1,1772611200000,device,false");
+        assertThat(CommandRun.of("path", "bob", "cy", "--shortest", "--url", urlOf(cluster))
+                        .out()
+                        .lines())
+                .containsExactly(
+                        "src,dst,time,kind,binds",
+                        "bob,device:1,1772532000000,device,true",
+                        "device:1,cy,1772611200000,device,false");
     }
 
     private static void assertCountsGoOn(RunningCluster restored) {

@@ -18,14 +18,14 @@ public record Near(boolean complete, Map<String, List<Integer>> tags, List<Accou
      *
      * @param busy whether it has too many neighbours for the search to go on from it
      * @param tags its own
-     * @param via a link between it and an account that is one hop nearer, with its first sighting. The start has none.
+     * @param via a link between it and an account that is one hop nearer. The start has none.
      */
     public record Account(
             String account,
             int hops,
             boolean busy,
             List<String> tags,
-            @Nullable Link via) {
+            @Nullable FoundLink via) {
         public Account {
             tags = Objects.requireNonNullElse(tags, List.of());
         }

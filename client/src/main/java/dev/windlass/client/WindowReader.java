@@ -116,14 +116,14 @@ public final class WindowReader {
     }
 
     /**
-     * A path with the fewest links, each with its first sighting.
+     * A path with the fewest links.
      *
      * @param connected whether the links that were followed connect the two, whatever their components. It and {@code links} are null if the search
      *     gave up, with over 100,000 accounts or a million links in reach, or after 1,000 hops.
      * @param unseen the ends that do not exist in the window
      */
     public record ShortestPath(
-            @Nullable Boolean connected, @Nullable List<Link> links, List<String> unseen) {
+            @Nullable Boolean connected, @Nullable List<FoundLink> links, List<String> unseen) {
         public ShortestPath {
             unseen = Objects.requireNonNullElse(unseen, List.of());
         }

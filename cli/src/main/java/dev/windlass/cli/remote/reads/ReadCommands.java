@@ -44,7 +44,7 @@ public final class ReadCommands {
     /** Leaves out a last column that means nothing on a cluster without caps or kinds that bind. */
     @SafeVarargs
     @SuppressWarnings("varargs")
-    private static <T> T[] withLastIf(boolean isShown, T... values) {
+    static <T> T[] withLastIf(boolean isShown, T... values) {
         return isShown ? values : Arrays.copyOf(values, values.length - 1);
     }
 

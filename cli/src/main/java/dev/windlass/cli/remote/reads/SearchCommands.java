@@ -1,8 +1,10 @@
 package dev.windlass.cli.remote.reads;
 
+import dev.windlass.client.FoundLink;
 import dev.windlass.client.Link;
 import dev.windlass.client.Near;
 import dev.windlass.client.Search;
+import dev.windlass.client.WindlassClient;
 import dev.windlass.client.WindowReader;
 import dev.windlass.text.CommandFailure;
 import dev.windlass.text.Excerpts;
@@ -48,8 +50,22 @@ public final class SearchCommands {
         }
     }
 
+    /** A read whose rows end with whether a link binds, on a cluster where some may not. */
+    abstract static class Searching extends ReadCommands.Read {
+        private boolean mayNotBind;
+
+        @Override
+        void checkArguments(WindlassClient client, WindowReader window) {
+            mayNotBind = !client.recentStatus().allLinksBind();
+        }
+
+        final void rowWithBinds(@Nullable Object... values) {
+            row(ReadCommands.withLastIf(mayNotBind, values));
+        }
+    }
+
     @Command(name = "near", description = "Print the accounts within some links of one, the nearest first.")
-    public static final class Nearby extends ReadCommands.Read {
+    public static final class Nearby extends Searching {
         @Parameters(paramLabel = "ID", description = "An account.")
         private String id;
 
@@ -69,27 +85,28 @@ public final class SearchCommands {
                 err().println(
                                 "More accounts are in reach: raise --limit, or narrow the search with --kind or --max-degree");
             }
-            row("account", "hops", "busy", "tags", "via", "time", "kind");
+            rowWithBinds("account", "hops", "busy", "tags", "via", "time", "kind", "binds");
             for (Near.Account each : near.accounts()) {
-                Link via = each.via();
-                row(
+                FoundLink via = each.via();
+                rowWithBinds(
                         each.account(),
                         each.hops(),
                         each.busy(),
                         String.join(" ", each.tags()),
                         via == null ? null : otherEnd(via, each.account()),
                         via == null ? null : Times.spell(via.time()),
-                        via == null ? null : via.kind());
+                        via == null ? null : via.kind(),
+                        via == null ? null : via.binds());
             }
         }
 
-        private static String otherEnd(Link link, String account) {
+        private static String otherEnd(FoundLink link, String account) {
             return link.src().equals(account) ? link.dst() : link.src();
         }
     }
 
     @Command(name = "path", description = "Print links that lead from one account to another, or fail if none do.")
-    public static final class Path extends ReadCommands.Read {
+    public static final class Path extends Searching {
         @Parameters(index = "0", paramLabel = "FROM", description = "An account.")
         private String from;
 
@@ -107,10 +124,17 @@ public final class SearchCommands {
 
         @Override
         void print(WindowReader window) {
-            if (!shortest && followed.areGiven()) {
+            if (shortest) {
+                List<FoundLink> links = fewest(window);
+                rowWithBinds("src", "dst", "time", "kind", "binds");
+                links.forEach(link ->
+                        rowWithBinds(link.src(), link.dst(), Times.spell(link.time()), link.kind(), link.binds()));
+                return;
+            }
+            if (followed.areGiven()) {
                 throw new CommandFailure("--kind and --max-degree need --shortest");
             }
-            List<Link> links = shortest ? fewest(window) : thoseThatJoined(window);
+            List<Link> links = thoseThatJoined(window);
             row("src", "dst", "time", "kind");
             links.forEach(link -> row(link.src(), link.dst(), Times.spell(link.time()), link.kind()));
         }
@@ -129,11 +153,11 @@ public final class SearchCommands {
             return links;
         }
 
-        private List<Link> fewest(WindowReader window) {
+        private List<FoundLink> fewest(WindowReader window) {
             Search search = followed.search();
             WindowReader.ShortestPath path = window.shortestPath(from, to, search);
             requireSeen(path.unseen());
-            List<Link> links = path.links();
+            List<FoundLink> links = path.links();
             if (links == null) {
                 throw new CommandFailure("The search gave up, since too much is in reach of " + pair()
                         + ". Narrow it with --kind or --max-degree");
