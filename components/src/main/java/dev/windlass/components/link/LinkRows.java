@@ -118,12 +118,18 @@ public final class LinkRows {
 
     /** Returns where the kind starts in {@link RowView#bytes()}. */
     public static int kindOffset(RowView links, int row) {
-        return LinkEnd.DST.textOffset(links, row) + LinkEnd.DST.textLength(links, row);
+        return links.bytesLength(row) == 0 ? 0 : links.bytesOffset(row) + bytesBeforeKind(links, row);
     }
 
     public static int kindLength(RowView links, int row) {
         int length = links.bytesLength(row);
-        return length == 0 ? 0 : links.bytesOffset(row) + length - kindOffset(links, row);
+        return length == 0 ? 0 : length - bytesBeforeKind(links, row);
+    }
+
+    private static int bytesBeforeKind(RowView links, int row) {
+        byte[] bytes = links.bytes();
+        int start = links.bytesOffset(row);
+        return HEADER_BYTES + Byte.toUnsignedInt(bytes[start]) + Byte.toUnsignedInt(bytes[start + 1]);
     }
 
     static void appendTexts(

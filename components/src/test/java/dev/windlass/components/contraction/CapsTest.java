@@ -129,6 +129,52 @@ class CapsTest {
         }
     }
 
+    @Test
+    void repeatsAtAnIdThatIsAtItsCapReadNoLinks() {
+        Meter meter = new Meter();
+        var rules = new BindingOracle(List.of(), Map.of("device:", 2), WINDOW_MILLIS);
+        JobPlan plan = meter.around(JobPlan.of(new Contraction(), rules.parameters()));
+        try (RetractingRun run = new RetractingRun(plan, rules, Harness.REPEATABLE.withPartitions(3))) {
+            meter.start();
+            for (int window = 0; window < 20; window++) {
+                meet(run, window % 2 == 0 ? ANN : BOB);
+                run.close(1);
+            }
+            assertThat(meter.takeCosts()).containsEntry(Meter.Cost.LOOKUPS, 0L);
+
+            meet(run, CY);
+            run.close(1);
+
+            assertThat(meter.takeCosts().get(Meter.Cost.LOOKUPS)).isPositive();
+            assertThat(run.truth(20).full()).isEqualTo(Map.of(DEVICE, 20L));
+            assertExact(run);
+        }
+    }
+
+    /** The smaller effort makes every retraction a rebuild. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 100_000})
+    void aRetractedNeighbourThatComesBackCountsAgain(int effort) {
+        var job = new Contraction().with(new Effort(Effort.LEAST_SMALL_RING, effort, 1_000));
+        try (RetractingRun run = runWith(job, Map.of("device:", 2), 2)) {
+            for (List<AccountId> goneAndNew : List.of(List.of(ANN, BOB), List.of(BOB, CY))) {
+                goneAndNew.forEach(customer -> meet(run, customer));
+                run.close(1);
+                run.retractPair(goneAndNew.getFirst(), DEVICE, null);
+                do {
+                    run.close(1);
+                } while (run.hasPending());
+            }
+            meet(run, ANN);
+            run.close(1);
+            meet(run, BOB);
+            run.close(1);
+
+            assertThat(run.truth(run.window() - 1).full()).isEqualTo(Map.of(DEVICE, run.window() - 1L));
+            assertExact(run);
+        }
+    }
+
     static IntStream seeds() {
         return IntStream.range(0, Integer.getInteger("seeds", 24));
     }

@@ -221,7 +221,7 @@ public final class Replica {
     }
 
     private void countSets(MemoryCopy copy) {
-        indexes.resize(copy.equals(memory) ? copy.state().sets().heapBytes() : 0);
+        indexes.resize(copy.equals(memory) ? copy.state().indexBytes() : 0);
     }
 
     /** Tells whether the sets had runs to merge when they were last {@linkplain #settle settled} or merged. */

@@ -4,6 +4,7 @@ import dev.windlass.api.Archive;
 import dev.windlass.api.ArchiveSpec;
 import dev.windlass.api.ArchiveView;
 import dev.windlass.api.JobPlan;
+import dev.windlass.api.MeasuredMemo;
 import dev.windlass.api.PartitionView;
 import dev.windlass.api.Query;
 import dev.windlass.api.RowPacking;
@@ -35,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
@@ -74,7 +76,7 @@ public final class CarriedState implements AutoCloseable {
     private final WindowTables windowTables;
     private final List<Part> parts = new ArrayList<>();
     private final List<PageLog> logs = new ArrayList<>();
-    private final Map<Class<?>, Object> caches = new HashMap<>();
+    private final Map<Class<?>, Object> caches = new ConcurrentHashMap<>();
     private final CompletableFuture<String> damage = new CompletableFuture<>();
     private final ReentrantReadWriteLock shape = new ReentrantReadWriteLock();
     private Version latest = Version.EMPTY;
@@ -213,6 +215,14 @@ public final class CarriedState implements AutoCloseable {
 
     public synchronized <T> T cache(Class<T> type, Supplier<T> create) {
         return type.cast(caches.computeIfAbsent(type, _ -> create.get()));
+    }
+
+    /** Returns what the indexes of the sets and the job's measured memos take. It does not wait for a step. */
+    public long indexBytes() {
+        return sets().heapBytes()
+                + caches.values().stream()
+                        .mapToLong(cache -> cache instanceof MeasuredMemo memo ? memo.heapBytes() : 0)
+                        .sum();
     }
 
     /** A cache knows nothing of the passes that have run elsewhere. */

@@ -123,14 +123,20 @@ public final class BindingRules {
 
     private int capOf(byte[] bytes, int offset, int length) {
         for (int rule = 0; rule < prefixes.length; rule++) {
-            byte[] prefix = prefixes[rule];
-            if (prefix.length <= length
-                    && prefix[0] == bytes[offset]
-                    && Arrays.equals(prefix, 0, prefix.length, bytes, offset, offset + prefix.length)) {
+            if (prefixes[rule].length <= length && startsWith(bytes, offset, prefixes[rule])) {
                 return capsOfPrefixes[rule];
             }
         }
         return capOfOthers;
+    }
+
+    /** Every end of every link comes here. For so few bytes a loop is quicker than {@link Arrays#equals}. */
+    private static boolean startsWith(byte[] bytes, int offset, byte[] prefix) {
+        int same = 0;
+        while (same < prefix.length && prefix[same] == bytes[offset + same]) {
+            same++;
+        }
+        return same == prefix.length;
     }
 
     /** Parses one rule {@code PREFIX=N}. It splits at the last equals sign, since the prefix may contain others. */

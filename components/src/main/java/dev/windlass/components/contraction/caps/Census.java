@@ -26,7 +26,8 @@ import java.util.BitSet;
  * <pre>
  * superstep           what happens
  * 2, and perhaps 3    Sightings are sent.
- * the next, the count Each adds to its account's {@linkplain NeighbourBounds bound}. Only if that passes the cap are the stored links read.
+ * the next, the count Each adds to its account's {@linkplain NeighbourBounds bound}, unless it is known to be a repeat. Only if the
+ *                     bound passes the cap are the stored links read.
  * the two after it    Other partitions list what they keep of those accounts, if any do.
  * </pre>
  */
@@ -138,16 +139,23 @@ public final class Census {
         Rows wanted = new Rows(StoredNeighbours.WANTED_WIDTH);
         Binding binding = Binding.of(step);
         NeighbourBounds bounds = new NeighbourBounds(step, rules);
+        bounds.fitMemory(step, context.partitions());
         for (Sightings own = new Sightings(heard); own.next(); ) {
-            int bound = bounds.get(own.slot);
             if (own.isAskedAbout && binding.isFull(own.slot)) {
                 own.tellSenders(step, context.window());
-            } else if (own.count == 0 || bound + own.count <= own.cap) {
-                bounds.set(own.slot, bound + own.count);
+                continue;
+            }
+            int added = own.countNew(bounds);
+            if (added == 0) {
+                continue;
+            }
+            int bound = bounds.get(own.slot);
+            if (bound + added <= own.cap) {
+                bounds.raise(own.slot, bound + added);
             } else if (own.windowOfFilling() == context.window() || bound == 0) {
                 decide(step, bounds, own);
             } else if (bound + own.distinct <= own.cap) {
-                bounds.set(own.slot, bound + own.distinct);
+                bounds.raise(own.slot, bound + own.distinct);
             } else {
                 own.copyTo(doubtful);
                 wanted.add(own.slot, own.cap);
@@ -215,8 +223,10 @@ public final class Census {
      */
     private void decide(Superstep step, NeighbourBounds bounds, Sightings own) {
         long window = own.windowOfFilling();
-        bounds.set(own.slot, own.distinct);
-        if (window != NOT_FULL) {
+        bounds.reset(own.slot, own.distinct);
+        if (window == NOT_FULL) {
+            own.noteCounted(bounds);
+        } else {
             full.add(own.slot, window);
             own.tellSenders(step, window);
         }
@@ -238,9 +248,6 @@ public final class Census {
         int cap;
         boolean isAskedAbout;
 
-        /** How many of the present account's rows name a neighbour, repeats included. */
-        int count;
-
         /** How many distinct neighbours the present account has, up to one more than its cap. {@link #windowOfFilling} sets it. */
         int distinct;
 
@@ -260,14 +267,30 @@ public final class Census {
             }
             long account = rows.get(order[from], 0);
             slot = Keys.addressIndex(account);
-            count = 0;
+            isAskedAbout = false;
             for (; to < order.length && rows.get(order[to], 0) == account; to++) {
-                count += rows.get(order[to], NEIGHBOUR) == NO_NEIGHBOUR ? 0 : 1;
+                isAskedAbout |= rows.get(order[to], NEIGHBOUR) == NO_NEIGHBOUR;
             }
             // The first row has the cap: rows read from the link store, which lack it, come after all reported ones.
             cap = Keys.addressIndex(rows.get(order[from], SENDER_AND_CAP));
-            isAskedAbout = count < to - from;
             return true;
+        }
+
+        /** Returns at least how many of these neighbours the account's bound lacks. */
+        int countNew(NeighbourBounds bounds) {
+            int count = 0;
+            for (int place = from; place < to; place++) {
+                long neighbour = rows.get(order[place], NEIGHBOUR);
+                count += neighbour != NO_NEIGHBOUR && bounds.isNew(slot, neighbour) ? 1 : 0;
+            }
+            return count;
+        }
+
+        /** Comes after {@link #windowOfFilling}. */
+        void noteCounted(NeighbourBounds bounds) {
+            for (int row = neighbours.size() - 1; row >= 0; row--) {
+                bounds.noteCounted(slot, neighbours.get(row, 0));
+            }
         }
 
         /** Returns the first window by which the present account has more distinct neighbours than its cap, or {@link #NOT_FULL}. */

@@ -68,7 +68,7 @@ public final class FullAccounts {
             int slot = (int) gone.get(row, 0);
             if (Nodes.of(finish.table(Forest.ACCOUNTS), slot) == KeyedRows.ABSENT) {
                 set(finish, slot, Binding.NEVER);
-                new NeighbourBounds(finish, rules).set(slot, 0);
+                new NeighbourBounds(finish, rules).reset(slot, 0);
             }
         }
     }

@@ -2,13 +2,17 @@ package dev.windlass.components.contraction.caps;
 
 import dev.windlass.api.LoopPhase;
 import dev.windlass.api.RowPacking;
+import dev.windlass.api.Superstep;
 import dev.windlass.api.Table;
 import dev.windlass.api.TableSpec;
+import dev.windlass.components.contraction.store.Forest;
 
 /**
  * Keeps an upper bound on the number of neighbours of each account of a partition that has a cap and is not full. A bound takes only
  * the bits needed for the largest cap plus one, so at least four share a row of 8 bytes. An instance is valid for one call of a
  * loop.
+ *
+ * <p>A bound also covers its account's {@link CountedNeighbours}, even those whose links have been removed. So they are forgotten whenever it falls.
  */
 final class NeighbourBounds {
     static final TableSpec TABLE =
@@ -16,6 +20,13 @@ final class NeighbourBounds {
 
     private static final int BOUNDS = 1;
 
+    /** What the bounds leave of this goes to the counted neighbours. */
+    private static final double BYTES_PER_ACCOUNT = 2;
+
+    /** But they take no more than this share of the spare heap. */
+    private static final int SPARE_HEAP_PER_BYTE = 8;
+
+    private final CountedNeighbours counted;
     private final Table rows;
     private final int bits;
     private final int perRow;
@@ -23,6 +34,7 @@ final class NeighbourBounds {
 
     NeighbourBounds(LoopPhase phase, BindingRules rules) {
         rows = phase.table(TABLE);
+        counted = phase.memo(CountedNeighbours.class, CountedNeighbours::new);
         bits = Integer.SIZE - Integer.numberOfLeadingZeros(rules.largestCap() + 1);
         perRow = (Long.SIZE - 1) / bits;
         mask = (1L << bits) - 1;
@@ -33,7 +45,34 @@ final class NeighbourBounds {
         return row < rows.size() ? (int) (rows.get(row, BOUNDS) >>> shiftOf(slot) & mask) : 0;
     }
 
-    void set(int slot, int bound) {
+    /** Comes before a pass's first {@link #isNew}. */
+    void fitMemory(Superstep step, int partitions) {
+        int accounts = step.table(Forest.ACCOUNTS).size();
+        long bytes = (long) (accounts * (BYTES_PER_ACCOUNT - (double) Long.BYTES / perRow));
+        counted.fit(accounts, partitions, Math.min(bytes, step.headroom().heapBytes() / SPARE_HEAP_PER_BYTE));
+    }
+
+    /** Tells whether an account's bound may lack a neighbour. If so, the caller must raise or reset the bound within the pass. */
+    boolean isNew(int slot, long neighbour) {
+        return counted.add(slot, neighbour);
+    }
+
+    void raise(int slot, int bound) {
+        set(slot, bound);
+    }
+
+    /** Replaces a bound, and forgets which neighbours it had counted. */
+    void reset(int slot, int bound) {
+        counted.forget(slot);
+        set(slot, bound);
+    }
+
+    /** Notes a neighbour that is among those which a reset has just counted. */
+    void noteCounted(int slot, long neighbour) {
+        var _ = counted.add(slot, neighbour);
+    }
+
+    private void set(int slot, int bound) {
         if (bound > mask) {
             throw new IllegalArgumentException("A bound of " + bound + " is beyond every cap");
         }

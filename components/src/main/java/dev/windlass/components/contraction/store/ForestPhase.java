@@ -24,6 +24,9 @@ public final class ForestPhase extends ForwardingPhase {
     /** The key of row 0 of the repaired roots, which counts the hooks and the extra rows after the repair. */
     private static final long FIRST_HOOK = -1;
 
+    /** Marks a {@linkplain #memo memo} that does not depend on the forest. */
+    public interface OfBothForests {}
+
     private final LoopPhase stored;
     private final Generation generation;
     private final Era era;
@@ -166,9 +169,12 @@ public final class ForestPhase extends ForwardingPhase {
         return stored.windowTable(era.isAnew() ? name + "-anew" : name, width);
     }
 
-    /** Each forest has its own, which are lost when a root has shrunk. */
+    /** Each forest has its own, which are lost when a root has shrunk, apart from those {@link OfBothForests}. */
     @Override
     public <T> T memo(Class<T> type, Supplier<T> create) {
+        if (OfBothForests.class.isAssignableFrom(type)) {
+            return stored.memo(type, create);
+        }
         Memos memos = stored.memo(Memos.class, Memos::new);
         if (memos.shrinks != Register.SHRINKS.get(this)) {
             memos.shrinks = Register.SHRINKS.get(this);
