@@ -97,3 +97,8 @@ The hosts took 10% of the median machine's time, and 20, 32 and 45% of three mac
 **The smaller share helped neither side enough.** The hub's first slice took 64 s for 476 supersteps, and windows were still late.
 Our wrong guess was that such a cluster has time to spare when it is calm. Passes filled 91% of the calm phase, with 27 supersteps for each window. A superstep took 30 ms, and so did most that had under a hundred messages.
 Only 5 ms of that was computing. So on these hosts supersteps are dear and computing is cheap, and a large removal should take few supersteps with much work in each.
+
+## The question for a fourth run
+
+A superstep with two messages took 12 to 17 ms there, and takes under one on a single machine. So only machines can tell **which of these shortens it: sending directly in place of through relays, spinning at barriers, or fewer hand-overs between threads.**
+A trial build changes those three by the window's number, so that all meet the same hosts. Every second machine also uses another congestion control. A third of the accounts is enough.
