@@ -156,6 +156,7 @@ final class Committer {
                 long window = control.published() + 1;
                 start(
                         control,
+                        reports,
                         new long[] {window},
                         true,
                         window < control.watermark().firstOpen()
@@ -196,7 +197,7 @@ final class Committer {
             boolean isLateAndDue = window >= due
                     && passes.count() == 0
                     && window + 1 < control.watermark().firstOpen();
-            start(control, first, false, isLateAndDue ? early.spareAsIfOpen() : spare, clusterTime);
+            start(control, reports, first, false, isLateAndDue ? early.spareAsIfOpen() : spare, clusterTime);
         }
         return commitEmptyBelow(control, waiting.getFirst().window(), clusterTime);
     }
@@ -248,8 +249,8 @@ final class Committer {
         return catalog.job().overlapsWindows() ? batchRecords * members : batchRecords;
     }
 
-    private void start(Control control, long[] windows, boolean isEarly, SpareTime spareTime, long clusterTime) {
-        early.noteStart(control.passes().count());
+    private void start(Control control, List<Report> reports, long[] windows, boolean isEarly, SpareTime spareTime, long clusterTime) {
+        early.noteStart(control.passes().count(), reports);
         batch = new Batch(
                 ++batches,
                 windows,
@@ -289,7 +290,7 @@ final class Committer {
         batch = null;
         early.noteEnd(finished.getFirst().results().stream()
                 .mapToLong(Report.Result::supersteps)
-                .sum());
+                .sum(), reports, owners.size());
         // A batch is announced before this record is stored. That must not let it build on unstored commits, or
         // replace the cut that the stored record names.
         return goOn(next, reports, next.published() == control.published() && control.cut() == null, clusterTime);

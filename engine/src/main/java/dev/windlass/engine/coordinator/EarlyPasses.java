@@ -73,6 +73,11 @@ final class EarlyPasses {
     private final NodeContext node;
     private final Timeout sinceLastStart;
     private long lastPassMillis;
+
+    /** How long a short pass waits for its barriers and syncs, going by the last. It takes that long however little input it has. */
+    private long fixedMillis;
+
+    private long computedBeforeMillis;
     private long superstepMillis = MAX_SUPERSTEP_MILLIS;
     private long lastClosedWithSpare = -1;
     private int sparePasses;
@@ -93,7 +98,8 @@ final class EarlyPasses {
         this.sinceLastStart = new Timeout(node.fibers()::now);
     }
 
-    void noteStart(int pass) {
+    void noteStart(int pass, List<Report> reports) {
+        computedBeforeMillis = computedMillis(reports);
         sparePasses = Math.min(sparePasses, pass);
         sinceLastStart.restart();
     }
@@ -105,11 +111,22 @@ final class EarlyPasses {
         }
     }
 
-    void noteEnd(long supersteps) {
+    void noteEnd(long supersteps, List<Report> reports, int owners) {
         lastPassMillis = sinceLastStart.elapsed();
+        long waitedMillis = lastPassMillis - (computedMillis(reports) - computedBeforeMillis) / owners;
+        fixedMillis = Math.clamp(
+                waitedMillis * SUPERSTEPS_OF_SHORT_PASS / Math.max(SUPERSTEPS_OF_SHORT_PASS, supersteps),
+                0,
+                SUPERSTEPS_OF_SHORT_PASS * MAX_SUPERSTEP_MILLIS);
         reliefMillis = isRelieving ? lastPassMillis : reliefMillis;
         isRelieving = false;
         superstepMillis = Math.clamp(lastPassMillis / Math.max(1, supersteps), 1, MAX_SUPERSTEP_MILLIS);
+    }
+
+    private static long computedMillis(List<Report> reports) {
+        return reports.stream()
+                .mapToLong(report -> report.answer().effort().millis())
+                .sum();
     }
 
     /** Such a pass should be over before the window is due, and leave time for its input. */
@@ -187,6 +204,9 @@ final class EarlyPasses {
             passedAtClose = window;
             return true;
         }
+        if (wouldDelayClose(control, clusterTime, fixedMillis)) {
+            return false;
+        }
         long worthAPass = node.tuning().passRecordsPerNode()
                 * Math.max(MIN_NODES, node.lineup().count());
         boolean closesSoon = control.watermark().clock() == ClockMode.WALL
@@ -220,17 +240,23 @@ final class EarlyPasses {
     boolean takeSpare(Control control, long clusterTime) {
         long window = control.published() + 1;
         long leastMillis = Math.min(lastPassMillis, SUPERSTEPS_OF_SHORT_PASS * superstepMillis);
-        // A window that is long overdue waits for somebody, which may take any time.
-        boolean wouldDelayClose =
-                control.watermark().clock() == ClockMode.WALL && Math.abs(dueAt(window) - clusterTime) < leastMillis;
         if (!node.catalog().job().isIncremental()
                 || window < control.watermark().firstOpen()
                 || control.passes().count() >= MAX_SPARE_PASSES
-                || wouldDelayClose) {
+                || wouldDelayClose(control, clusterTime, leastMillis)) {
             return false;
         }
         sparePasses++;
         return true;
+    }
+
+    /**
+     * Tells whether the next window's last pass would have to wait for one that starts now and takes that long. A window that is
+     * long overdue waits for somebody, which may take any time.
+     */
+    private boolean wouldDelayClose(Control control, long clusterTime, long passMillis) {
+        return control.watermark().clock() == ClockMode.WALL
+                && Math.abs(dueAt(control.published() + 1) - clusterTime) < passMillis;
     }
 
     /**
@@ -259,7 +285,7 @@ final class EarlyPasses {
     }
 
     /**
-     * A large pass starts as late as lets it end in time, going by the last window's. An earlier one would only leave time for more of
+     * A large pass starts as late as lets it end in time, going by the last window's, if its waits take half as long again. An earlier one would only leave time for more of
      * them, each with its barriers and syncs. In a grid the barriers take most of a small pass, and the close needs as many again.
      */
     private boolean relievesClose(Control control, long waiting, long worthAPass, long untilDueMillis) {
@@ -271,7 +297,7 @@ final class EarlyPasses {
             return !isGrid && waiting >= worthAPass / RELIEF_DIVISOR && endsJustInTime(untilDueMillis);
         }
         return waiting >= worthAPass
-                || (untilDueMillis <= reliefMillis + Coordinator.TICK_MILLIS
+                || (untilDueMillis <= reliefMillis + fixedMillis / 2 + Coordinator.TICK_MILLIS
                         && (!isGrid || untilDueMillis > lastPassMillis));
     }
 

@@ -75,6 +75,25 @@ class ShortWindowsTest {
         underTraffic(() -> assertThat(passesOf20Windows()).isBetween(22, 42));
     }
 
+    /** Even a pass without input takes about half of a window here. */
+    @Test
+    void onASlowNetworkNoPassBeginsThatWouldRunIntoTheClose() {
+        s.tuning = s.tuning.withPassRecordsPerNode(2);
+        underTraffic(() -> {
+            s.cluster.nodes().forEach(node -> s.cluster.site().topology().machine(node).setSendDelayMicros(50_000));
+            s.world.sleep(10_000);
+            List<Long> millisLeft = new ArrayList<>();
+            s.probe.superstep = (place, step) -> {
+                if (place.partition() == 0 && step.number() == 0) {
+                    millisLeft.add(s.cluster.settings().startOf(place.window() + 1) - s.clients.watermark().now());
+                }
+            };
+            s.world.sleep(20_000);
+
+            assertThat(millisLeft).hasSizeGreaterThanOrEqualTo(19).noneMatch(left -> left > 0 && left < 350);
+        });
+    }
+
     @Test
     void aMinutesInputIsMostlyRunTenSecondsBeforeItsEnd() {
         s.windowMillis = 60_000;
