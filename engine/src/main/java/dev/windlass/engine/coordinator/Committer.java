@@ -288,9 +288,12 @@ final class Committer {
                     .plus(result, totals, owners.getFirst().program().build()));
         }
         batch = null;
-        early.noteEnd(finished.getFirst().results().stream()
-                .mapToLong(Report.Result::supersteps)
-                .sum(), reports, owners.size());
+        early.noteEnd(
+                finished.getFirst().results().stream()
+                        .mapToLong(Report.Result::supersteps)
+                        .sum(),
+                reports,
+                owners.size());
         // A batch is announced before this record is stored. That must not let it build on unstored commits, or
         // replace the cut that the stored record names.
         return goOn(next, reports, next.published() == control.published() && control.cut() == null, clusterTime);

@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Calls the owners of submissions, through any failover.
  *
- * <p>The small ones that come while a call to their owner is under way share the next call. So a lone one waits for nothing, and each costs
- * less the more there are.
+ * <p>The tiny ones that come while a call to their owner is under way share the next call. So a lone one waits for nothing, and each costs
+ * less the more there are. Other small ones share a call only with those that are there before it leaves.
  */
 final class Forwarder {
     /** A call that takes longer, as when one of its journals is stalled, holds up no further ones. */
@@ -61,23 +61,24 @@ final class Forwarder {
         Pending pending = new Pending(request, fibers.now(), onVerdict, new CompletableFuture<>());
         Plan plan = node.view().plan();
         if (plan.epoch() > 0 && Gathering.takes(request.submission(), node.tuning())) {
-            Group group = openGroupFor(plan.owners()[request.partition()]);
+            long bytes = Gathering.bytesOf(request.submission());
+            Group group = openGroupFor(plan.owners()[request.partition()], Gathering.gainsByWaiting(bytes));
             group.members.add(pending);
-            group.bytes += Gathering.bytesOf(request.submission());
+            group.bytes += bytes;
         } else {
             fibers.spawn(() -> callAlone(pending));
         }
         return pending.verdict();
     }
 
-    private Group openGroupFor(int owner) {
+    private Group openGroupFor(int owner, boolean mayWait) {
         Group before = latest.get(owner);
         if (before != null && !before.isSent && !Gathering.isFull(before.bytes, node.tuning())) {
             return before;
         }
         Group group = new Group();
         latest.put(owner, group);
-        Group awaited = before != null && before.isSent ? before : null;
+        Group awaited = mayWait && before != null && before.isSent ? before : null;
         fibers.spawn(() -> {
             callAfter(awaited, group);
             latest.remove(owner, group);

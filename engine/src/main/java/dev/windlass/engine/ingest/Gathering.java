@@ -9,6 +9,12 @@ final class Gathering {
     /** Up to here, the work on a submission's rows costs less than handing it to another thread. */
     private static final int MAX_SUBMISSION_BYTES = 16 << 10;
 
+    /**
+     * That is about 80 links. Larger submissions save next to nothing by sharing unless the node is behind, and a wait for the one before
+     * doubles the time of a slow answer. See journal/decisions/ingest/acknowledgements-that-waited-twice.md.
+     */
+    private static final int MAX_WAITING_BYTES = 2 << 10;
+
     private static final int LARGEST_IN_GROUP = 8;
 
     /** About what a key and its verdict take. */
@@ -25,6 +31,11 @@ final class Gathering {
 
     static long bytesOf(Submission submission) {
         return OVERHEAD_BYTES + submission.records().encodedBytes() + submission.note().length;
+    }
+
+    /** Tells whether so little is worth holding back until the call or the record before it has ended. */
+    static boolean gainsByWaiting(long bytes) {
+        return bytes <= MAX_WAITING_BYTES;
     }
 
     static boolean isFull(long groupBytes, Tuning tuning) {

@@ -11,9 +11,13 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Writes judged submissions to one partition's journal.
  *
- * <p>The small ones that come while a record of such is being synced share the next record. That has each one's verdict, and their rows as one batch.
+ * <p>The tiny ones that come while a record of such is being synced share the next record, and so do other small ones while several are.
+ * That record has each one's verdict, and their rows as one batch.
  */
 final class InputWriter {
+    /** With so many records being synced the journal is behind, and sharing helps it to catch up. */
+    private static final int MAX_SHARED_UNDER_WAY = 3;
+
     /** Is told of a record that is durable, before the futures of its submissions complete. */
     interface Listener {
         void onLogged(List<Judged> submissions, InputRecord record, Span span, int recordBytes);
@@ -30,6 +34,7 @@ final class InputWriter {
     private final Listener listener;
     private List<Judged> gathered = new ArrayList<>();
     private long gatheredBytes;
+    private long largestGatheredBytes;
     private int sharedUnderWay;
 
     InputWriter(NodeContext node, Journal journal, Listener listener) {
@@ -48,13 +53,15 @@ final class InputWriter {
     void gather(Judged submission, long bytes) {
         gathered.add(submission);
         gatheredBytes += bytes;
+        largestGatheredBytes = Math.max(largestGatheredBytes, bytes);
         if (Gathering.isFull(gatheredBytes, node.tuning())) {
             writeGathered();
         }
     }
 
     void flush() {
-        if (sharedUnderWay == 0 && !gathered.isEmpty()) {
+        int mostUnderWay = Gathering.gainsByWaiting(largestGatheredBytes) ? 1 : MAX_SHARED_UNDER_WAY;
+        if (sharedUnderWay < mostUnderWay && !gathered.isEmpty()) {
             writeGathered();
         }
     }
@@ -63,6 +70,7 @@ final class InputWriter {
         List<Judged> submissions = gathered;
         gathered = new ArrayList<>();
         gatheredBytes = 0;
+        largestGatheredBytes = 0;
         sharedUnderWay++;
         InputRecord record = InputRecord.of(submissions, node.settings());
         append(submissions, record, InputRecord.FORMAT.encode(record), () -> {

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.simulation.check.Writer;
 import dev.windlass.simulation.platform.Operation;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -24,6 +26,36 @@ class GatheringTest {
             assertThat(counts.get(Operation.LEDGER_APPEND)).isLessThan(500 / 5);
             s.clients.publish(2);
             s.clients.verify(3);
+        });
+    }
+
+    @Test
+    void aBatchOfHundredsDoesNotWaitForTheOneBefore() {
+        Scenario s = new Scenario(1);
+        s.partitions = 1;
+        s.run(() -> {
+            s.submit(0, 1);
+            s.cluster
+                    .nodes()
+                    .forEach(node -> s.cluster.site().topology().machine(node).setSendDelayMicros(40_000));
+            Writer writer = s.clients.newWriter();
+            writer.leaveOut(Set.copyOf(s.cluster.nodes().subList(1, s.nodes)));
+            List<Long> appendedAt = new ArrayList<>();
+            s.meter().set((operation, _) -> {
+                if (operation == Operation.LEDGER_APPEND) {
+                    appendedAt.add(s.world.millis());
+                }
+                return false;
+            });
+            CompletableFuture<Void> first = s.world.fork(() -> writer.submitAt(new long[200]));
+            s.world.sleep(2);
+            writer.submitAt(new long[200]);
+            first.join();
+
+            assertThat(appendedAt).hasSize(2);
+            assertThat(appendedAt.getLast() - appendedAt.getFirst()).isLessThan(15);
+            s.clients.publish(0);
+            s.clients.verify(1);
         });
     }
 

@@ -80,12 +80,15 @@ class ShortWindowsTest {
     void onASlowNetworkNoPassBeginsThatWouldRunIntoTheClose() {
         s.tuning = s.tuning.withPassRecordsPerNode(2);
         underTraffic(() -> {
-            s.cluster.nodes().forEach(node -> s.cluster.site().topology().machine(node).setSendDelayMicros(50_000));
+            s.cluster
+                    .nodes()
+                    .forEach(node -> s.cluster.site().topology().machine(node).setSendDelayMicros(50_000));
             s.world.sleep(10_000);
             List<Long> millisLeft = new ArrayList<>();
             s.probe.superstep = (place, step) -> {
                 if (place.partition() == 0 && step.number() == 0) {
-                    millisLeft.add(s.cluster.settings().startOf(place.window() + 1) - s.clients.watermark().now());
+                    millisLeft.add(s.cluster.settings().startOf(place.window() + 1)
+                            - s.clients.watermark().now());
                 }
             };
             s.world.sleep(20_000);
