@@ -146,7 +146,7 @@ final class DirectiveSender {
                 quarantine.slowNodes(),
                 IntStream.concat(
                                 IntStream.concat(IntStream.of(quarantine.untestedNodes()), cutOffNodes()),
-                                budget.nodesToSpare())
+                                IntStream.concat(budget.nodesToSpare(), placement.sparedNodes()))
                         .toArray(),
                 roster.nodes().filter(this::saysItIsCutOff).toArray());
         return lastStandings;

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,6 +25,10 @@ import org.slf4j.LoggerFactory;
  *
  * <p>It compares the time for a row of messages, over periods in which loops have taken long enough to matter. A machine with far more
  * rows than its share is left out, since a busy partition would be as slow anywhere.
+ *
+ * <p>Fewer partitions help little where each has a core of its own, or where the machine stalls now and then. So the slowest are
+ * <em>spared</em>: they own only what the others may not take, and get no new copies of ledgers. They stay standbys.
+ * See journal/decisions/loop/what-a-window-waits-for.md.
  */
 final class Paces {
     private static final Logger LOG = LoggerFactory.getLogger(Paces.class);
@@ -35,8 +40,15 @@ final class Paces {
     private static final double SLOW = 1.5;
     private static final double RECOVERED = 1.2;
 
-    /** A machine keeps enough work to show its pace. */
     private static final double MOST_SLOWNESS = 3;
+
+    private static final double SPARED_FROM_SLOWNESS = 2.5;
+
+    /** With no more than one node in so many spared, the cluster loses under a tenth of its capacity. */
+    private static final int NODES_PER_SPARED = 6;
+
+    /** One partition on a spared node counts as more than any other node has. */
+    private static final double SLOWNESS_OF_SPARED = 1e6;
 
     /** A new process is slow for a while, until its code is compiled. */
     private static final int PERIODS_TO_BE_SLOW = 2;
@@ -55,6 +67,7 @@ final class Paces {
     private final Map<Integer, Pace> paces = new HashMap<>();
     private Map<Plan.Member, Effort> atStart = Map.of();
     private List<Directive.Pace> described;
+    private List<Integer> spared = List.of();
     private long epoch;
     private boolean areLoopsBusy;
 
@@ -72,6 +85,14 @@ final class Paces {
 
     /** Returns how many times as long as a typical node one is reckoned to take. */
     double slownessOf(int node) {
+        return spared.contains(node) ? SLOWNESS_OF_SPARED : measuredSlownessOf(node);
+    }
+
+    IntStream sparedNodes() {
+        return spared.stream().mapToInt(Integer::intValue);
+    }
+
+    private double measuredSlownessOf(int node) {
         Pace pace = paces.get(node);
         return pace == null ? 1 : pace.slowness;
     }
@@ -82,6 +103,17 @@ final class Paces {
     }
 
     void review(Plan plan) {
+        endPeriodIfDue(plan);
+        List<Integer> slowest = paces.keySet().stream()
+                .filter(node -> measuredSlownessOf(node) >= SPARED_FROM_SLOWNESS)
+                .sorted()
+                .toList();
+        spared = slowest.size() * NODES_PER_SPARED <= plan.members().size()
+                ? slowest
+                : slowest.stream().filter(spared::contains).toList();
+    }
+
+    private void endPeriodIfDue(Plan plan) {
         if (plan.epoch() == epoch && sinceLook.isWithin(PERIOD_MILLIS)) {
             return;
         }
@@ -112,6 +144,10 @@ final class Paces {
         if (!areLoopsBusy) {
             return;
         }
+        // A node without work shows nothing new, but its next trial comes nearer.
+        spared.stream()
+                .filter(node -> !efforts.containsKey(node))
+                .forEach(node -> judge(List.of(node), measuredSlownessOf(node)));
         List<Machine> machines = machinesOf(efforts, plan);
         if (machines.size() >= FEWEST_MACHINES) {
             double usualMillis = Outliers.lowerMedian(
@@ -137,9 +173,9 @@ final class Paces {
     }
 
     private void judge(List<Integer> machine, double ratio) {
-        double before = slownessOf(machine.getFirst());
+        double before = measuredSlownessOf(machine.getFirst());
         machine.forEach(node -> paces.computeIfAbsent(node, _ -> new Pace()).note(ratio));
-        double after = slownessOf(machine.getFirst());
+        double after = measuredSlownessOf(machine.getFirst());
         if (after > before) {
             LOG.warn(
                     "Nodes {} take {} times as long as the others for their work, and get fewer partitions",

@@ -166,6 +166,11 @@ final class PlanPreparation {
         return paces.describe();
     }
 
+    /** Returns the nodes that are too slow for new copies of ledgers, but stay members. */
+    IntStream sparedNodes() {
+        return paces.sparedNodes();
+    }
+
     List<String> zoneWarnings() {
         if (roster.lineup().zones().isEmpty()) {
             return List.of();

@@ -82,7 +82,7 @@ public record Directive(
      *
      * @param down those that have stopped answering
      * @param excluded those that answer, and are no members of the plan
-     * @param spared those that get no new copies of ledgers: they have yet to show that they are not slow, or their disks are nearly full
+     * @param spared those that get no new copies of ledgers: they are somewhat slow or have yet to show that they are not, or their disks are nearly full
      * @param cutOff those that say that they do not reach the stores
      */
     public record Standings(int[] down, int[] excluded, List<SlowNode> slow, int[] spared, int[] cutOff) {}
