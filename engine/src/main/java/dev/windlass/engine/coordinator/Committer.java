@@ -249,7 +249,13 @@ final class Committer {
         return catalog.job().overlapsWindows() ? batchRecords * members : batchRecords;
     }
 
-    private void start(Control control, List<Report> reports, long[] windows, boolean isEarly, SpareTime spareTime, long clusterTime) {
+    private void start(
+            Control control,
+            List<Report> reports,
+            long[] windows,
+            boolean isEarly,
+            SpareTime spareTime,
+            long clusterTime) {
         early.noteStart(control.passes().count(), reports);
         batch = new Batch(
                 ++batches,
