@@ -37,7 +37,11 @@ public final class Giant {
         /** Two halves like {@link #RANDOM}, and one link between them. */
         BRIDGE,
         /** Three tenths of the accounts are in rings of 30, which only a hub ties to a giant like {@link #RANDOM}. A ninth of all accounts are its neighbours. */
-        HUB
+        HUB,
+        /** Like {@link #RANDOM}, but degrees follow a power law with the exponent 2.5. The busiest of 5 million accounts has about 80,000 links. */
+        POWER,
+        /** A square grid that lacks a quarter of its links, like a map of roads. Two accounts can be twice its side apart. */
+        GRID
     }
 
     private final Kind kind;
@@ -116,10 +120,35 @@ public final class Giant {
     }
 
     private long randomLinks() {
-        return kind == Kind.THIN ? accounts * 6L / 10 : (accounts - rings() * RING_ACCOUNTS) * 3L / 2;
+        return switch (kind) {
+            case THIN -> accounts * 6L / 10;
+            // So many draws hit three quarters of its links.
+            case GRID -> accounts * 11L / 4;
+            case RANDOM, CYCLE, BRIDGE, HUB, POWER -> (accounts - rings() * RING_ACCOUNTS) * 3L / 2;
+        };
     }
 
     private long randomLink() {
+        return switch (kind) {
+            case POWER -> pair(skewedAccount(), skewedAccount());
+            case GRID -> linkOfGrid();
+            case RANDOM, THIN, CYCLE, BRIDGE, HUB -> evenLink();
+        };
+    }
+
+    private int skewedAccount() {
+        return (int) (accounts * StrictMath.pow((double) next(Integer.MAX_VALUE) / Integer.MAX_VALUE, 3));
+    }
+
+    /** At the grid's edge it returns a link from an account to itself, which is dropped. */
+    private long linkOfGrid() {
+        int side = (int) Math.sqrt(accounts);
+        int account = next(accounts);
+        int other = next(2) == 0 ? account + side : (account + 1) % side == 0 ? account : account + 1;
+        return pair(account, other < accounts ? other : account);
+    }
+
+    private long evenLink() {
         int first = kind == Kind.HUB ? firstOfRing(rings()) : 0;
         int count = accounts - first;
         if (kind == Kind.BRIDGE) {

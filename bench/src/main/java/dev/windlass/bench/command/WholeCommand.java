@@ -71,7 +71,7 @@ public final class WholeCommand extends TargetCommand {
             names = "--giant",
             paramLabel = "SHAPE",
             description =
-                    "Also loads a giant, and draws the removals from all of its links: random, thin, cycle, bridge or hub. Without it they cut off only small pieces.")
+                    "Also loads a giant, and draws the removals from all of its links: random, thin, cycle, bridge, hub, power or grid. Without it they cut off only small pieces.")
     Giant.@Nullable Kind giant;
 
     @Option(names = "--giant-accounts", paramLabel = "N", description = "Accounts of that giant.")
