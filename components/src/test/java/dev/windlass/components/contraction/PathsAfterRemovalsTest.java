@@ -145,6 +145,31 @@ class PathsAfterRemovalsTest {
         }
     }
 
+    /** The hubs keep one search from getting from the first gap to the last. The second gap has an account that is cut off. */
+    @Test
+    void gapsThatAreFarApartAreCrossedOneByOne() {
+        try (RetractingRun run = new RetractingRun(JOB, OPTIONS)) {
+            linkTwoStarsTwice(run, 101_000);
+            run.link(0, -1);
+            run.link(1, -2);
+            run.close(1);
+            run.link(-2, -3);
+            run.close(1);
+            run.link(-1, 4);
+            run.link(-3, 5);
+            run.close(1);
+            run.retractPair(AccountId.of(0), AccountId.of(-1), null);
+            run.retractPair(AccountId.of(1), AccountId.of(-2), null);
+            run.retractPair(AccountId.of(-2), AccountId.of(-3), null);
+            run.retractPair(AccountId.of(2), AccountId.of(3), null);
+            apply(run);
+
+            Path path = checksOf(run, latest(run).without(DOWNS)).assertPath(AccountId.of(-1), AccountId.of(-3));
+
+            assertThat(path.links()).hasSize(5);
+        }
+    }
+
     /** The hooks still lead along the chain, whose links have all expired. */
     @Test
     void aPathIsNotTooLongForAccountsThatHaveLeft() {

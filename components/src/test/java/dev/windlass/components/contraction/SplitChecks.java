@@ -53,6 +53,12 @@ record SplitChecks(RingReader reader, RetractingRun.Truth before, RetractingRun.
         }
     }
 
+    /** Checks only the labels and sizes, which is much quicker. */
+    static void assertLabels(RetractingRun run, int window) {
+        new SplitChecks(Contraction.reader(run.runner.open(window)), run.truth(window - 1), run.truth(window))
+                .assertLabels(List.of());
+    }
+
     private Map<AccountId, List<AccountId>> membersByLabel() {
         return now.rings().keySet().stream()
                 .collect(Collectors.groupingBy(

@@ -13,7 +13,7 @@ package dev.windlass.components.contraction.heights;
  */
 record Coverage(long ringSize, long flooded, long ends) {
     /** An account costs a search about so many times what it costs a flood, whose work also serves later removals. */
-    private static final int COST_OF_VISIT = 48;
+    private static final int COST_OF_VISIT = 16;
 
     /** The longest of many searches in a random graph reaches ten times the average, and by then knows of several times as many. */
     private static final int SPREAD_OF_VISITS = 64;
@@ -25,7 +25,12 @@ record Coverage(long ringSize, long flooded, long ends) {
 
     /** Returns how many accounts a blind search may see before it waits for the flood, or 0 if that has to grow first. */
     long blindVisits() {
-        return isEnough() ? SPREAD_OF_VISITS * Math.ceilDiv(ringSize, flooded) : 0;
+        return isEnough() ? SPREAD_OF_VISITS * usualVisits() : 0;
+    }
+
+    /** Returns how many accounts a blind search sees on average before it meets the tree, or 0 if that is not known. */
+    long usualVisits() {
+        return flooded == 0 ? 0 : Math.ceilDiv(ringSize, flooded);
     }
 
     /** Returns how far the flood has to get before a search that stops now is tried again. */

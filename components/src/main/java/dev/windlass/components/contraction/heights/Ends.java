@@ -40,6 +40,8 @@ final class Ends {
         PARKED,
         /** The shared search of the {@link Region} is exploring from this end. When that finishes, the end is judged again. */
         IN_REGION,
+        /** The end's search has stopped, and a hearing will tell whether the {@link Detours} that it has found suffice. */
+        AWAITING_HEARING,
         LEAVING;
 
         static final List<State> ALL = List.of(values());
@@ -65,6 +67,9 @@ final class Ends {
     /** 1 once the end's own search has got too long and has been handed over to a {@link Region}. That happens only once for an end. */
     private static final int IS_FAR_REACHING = 8;
 
+    /** How many of the end's searches have stopped to await a hearing. */
+    private static final int HEARINGS = 9;
+
     /**
      * How sure it is that an end has lost a neighbour. After a removal it is in doubt, since the two may still be linked by another
      * kind or by later sightings. A neighbour that leaves the ring is lost for certain.
@@ -78,6 +83,11 @@ final class Ends {
      * owner.
      */
     private static final int MOST_SENT = 16;
+
+    interface Losses {
+        /** Takes the addresses of an end and of a neighbour that it may have lost, and whether their link is left and leads to a leaver. */
+        void take(long account, long other, boolean isToLeaver);
+    }
 
     private final int partition;
     private final int partitions;
@@ -106,7 +116,7 @@ final class Ends {
         partition = context.partition();
         partitions = context.partitions();
         this.rings = rings;
-        ends = context.keyedRows("ends", IS_FAR_REACHING + 1);
+        ends = context.keyedRows("ends", HEARINGS + 1);
         losses = context.keyedRows("lost-links", 2);
         unsettled = context.rows("unsettled-ends", 1);
     }
@@ -290,6 +300,7 @@ final class Ends {
         if (stateOf(end) != State.LEAVING) {
             ends.set(end, STATE, State.ALL.indexOf(state));
             ends.set(end, TIMES_PARKED, timesParked(end) + (state == State.PARKED ? 1L : 0));
+            ends.set(end, HEARINGS, hearingsOf(end) + (state == State.AWAITING_HEARING ? 1L : 0));
         }
     }
 
@@ -324,6 +335,10 @@ final class Ends {
         return (int) ends.get(end, TIMES_PARKED);
     }
 
+    int hearingsOf(int end) {
+        return (int) ends.get(end, HEARINGS);
+    }
+
     int size() {
         return ends.size();
     }
@@ -334,6 +349,21 @@ final class Ends {
 
     int losses() {
         return losses.size();
+    }
+
+    boolean hasLost(int end, long neighbour) {
+        return lossOf(slotOf(end), neighbour) != 0;
+    }
+
+    /** It leaves out a hub's losses that were not reported singly. The partitions of its neighbours have those. */
+    void forEachLoss(Losses action) {
+        for (int row = 0; row < losses.size(); row++) {
+            int slot = ByteBuffer.wrap(losses.copyBytes(row)).getInt();
+            long other = losses.get(row, 0) - Keys.mix(slot);
+            if (other >= 0) {
+                action.take(Keys.address(partition, slot), other, losses.get(row, 1) == LOST);
+            }
+        }
     }
 
     private boolean isStaged(int slot) {

@@ -80,6 +80,12 @@ final class Flood {
     /** The flood stops at this level, about a thousand links from the anchor. Accounts that are further away get no height. */
     private static final long LAST_LEVEL = 1_024 * Heights.GAP;
 
+    /** A tree is deep from this many links for each bit of its ring's size. A random ring of mean degree 3 needs about one. */
+    private static final int DEEP_LINKS_PER_BIT = 2;
+
+    /** Removals in a ring of under 4,096 accounts always wait for heights, which also spare later paths a search. */
+    private static final int LEAST_DEEP_CLASS = 13;
+
     private final ForestPhase phase;
     private final Channel channel;
     private final LoopContext context;
@@ -126,6 +132,11 @@ final class Flood {
     /** Returns the bit, in a mask from {@link #waiting}, of the queue that holds a tree's turns. */
     static long bitOf(long tree) {
         return 1L << queueOf(tree);
+    }
+
+    /** Tells whether this partition has found that a tree is so deep that its flood may take thousands of supersteps. */
+    static boolean isDeep(LoopPhase phase, long tree) {
+        return phase.table(HeightParts.DEEP_TREES).find(tree) != KeyedRows.ABSENT;
     }
 
     /** Queues the first turn of an account of this partition that has just entered a tree. */
@@ -227,6 +238,11 @@ final class Flood {
                 && heights.levelOf(slot) < LAST_LEVEL
                 && !isStaged(slot)) {
             long next = (heights.levelOf(slot) / Heights.GAP + 1) * Heights.GAP;
+            long tree = turns.get(row, TREE);
+            if (Tree.sizeClass(tree) >= LEAST_DEEP_CLASS
+                    && next > FIRST_LEVEL + Heights.GAP * DEEP_LINKS_PER_BIT * Tree.sizeClass(tree)) {
+                phase.table(HeightParts.DEEP_TREES).insert(tree);
+            }
             turns.set(row, LEVEL, Math.max(turns.get(row, LEVEL), Math.max(FIRST_LEVEL, next)));
             turns.set(row, BEFORE, Math.min(joinedBefore, Binding.of(phase).fullSince(slot)));
             turns.set(row, 0, Keys.address((int) turns.get(row, PART), 0));

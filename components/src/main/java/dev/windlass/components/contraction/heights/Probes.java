@@ -16,6 +16,9 @@ import java.util.stream.IntStream;
  * <p>A <em>probe</em> comes to an account over a link. If the account is low enough, that is all. Otherwise its links are read, and
  * become further probes. A few of those are sent on at once, which saves the superstep by way of the search. The others go back to it as
  * <em>leads</em>. A probe may also run down the tree, which reads nothing and takes one superstep for each link.
+ *
+ * <p>A <em>blind</em> search is one from an account without a height, which any account of the tree would serve. Its probes that are not sent on
+ * to read only <em>peek</em> at their accounts. Most accounts that a search knows of are at its rim, so that spares it most reads.
  */
 final class Probes {
     // The fields of a lead, after the address that it is for.
@@ -34,7 +37,7 @@ final class Probes {
 
     static final int CURSOR = 4;
 
-    /** How many entries to read, or 0 if it only runs down. */
+    /** How many entries to read, or 0 if it only runs down or peeks. */
     static final int LIMIT = 5;
 
     /** The number of links from the search's start. */
@@ -56,13 +59,16 @@ final class Probes {
     /** For how many links it may run down. */
     static final int DESCENT = 12;
 
+    /** 1 if its search is blind. */
+    static final int IS_BLIND = 13;
+
     /** In place of the current tree while the search knows none, and so takes any. */
     static final long ANY_TREE = -1;
 
     static final int FIRST_LIMIT = 16;
 
     /** They are trailing, since a search that has ended waits for none. */
-    static final Channel PROBES = Channel.byAddress("probes", DESCENT + 1).asTrailing();
+    static final Channel PROBES = Channel.byAddress("probes", IS_BLIND + 1).asTrailing();
 
     /** A search's address in place of the one that the lead is for, which follows the other fields. */
     static final Channel LEADS = Channel.byAddress("leads", LEAD_WIDTH + 1).asTrailing();
@@ -182,8 +188,9 @@ final class Probes {
         long ahead = probes.get(probe, AHEAD) - links.length;
         for (int entry : links) {
             Rows next = next(probes, probe, page.neighbourOf(entry), page.timeOf(entry));
-            if (ahead >= 0) {
-                next.set(0, AHEAD, ahead / links.length);
+            if (ahead >= 0 || probes.get(probe, IS_BLIND) != 0) {
+                next.set(0, AHEAD, Math.max(0, ahead) / links.length);
+                next.set(0, LIMIT, ahead >= 0 ? FIRST_LIMIT : 0);
                 step.outbox(PROBES).sendCopy(next, 0);
                 reports.set(probe, SENT_ON, reports.get(probe, SENT_ON) + 1);
             } else {

@@ -24,7 +24,8 @@ import java.util.stream.IntStream;
  * </blockquote>
  *
  * <p>Every piece of a ring that has come apart contains such an account, and all firm accounts of a ring lead down to one anchor. So only one
- * piece stays. Those that leave are joined anew by the links that they have left, and may well come back.
+ * piece stays. Those that leave are joined anew by the links that they have left, and may well come back. In a ring as deep as a grid,
+ * {@link Detours} may show the same for accounts that have no height.
  *
  * <p>It has two stages, and each ends when no partition votes to go on or sends a message that is not trailing.
  *
@@ -47,6 +48,13 @@ public final class Proof {
     private static final long WANTS_FLOOD = 16;
     private static final long HAS_REGION = 32;
     private static final long REGION_IS_BUSY = 64;
+    private static final long WANTS_HEARING = 128;
+
+    /** No search runs while the state has only these. */
+    private static final long IS_QUIET = HAS_PARKED | AWAITS_MEMORY | WANTS_FLOOD | WANTS_HEARING;
+
+    /** It is never contributed. It keeps an end that relies on detours unsettled, since any change calls their hearing off. */
+    private static final long IS_ACCEPTED = 256;
 
     /** All that it sends and contributes. */
     public static final List<Declaration> DECLARATIONS = List.of(
@@ -61,6 +69,10 @@ public final class Proof {
             Probes.REPORTS,
             Region.LINKS,
             Region.WAYS,
+            Detours.FACTS,
+            Detours.REFUSALS,
+            Detours.FACT_COUNT,
+            Detours.LEAVERS,
             Leavers.ORDERS,
             Leavers.SHARES,
             Leavers.NEIGHBOURS);
@@ -102,6 +114,7 @@ public final class Proof {
     private final Probes probes;
     private final Region region;
     private final Leavers leavers;
+    private final Detours detours;
     private final Variables<Term> terms;
 
     /** In the running superstep. */
@@ -130,10 +143,11 @@ public final class Proof {
         this.scope = scope;
         rings = new Rings(context, keeper);
         ends = new Ends(context, rings, scope.isOfStaged);
-        searches = new Searches(context, reach, keeper, rings, ends, scope.isOfStaged);
         probes = new Probes(partition, ends);
         region = new Region(context, reach, scope.isUrgent ? Pace.URGENT : Pace.STEADY, keeper, ends);
         leavers = new Leavers(context, ends, scope.isOfStaged ? Long.MAX_VALUE : scope.joinedBefore, links);
+        detours = new Detours(context, ends, leavers, links, scope.isOfStaged ? 0 : reach.mostHeld());
+        searches = new Searches(context, reach, keeper, rings, ends, detours, scope.isOfStaged);
         terms = new Variables<>(context, "proof-terms");
     }
 
@@ -154,6 +168,7 @@ public final class Proof {
         ends.open(step);
         terms.set(Term.IS_CHECKING, true);
         rings.refresh(step);
+        detours.reopen();
         IntStream.range(0, ends.size()).forEach(ends::unsettle);
         leavers.forgetLinks();
         leavers.readLinks(step, scope.cut, mostLinks);
@@ -277,7 +292,7 @@ public final class Proof {
 
     /** Counts the rows that it keeps in the heap, other than links and what its running searches have seen. */
     public long rows() {
-        return (long) ends.size() + ends.losses() + rings.size() + region.rows();
+        return (long) ends.size() + ends.losses() + rings.size() + region.rows() + detours.size();
     }
 
     private void receive(Superstep step, boolean mayRenew) {
@@ -304,9 +319,8 @@ public final class Proof {
         boolean hasParked = (stateOfAll & HAS_PARKED) != 0;
         terms.set(Term.IS_WAITING, (stateOfAll & WANTS_FLOOD) != 0);
         terms.set(Term.AWAITS_MEMORY, hasParked && (terms.is(Term.AWAITS_MEMORY) || (stateOfAll & AWAITS_MEMORY) != 0));
-        terms.set(
-                Term.QUIET_SUPERSTEPS,
-                (stateOfAll & ~(AWAITS_MEMORY | WANTS_FLOOD)) == HAS_PARKED ? terms.get(Term.QUIET_SUPERSTEPS) + 1 : 0);
+        boolean isQuiet = (stateOfAll & ~IS_QUIET) == 0;
+        terms.set(Term.QUIET_SUPERSTEPS, isQuiet && hasParked ? terms.get(Term.QUIET_SUPERSTEPS) + 1 : 0);
         // All partitions pause equally long, since one's tries would make the others' pauses begin again.
         boolean retries = keeper.knowsOthers()
                 && terms.get(Term.QUIET_SUPERSTEPS)
@@ -319,6 +333,7 @@ public final class Proof {
         if ((stateOfAll & (HAS_REGION | REGION_IS_BUSY)) == HAS_REGION) {
             region.goOnFromQuiet(step, heights);
         }
+        detours.advance(step, heights, isQuiet, (stateOfAll & WANTS_HEARING) != 0);
         long[] state = {0};
         awaitsFirstTree = false;
         ends.settle(end -> {
@@ -327,13 +342,13 @@ public final class Proof {
                 return false;
             }
             long needs = judge(step, heights, end, retries);
-            state[0] |= needs;
+            state[0] |= needs & ~IS_ACCEPTED;
             return needs == 0;
         });
         probes.answer(step, searches.advance(step, heights, isWaiting()), scope.searched, scope.joinedBefore);
         region.advance(step, heights, scope.searched, scope.joinedBefore);
         state[0] |= (region.exists() ? HAS_REGION : 0) | (region.isBusy() ? HAS_REGION | REGION_IS_BUSY : 0);
-        state[0] |= searches.isBusy() || rings.isWaiting() ? IS_SEARCHING : 0;
+        state[0] |= searches.isBusy() || rings.isWaiting() || detours.isOutdated() ? IS_SEARCHING : 0;
         state[0] |= searches.isHeldBack() || region.isHeldBack() ? IS_HELD_BACK : 0;
         state[0] |= searches.wantsFlood() || region.wantsFlood(heights) ? WANTS_FLOOD : 0;
         step.contribute(STATE, state[0]);
@@ -367,6 +382,13 @@ public final class Proof {
         return awaitsFirstTree;
     }
 
+    /** Tells whether an end was parked before its ring turned out to be deep. */
+    private boolean mayTryDetours(Superstep step, Heights heights, int end) {
+        return ends.hearingsOf(end) == 0
+                && ends.timesParked(end) < TRIES_WITHOUT_MEMORY
+                && detours.serve(step, heights, end);
+    }
+
     /** Starts a search if an end needs one. Returns what the end adds to the {@link #STATE}, which is nothing once it is settled. */
     private long judge(Superstep step, Heights heights, int end, boolean retries) {
         Ends.State state = ends.stateOf(end);
@@ -374,7 +396,15 @@ public final class Proof {
             return state == Ends.State.SEARCHING ? IS_SEARCHING : 0;
         }
         if (state == Ends.State.LEAVING || ends.isFirm(heights, ends.treesOf(heights, end), ends.slotOf(end))) {
+            if (state == Ends.State.AWAITING_HEARING) {
+                // A hearing may now take it for firm. If it ceases to be, it has to search again.
+                ends.setState(end, Ends.State.IDLE);
+            }
             return rings.isFresh(ends.ringOf(end)) ? 0 : IS_SEARCHING;
+        }
+        if (state == Ends.State.AWAITING_HEARING && detours.serve(step, heights, end)) {
+            long needs = detours.areAccepted() ? IS_ACCEPTED : WANTS_HEARING;
+            return rings.isFresh(ends.ringOf(end)) ? needs : IS_SEARCHING;
         }
         if (prefersRegion(heights, end)
                 && (!rings.isKnown(ends.ringOf(end))
@@ -386,7 +416,7 @@ public final class Proof {
         if (state == Ends.State.PARKED && keeper.lacksMemory() && ends.timesParked(end) >= TRIES_WITHOUT_MEMORY) {
             return HAS_PARKED | WANTS_FLOOD | AWAITS_MEMORY;
         }
-        if (state == Ends.State.PARKED && !retries) {
+        if (state == Ends.State.PARKED && !retries && !mayTryDetours(step, heights, end)) {
             long goal = ends.floodGoalOf(end);
             long tree = ends.treesOf(heights, end).current();
             if (goal == 0 || !ends.coverageOf(heights, end).hasReached(goal)) {
@@ -399,7 +429,7 @@ public final class Proof {
         }
         ends.setState(end, Ends.State.IDLE);
         if (searches.hasRoom()) {
-            searches.start(heights, end);
+            searches.start(step, heights, end);
         }
         return IS_SEARCHING;
     }

@@ -104,6 +104,9 @@ final class Region {
     /** So many links take the heap of one account. */
     private static final int LINKS_PER_ROW = 3;
 
+    /** The flood goes as far for a region as for this many ends in each partition that search by themselves. */
+    private static final int ENDS_FOR_FLOOD = 3;
+
     private enum Count {
         /** The accounts that have had their turn to be read. */
         PASSED,
@@ -245,7 +248,7 @@ final class Region {
         return tree != Tree.NONE
                 && !counts.is(Count.IS_CLOSING)
                 && keeper.isFlooding(tree)
-                && !ends.coverageOf(heights, (int) counts.get(Count.END_OF_STRONGEST), 1)
+                && !ends.coverageOf(heights, (int) counts.get(Count.END_OF_STRONGEST), ENDS_FOR_FLOOD)
                         .isEnough();
     }
 

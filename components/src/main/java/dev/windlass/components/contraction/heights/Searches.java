@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
  *   <li>It runs out of links. All that it has reached is cut off, and is told to leave.
  *   <li>It has seen too much. Its start is then probably on the ring's larger side, which gets the anchor of a new tree.
  *   <li>It gets long, and a {@link Region} carries it on.
+ *   <li>Its ring is deep, and it has found {@link Detours} that may suffice.
  *   <li>It is parked, since another search or a flood is doing its work.
  * </ul>
  *
@@ -43,10 +44,21 @@ final class Searches {
     private static final int FURTHEST = 8;
     private static final int TREE_OF_FURTHEST = 9;
 
+    /** How many accounts of all partitions were leaving when it began. */
+    private static final int KNOWN_LEAVERS = 10;
+
+    /** 1 once it has found a new detour to a neighbour that its start has lost. */
+    private static final int HAS_DETOUR = 11;
+
     /** A search has so many probes under way, or a quarter as many as it has seen accounts. */
     private static final int LEAST_WIDTH = 32;
 
     private static final int VISITS_PER_PROBE = 4;
+
+    /** A blind one reads so small a part of what it will probably see at a time, and so reads little in vain. */
+    private static final int VISITS_PER_BLIND_PROBE = 6;
+
+    private static final int LEAST_BLIND_WIDTH = 4;
 
     /** All searches of a partition have so many under way, for each superstep that the pass has to spare. The older ones come first. */
     private static final int PROBES_PER_SPARE_SUPERSTEP = 128;
@@ -81,6 +93,9 @@ final class Searches {
     /** At its first try it sees only so many, which is enough for the smallest pieces that are cut off. */
     private static final int VISITS_BEFORE_FIRST_WAIT = 4;
 
+    /** One that finds no detour among so many awaits a hearing, since the lost neighbour may be cut off. That grows in the same way. */
+    private static final int VISITS_BEFORE_HEARING = 128;
+
     /** A search that has seen one part in so many of a ring is hardly in a piece that is cut off, so it may choose the first anchor. */
     private static final int SHARE_BEFORE_ANCHOR = 32;
 
@@ -114,19 +129,28 @@ final class Searches {
     private final HeightKeeper keeper;
     private final Rings rings;
     private final Ends ends;
+    private final Detours detours;
     private final Visits visits;
     private final Rows searches;
     private final Variables<Count> counts;
 
-    Searches(LoopContext context, Reach reach, HeightKeeper keeper, Rings rings, Ends ends, boolean isOfSlice) {
+    Searches(
+            LoopContext context,
+            Reach reach,
+            HeightKeeper keeper,
+            Rings rings,
+            Ends ends,
+            Detours detours,
+            boolean isOfSlice) {
         this.isOfSlice = isOfSlice;
         this.partition = context.partition();
         this.reach = reach;
         this.keeper = keeper;
         this.rings = rings;
         this.ends = ends;
+        this.detours = detours;
         visits = new Visits(context);
-        searches = context.rows("searches", TREE_OF_FURTHEST + 1);
+        searches = context.rows("searches", HAS_DETOUR + 1);
         counts = new Variables<>(context, "search-counts");
     }
 
@@ -135,9 +159,10 @@ final class Searches {
         return searches.isEmpty() || (searches.size() < most && visits.size() < reach.mostHeld());
     }
 
-    void start(Heights heights, int end) {
+    void start(Superstep step, Heights heights, int end) {
         Trees trees = treesFor(heights, end);
         int search = searches.add(end, 1, trees.current(), trees.previous());
+        searches.set(search, KNOWN_LEAVERS, step.aggregated(Detours.LEAVERS));
         visits.addSearch();
         counts.add(Count.RUNNING, 1);
         ends.setState(end, Ends.State.SEARCHING);
@@ -156,7 +181,7 @@ final class Searches {
         }
         step.inbox(Probes.REPORTS).forEach(reports -> {
             for (int row = 0; row < reports.size(); row++) {
-                takeReport(heights, reports, row);
+                takeReport(step, heights, reports, row);
             }
         });
         step.inbox(Probes.LEADS).forEach(leads -> {
@@ -211,7 +236,7 @@ final class Searches {
         searches.set(search, PREVIOUS, now.previous());
     }
 
-    private void takeReport(Heights heights, Rows reports, int row) {
+    private void takeReport(Superstep step, Heights heights, Rows reports, int row) {
         int search = runningSearchIn(reports, row);
         if (search == Visits.NONE) {
             return;
@@ -242,6 +267,19 @@ final class Searches {
         }
         if ((outcome & Probes.IS_OPEN_END) != 0 && isSenior(heights, search, account, tree, level)) {
             searches.set(search, HAS_MET_SENIOR, 1);
+        }
+        if ((outcome & Probes.IS_OPEN_END) != 0 && account != startOf(search)) {
+            noteDetour(step, heights, search, account);
+        }
+    }
+
+    /** Until the root has answered, the ring may turn out to be deep. */
+    private void noteDetour(Superstep step, Heights heights, int search, long reached) {
+        int end = endOf(search);
+        boolean mayServe =
+                (!isOfSlice && searches.get(search, CURRENT) == Probes.ANY_TREE) || detours.serve(step, heights, end);
+        if (mayServe && detours.add(end, reached, searches.get(search, KNOWN_LEAVERS)) && ends.hasLost(end, reached)) {
+            searches.set(search, HAS_DETOUR, 1);
         }
     }
 
@@ -299,7 +337,7 @@ final class Searches {
         int end = endOf(search);
         int seen = visits.count(search);
         boolean isRanked = ceilingOf(heights, search) != Trees.UNRANKED;
-        long growth = 1L << Math.min(Integer.SIZE, 2 * ends.timesParked(end));
+        long growth = growthAfter(ends.timesParked(end));
         Coverage coverage = ends.coverageOf(heights, end);
         long yieldsFrom =
                 growth * (isRanked || coverage.isEnough() ? VISITS_BEFORE_YIELDING_IF_RANKED : VISITS_BEFORE_YIELDING);
@@ -324,6 +362,16 @@ final class Searches {
         if (searches.get(search, UNANSWERED) == 0 && !visits.hasLeads(search) && !isMostOfRing) {
             visits.forEachReached(search, step.outbox(Leavers.ORDERS)::send);
             stop(search, Ends.State.IDLE);
+        } else if (detours.serve(step, heights, end)
+                && !isMostOfRing
+                && !isLong(search)
+                && seen <= reach.mostVisits()) {
+            if (searches.get(search, HAS_DETOUR) != 0
+                    || seen > growthAfter(ends.hearingsOf(end)) * VISITS_BEFORE_HEARING) {
+                stop(search, Ends.State.AWAITING_HEARING);
+            } else if (awaitsFlood && seen > reach.firstVisits()) {
+                counts.set(Count.WANTS_FLOOD, true);
+            }
         } else if (searches.get(search, HAS_MET_SENIOR) != 0 && seen > yieldsFrom && !choosesAnchor) {
             stop(search, Ends.State.PARKED);
         } else if (isLong(search) && !hasNoTree && !isMostOfRing && (isRanked || !awaitsFlood)) {
@@ -348,6 +396,10 @@ final class Searches {
             counts.set(Count.WANTS_FLOOD, true);
         }
         return isRunning(search);
+    }
+
+    private static long growthAfter(int tries) {
+        return 1L << Math.min(Integer.SIZE, 2 * tries);
     }
 
     /** In a slice the oldest search is mostly in a piece that is cut off, and the others would be parked before it ends. So one more goes on. */
@@ -415,6 +467,9 @@ final class Searches {
             if (!isRunning(search) || !goesOn(step, heights, search, isOldest)) {
                 continue;
             }
+            if (!isOldest && awaitsRoot(search)) {
+                continue;
+            }
             if (allowed <= 0 && !isOldest && counts.get(Count.PIONEER) != search + 1 && visits.hasLeads(search)) {
                 counts.set(Count.IS_HELD_BACK, true);
                 continue;
@@ -426,11 +481,22 @@ final class Searches {
         }
     }
 
+    /** Its ring may well have no tree yet, and all further probes would then be in vain. */
+    private boolean awaitsRoot(int search) {
+        return searches.get(search, CURRENT) == Probes.ANY_TREE && visits.count(search) > VISITS_BEFORE_FIRST_WAIT;
+    }
+
     /** Sends up to so many probes, and returns how many they may become by being sent on. */
     private int probe(Superstep step, Heights heights, int search, long allowed, Rows own) {
         int seen = visits.count(search);
-        long room =
-                Math.min(allowed, Math.max(LEAST_WIDTH, seen / VISITS_PER_PROBE) - searches.get(search, UNANSWERED));
+        long ceiling = ceilingOf(heights, search);
+        boolean isBlind = ceiling == Trees.UNRANKED
+                && searches.get(search, CURRENT) != Tree.NONE
+                && !detours.serve(step, heights, endOf(search));
+        long usual = isBlind ? ends.coverageOf(heights, endOf(search)).usualVisits() : 0;
+        long least = usual == 0 ? LEAST_WIDTH : Math.max(LEAST_BLIND_WIDTH, usual / VISITS_PER_BLIND_PROBE);
+        long width = Math.max(least, seen / VISITS_PER_PROBE) - searches.get(search, UNANSWERED);
+        long room = Math.min(allowed, width);
         if (room <= 0 || !visits.hasLeads(search)) {
             return 0;
         }
@@ -438,14 +504,15 @@ final class Searches {
         while (wave.size() < room && visits.hasLeads(search)) {
             wave.addCopy(visits.leads(), visits.popLead(search));
         }
-        long ceiling = ceilingOf(heights, search);
-        int ahead = Math.clamp(seen, LEAST_AHEAD, MOST_AHEAD) / wave.size();
+        int mostAhead = usual == 0 ? MOST_AHEAD : Math.clamp(width - wave.size(), 0, MOST_AHEAD);
+        int ahead = Math.min(Math.max(seen, LEAST_AHEAD), mostAhead) / wave.size();
         for (int probe = 0; probe < wave.size(); probe++) {
             wave.set(probe, Probes.SEARCH, Keys.address(partition, (int) counts.get(Count.EARLIER) + search));
             wave.set(probe, Probes.CURRENT, searches.get(search, CURRENT));
             wave.set(probe, Probes.PREVIOUS, searches.get(search, PREVIOUS));
             wave.set(probe, Probes.CEILING, ceiling);
             wave.set(probe, Probes.AHEAD, ahead);
+            wave.set(probe, Probes.IS_BLIND, isBlind ? 1 : 0);
             wave.set(probe, Probes.DESCENT, probe < DESCENTS && ceiling != Trees.UNRANKED ? LONGEST_DESCENT : 0);
             if (Keys.addressPartition(wave.get(probe, 0)) == partition) {
                 own.addCopy(wave, probe);

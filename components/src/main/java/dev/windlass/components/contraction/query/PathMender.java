@@ -35,7 +35,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>From each account of that path it follows the {@linkplain dev.windlass.components.contraction.heights heights} down. A removal has
  *       proved that all accounts next to a lost link, or to an account that left the ring, lead down to the same account, the anchor.
  *       So the ways down meet there at the latest.
- *   <li>They may not meet if their ring has since been absorbed, and another tree is still taking it over. It then searches the link store.
+ *   <li>They may not meet if their ring has since been absorbed, and another tree is still taking it over. Nor do they in a ring
+ *       that is so deep that removals go by detours. It then searches the link store.
  * </ol>
  *
  * <p>An account's link down is only a hint, since the table also keeps the heights of outdated trees. So each such link that the path takes
@@ -57,6 +58,11 @@ final class PathMender implements AutoCloseable {
 
     private static final ShortestPath.Reach REACH = new ShortestPath.Reach(
             ShortestPath.Reach.DEFAULT.accounts(), ShortestPath.Reach.DEFAULT.links(), RingReader.MAX_PATH_LINKS);
+
+    private static final ShortestPath.Reach REACH_IN_GAP = new ShortestPath.Reach(10_000, 100_000, 1_000);
+
+    /** So many searches take a few thousand round trips. */
+    private static final int MOST_GAPS = 256;
 
     private final PublishedWindow window;
     private final long from;
@@ -174,12 +180,47 @@ final class PathMender implements AutoCloseable {
                 .findFirst()
                 .orElseThrow();
         ShortestPath.Result found = ShortestPath.between(window, before, after, Follow.BINDING, REACH);
+        if (!putSteps(found)) {
+            return searchGapByGap();
+        }
+        return Objects.requireNonNull(checkedPath(), "No links that bind join two accounts of one component");
+    }
+
+    /** In a ring like a grid the gaps may be far apart, but each has a short way round. An account beyond a gap may also have left the ring. */
+    private @Nullable List<StoredLink> searchGapByGap() {
+        Set<Long> cutOff = new HashSet<>();
+        for (int searches = 0; searches < MOST_GAPS; searches++) {
+            Set<Long> ofStart = reachedFrom(from).keySet();
+            if (ofStart.contains(to)) {
+                return checkedPath();
+            }
+            long before = passed.reversed().stream()
+                    .filter(ofStart::contains)
+                    .findFirst()
+                    .orElseThrow();
+            long after = passed.subList(passed.lastIndexOf(before) + 1, passed.size()).stream()
+                    .filter(account -> !cutOff.contains(account))
+                    .findFirst()
+                    .orElseThrow();
+            ShortestPath.Result found = ShortestPath.between(window, before, after, Follow.BINDING, REACH_IN_GAP);
+            if (!putSteps(found)) {
+                return null;
+            }
+            if (Boolean.FALSE.equals(found.connected())) {
+                cutOff.addAll(reachedFrom(after).keySet());
+            }
+        }
+        return null;
+    }
+
+    /** Adds the links that a search has found to the graph, and returns false if it gave up. */
+    private boolean putSteps(ShortestPath.Result found) {
         if (found.steps() == null) {
-            return null;
+            return false;
         }
         found.steps().forEach(step -> put(new StoredLink(step.from(), step.to(), step.time(), step.kind())));
         account();
-        return Objects.requireNonNull(checkedPath(), "No links that bind join two accounts of one component");
+        return true;
     }
 
     private void check(List<StoredLink> unchecked) {

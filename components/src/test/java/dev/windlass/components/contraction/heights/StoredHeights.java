@@ -107,8 +107,11 @@ public final class StoredHeights {
         TableView plantings = state.table(HeightParts.PLANTINGS);
         Rows answer = new Rows(1);
         for (int row = 0; row < plantings.size(); row++) {
-            answer.add(plantings.get(row, 1));
-            answer.add(plantings.get(row, 2));
+            // The trees of a ring that another has absorbed never count again.
+            if (Forest.isRoot(state.table(Forest.ACCOUNTS), (int) plantings.get(row, 0))) {
+                answer.add(plantings.get(row, 1));
+                answer.add(plantings.get(row, 2));
+            }
         }
         return answer;
     }

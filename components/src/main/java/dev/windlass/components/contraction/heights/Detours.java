@@ -1,0 +1,185 @@
+package dev.windlass.components.contraction.heights;
+
+import dev.windlass.api.Aggregate;
+import dev.windlass.api.Channel;
+import dev.windlass.api.KeyedRows;
+import dev.windlass.api.Keys;
+import dev.windlass.api.LoopContext;
+import dev.windlass.api.Outbox;
+import dev.windlass.api.Rows;
+import dev.windlass.api.Superstep;
+import dev.windlass.components.contraction.stages.Variables;
+import java.util.stream.IntStream;
+
+/**
+ * Settles {@link Ends} that have no height, in a ring that is too <em>deep</em> to wait for its {@link Flood}. In a grid that takes thousands of
+ * supersteps, but there is nearly always a short way round a removed link. So such an end searches only its surroundings, and notes a
+ * <em>detour</em> to each other end that it meets.
+ *
+ * <p>Whenever no search runs, all partitions send their ends and detours to one, whose {@link DetourJudge} names the ends that have to search
+ * further. That <em>hearing</em> takes three supersteps. If it names none, it stands in for their being firm, until anything changes.
+ * See journal/decisions/state/detours-in-deep-rings.md.
+ */
+final class Detours {
+    /** An address in the judge's partition, a {@link DetourJudge.Fact}, and that one's fields. */
+    static final Channel FACTS = Channel.byAddress("detour-facts", DetourJudge.WIDTH);
+
+    /** An end whose detours do not suffice. */
+    static final Channel REFUSALS = Channel.byAddress("refused-detours", 1);
+
+    /** How many facts a hearing would have. */
+    static final Aggregate FACT_COUNT = Aggregate.sum("detour-fact-count");
+
+    static final Aggregate LEAVERS = Aggregate.sum("leavers-beside-detours");
+
+    private static final long JUDGE = Keys.address(0, 0);
+
+    // The fields of a detour, after its key.
+    private static final int START = 1;
+    private static final int REACHED = 2;
+    private static final int KNOWN_LEAVERS = 3;
+
+    // How far a hearing has got.
+    private static final long NONE = 0;
+    private static final long SENT = 1;
+    private static final long JUDGED = 2;
+    private static final long OVER = 3;
+
+    private enum Term {
+        /** It is the same in all partitions. */
+        HEARING,
+        /** The {@link #changes} as of the facts that were sent. */
+        CHANGES
+    }
+
+    private final int partition;
+    private final Ends ends;
+    private final Leavers leavers;
+    private final Rows links;
+    private final int mostFacts;
+    private final KeyedRows detours;
+    private final Variables<Term> terms;
+
+    /** {@code links} are those that the leavers have left. With more than {@code mostFacts} in all partitions, no end may rely on detours. */
+    Detours(LoopContext context, Ends ends, Leavers leavers, Rows links, int mostFacts) {
+        partition = context.partition();
+        this.ends = ends;
+        this.leavers = leavers;
+        this.links = links;
+        this.mostFacts = mostFacts;
+        detours = context.keyedRows("detours", KNOWN_LEAVERS + 1);
+        terms = new Variables<>(context, "detour-terms");
+    }
+
+    /** Tells whether an end should look for detours, and not for its ring's tree. */
+    boolean serve(Superstep step, Heights heights, int end) {
+        Trees trees = ends.treesOf(heights, end);
+        return fit(step)
+                && Flood.isDeep(step, trees.current())
+                && heights.heightIn(trees, ends.slotOf(end)) == Trees.UNRANKED;
+    }
+
+    /** Notes that a search has led from an own end to another, which avoided so many leavers of all partitions. Tells whether that is news. */
+    boolean add(int end, long reached, long knownLeavers) {
+        int next = detours.size();
+        // A collision only replaces one detour by another.
+        int row = detours.insert(Keys.mix(reached) + end);
+        boolean isNews = row == next || detours.get(row, KNOWN_LEAVERS) < knownLeavers;
+        detours.set(row, START, Keys.address(partition, ends.slotOf(end)));
+        detours.set(row, REACHED, reached);
+        detours.set(row, KNOWN_LEAVERS, knownLeavers);
+        return isNews;
+    }
+
+    /** Calls the hearing off. All partitions must do that together. */
+    void reopen() {
+        terms.set(Term.HEARING, NONE);
+    }
+
+    /**
+     * Takes a hearing one step further. It comes after all that a superstep receives, and before the ends are looked at.
+     *
+     * @param isQuiet whether no partition searched in the last superstep, or was {@linkplain #isOutdated outdated}
+     * @param isWanted whether any had an end that waits for a hearing
+     */
+    void advance(Superstep step, Heights heights, boolean isQuiet, boolean isWanted) {
+        long hearing = isQuiet ? terms.get(Term.HEARING) : NONE;
+        if (hearing == NONE && isQuiet && isWanted && fit(step)) {
+            sendFacts(step, heights);
+            terms.set(Term.CHANGES, changes());
+            hearing = SENT;
+        } else if (hearing == SENT) {
+            new DetourJudge(step.inbox(FACTS)).forEachRefused(step.outbox(REFUSALS)::send);
+            hearing = JUDGED;
+        } else if (hearing == JUDGED) {
+            step.inbox(REFUSALS).forEach(this::takeRefusals);
+            hearing = OVER;
+        }
+        terms.set(Term.HEARING, hearing);
+        step.contribute(FACT_COUNT, (long) ends.size() + ends.losses() + links.size() + detours.size());
+        step.contribute(LEAVERS, leavers.size());
+    }
+
+    /** Tells whether the ends that still wait have been accepted. A refused one searches again, which calls the hearing off. */
+    boolean areAccepted() {
+        return terms.get(Term.HEARING) == OVER;
+    }
+
+    /** Tells whether this partition has facts that the hearing lacks. */
+    boolean isOutdated() {
+        return terms.get(Term.HEARING) != NONE && terms.get(Term.CHANGES) != changes();
+    }
+
+    int size() {
+        return detours.size();
+    }
+
+    private boolean fit(Superstep step) {
+        return mostFacts > 0 && step.aggregated(FACT_COUNT) <= mostFacts;
+    }
+
+    /** None of these ever falls within a stage. A link to a leaver is among the links even if its loss was already in doubt. */
+    private long changes() {
+        return (long) ends.size() + ends.losses() + links.size() + leavers.size();
+    }
+
+    private void sendFacts(Superstep step, Heights heights) {
+        Outbox facts = step.outbox(FACTS);
+        for (int end = 0; end < ends.size(); end++) {
+            facts.send(JUDGE, standingOf(heights, end).code(), Keys.address(partition, ends.slotOf(end)));
+        }
+        ends.forEachLoss((account, other, isToLeaver) -> facts.send(
+                JUDGE,
+                (isToLeaver ? DetourJudge.Fact.LINK_TO_LEAVER : DetourJudge.Fact.LOST_LINK).code(),
+                account,
+                other));
+        IntStream.range(0, links.size())
+                .forEach(row ->
+                        facts.send(JUDGE, DetourJudge.Fact.LOST_LINK.code(), links.get(row, 0), links.get(row, 1)));
+        IntStream.range(0, detours.size())
+                .forEach(row -> facts.send(
+                        JUDGE,
+                        DetourJudge.Fact.DETOUR.code(),
+                        detours.get(row, START),
+                        detours.get(row, REACHED),
+                        detours.get(row, KNOWN_LEAVERS)));
+    }
+
+    private DetourJudge.Fact standingOf(Heights heights, int end) {
+        if (ends.stateOf(end) == Ends.State.LEAVING) {
+            return DetourJudge.Fact.LEAVER;
+        }
+        return ends.isFirm(heights, ends.treesOf(heights, end), ends.slotOf(end))
+                ? DetourJudge.Fact.FIRM_END
+                : DetourJudge.Fact.OPEN_END;
+    }
+
+    private void takeRefusals(Rows refusals) {
+        for (int row = 0; row < refusals.size(); row++) {
+            int end = ends.find(Keys.addressIndex(refusals.get(row, 0)));
+            if (ends.stateOf(end) == Ends.State.AWAITING_HEARING) {
+                ends.setState(end, Ends.State.IDLE);
+            }
+        }
+    }
+}
