@@ -148,23 +148,14 @@ final class RootWalk {
         }
     }
 
-    /**
-     * Takes each row of a request as far towards its root as this partition can. The work is split into short loops over all rows,
-     * so that the processor overlaps their cache misses.
-     */
+    /** Takes each row of a request one step towards its root. */
     private Rows step(Rows request, PartitionView state) {
         Step step = new Step(state, request.size());
-        int[] slots = new int[request.size()];
-        for (int row = 0; row < slots.length; row++) {
-            slots[row] = step.slotOf(request, row);
+        if (request.size() > 1) {
+            step.prefetch(request);
         }
-        long keys = 0;
-        for (int slot : slots) {
-            keys += slot == KeyedRows.ABSENT ? 0 : step.accounts.get(slot, 0);
-        }
-        step.loadedKeys = keys;
-        for (int row = 0; row < slots.length; row++) {
-            step.take(request, row, slots[row]);
+        for (int row = 0; row < request.size(); row++) {
+            step.take(request, row, step.slotOf(request, row));
         }
         return step.answer;
     }
@@ -172,12 +163,7 @@ final class RootWalk {
     /** Builds one partition's answer to some rows. Tables that only some rows need are opened on first use. */
     private final class Step {
         final Rows answer;
-        final TableView accounts;
-
-        /** Stores the sum of the keys that were read only to fill the processor's cache, so that the compiler cannot drop those reads. */
-        @SuppressWarnings("unused")
-        long loadedKeys;
-
+        private final TableView accounts;
         private final PartitionView state;
         private @Nullable IntPredicate full;
         private @Nullable TableView labelTexts;
@@ -187,6 +173,23 @@ final class RootWalk {
             this.state = state;
             this.accounts = state.table(layout.table());
             this.answer = new Rows(WIDTH, rows);
+        }
+
+        /** Loads the rows that a request names into the processor's cache, so that their cache misses overlap. */
+        void prefetch(Rows request) {
+            long[] keys = new long[request.size()];
+            long[] slots = new long[request.size()];
+            int keyCount = 0;
+            int slotCount = 0;
+            for (int row = 0; row < request.size(); row++) {
+                if (request.get(row, ACCOUNT) == NOWHERE) {
+                    keys[keyCount++] = request.get(row, ID);
+                } else {
+                    slots[slotCount++] = Keys.addressIndex(request.get(row, NEXT));
+                }
+            }
+            accounts.prefetchSlots(slots, slotCount);
+            accounts.prefetchKeys(keys, keyCount);
         }
 
         /** Returns the slot that a row names, by its id or by its address. */

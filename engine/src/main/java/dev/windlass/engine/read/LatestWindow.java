@@ -351,9 +351,11 @@ public final class LatestWindow {
         startRoundIfDue();
     }
 
+    /** The answer waits for the rows that have come with the question, and so leaves in the same packet as they. */
     private void answer(int asker, Question question) {
         if (hasReadRecord) {
-            node.rpc().tell(asker, new Answer(question.round(), view.learn(question.known())));
+            Answer answer = new Answer(question.round(), view.learn(question.known()));
+            node.platform().network().runAmongFrames(0, () -> node.rpc().tell(asker, answer));
         }
     }
 

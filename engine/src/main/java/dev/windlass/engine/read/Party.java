@@ -65,14 +65,20 @@ final class Party {
         return rows[member];
     }
 
-    void add(long ticket, int taken, int asker, Rows batch, int row) {
-        if (size == tickets.length) {
-            tickets = Arrays.copyOf(tickets, 2 * size);
-            steps = Arrays.copyOf(steps, 2 * size);
-            askers = Arrays.copyOf(askers, 2 * size);
-            batches = Arrays.copyOf(batches, 2 * size);
-            rows = Arrays.copyOf(rows, 2 * size);
+    /** Makes room for so many further rows. */
+    void reserve(int more) {
+        if (size + more > tickets.length) {
+            int capacity = Math.max(size + more, 2 * size);
+            tickets = Arrays.copyOf(tickets, capacity);
+            steps = Arrays.copyOf(steps, capacity);
+            askers = Arrays.copyOf(askers, capacity);
+            batches = Arrays.copyOf(batches, capacity);
+            rows = Arrays.copyOf(rows, capacity);
         }
+    }
+
+    void add(long ticket, int taken, int asker, Rows batch, int row) {
+        reserve(1);
         tickets[size] = ticket;
         steps[size] = taken;
         askers[size] = asker;

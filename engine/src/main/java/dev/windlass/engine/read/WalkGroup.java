@@ -51,6 +51,9 @@ final class WalkGroup {
 
     private int underWay;
 
+    /** No row has waited for an answer since before this time. */
+    private long firstAskedAt = NOT_ASKED;
+
     WalkGroup(long number, Route route, Query query, Rows starts, Walks.Patience patience, boolean isScout) {
         if (starts.isEmpty() || starts.size() > MAX_ROWS) {
             throw new IllegalArgumentException(
@@ -131,6 +134,18 @@ final class WalkGroup {
     void noteAsked(int index, int node, long now) {
         askedNodes[index] = node;
         askedAt[index] = now;
+        firstAskedAt = Math.min(firstAskedAt, now);
+    }
+
+    /** Tells whether any row has waited so long for an answer. It seldom has to look at the rows. */
+    boolean hasWaited(long millis, long now) {
+        if (now - firstAskedAt >= millis) {
+            firstAskedAt = NOT_ASKED;
+            for (long at : askedAt) {
+                firstAskedAt = Math.min(firstAskedAt, at);
+            }
+        }
+        return now - firstAskedAt >= millis;
     }
 
     /** Returns the node whose answer a row waits for, or {@link Followers#NOBODY}. */

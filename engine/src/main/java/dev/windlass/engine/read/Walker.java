@@ -116,6 +116,7 @@ final class Walker {
     private void take(int asker, Walk walk) {
         unreadBytes.addAndGet(-walk.rows().encodedBytes());
         Party party = waitingOn(walk.route());
+        party.reserve(walk.tickets().length);
         for (int row = 0; row < walk.tickets().length; row++) {
             party.add(walk.tickets()[row], walk.steps()[row], asker, walk.rows(), row);
         }

@@ -339,6 +339,9 @@ final class Walks {
     /** Asks again about those rows of a group whose answers are overdue. The earlier answer may still arrive first. */
     private void lookAfter(WalkGroup group, long now) {
         long lateMillis = usual.lateAfterMillis(LEAST_LATE_MILLIS);
+        if (!group.hasWaited(lateMillis, now)) {
+            return;
+        }
         long longestMillis = Math.max(LONGEST_WAIT_MILLIS, 2 * lateMillis);
         int mostTries = 0;
         boolean meetsStall = false;

@@ -47,11 +47,15 @@ final class NumbersCodec extends Delimited {
             return count == most ? ints : Arrays.copyOf(ints, count);
         }
         if (container == long[].class) {
-            long[] longs = new long[most];
+            // Large numbers take eight bytes or more each, and room for small ones would then be ten times too much.
+            long[] longs = new long[Math.ceilDiv(most, Long.BYTES)];
             while (!in.stream().isAtEnd()) {
+                if (count == longs.length) {
+                    longs = Arrays.copyOf(longs, count + in.stream().getBytesUntilLimit());
+                }
                 longs[count++] = scalar.readNumber(in.stream());
             }
-            return count == most ? longs : Arrays.copyOf(longs, count);
+            return count == longs.length ? longs : Arrays.copyOf(longs, count);
         }
         Object[] boxed = new Object[most];
         while (!in.stream().isAtEnd()) {

@@ -291,6 +291,19 @@ final class Buckets implements AutoCloseable {
         prefetched += longs.touch(places, further);
     }
 
+    /** Replaces some keys by such guesses. Another thread may be changing the buckets. */
+    void guessSlots(long[] keys, int count) {
+        long[] places = new long[count];
+        for (int index = 0; index < count; index++) {
+            keys[index] = hash(keys[index]);
+            places[index] = placeOf(home((int) keys[index]));
+        }
+        prefetched = longs.touch(places, count);
+        for (int index = 0; index < count; index++) {
+            keys[index] = slotAt(places[index], BucketLine.entryOf(matches(places[index], (int) keys[index])));
+        }
+    }
+
     @Override
     public void close() {
         longs.close();

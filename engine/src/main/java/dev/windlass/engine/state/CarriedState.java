@@ -37,6 +37,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
@@ -95,8 +96,8 @@ public final class CarriedState implements AutoCloseable {
 
     private volatile boolean retired;
 
-    /** A window that was found to need no disk, unless a page may have moved since. */
-    private volatile long windowInMemory = NO_WINDOW;
+    /** The last view of {@link #answerAtOnce}, while no query uses it. Its window needs no disk. It is dropped whenever a page may move. */
+    private final AtomicReference<@Nullable KeptView> idleView = new AtomicReference<>();
 
     private volatile boolean indexed = true;
 
@@ -526,18 +527,23 @@ public final class CarriedState implements AutoCloseable {
             return Optional.empty();
         }
         try {
-            requireUsable();
-            if (window != windowInMemory) {
+            requireReadable(window);
+            KeptView view = idleView.getAndSet(null);
+            if (view == null || view.window != window) {
                 for (VersionedTable table : tables.values()) {
                     if (!table.hasInMemory(window)) {
                         return Optional.empty();
                     }
                 }
-                windowInMemory = window;
+                view = new KeptView(window);
             }
-            return Optional.of(answer(query, request, window));
+            Rows answer = run(query, request, view);
+            // A long read leaves much in its view, and no account has that.
+            idleView.setRelease(view.longReads == 0 ? view : null);
+            return Optional.of(answer);
         } finally {
             shape.readLock().unlock();
+            requireUsable();
         }
     }
 
@@ -549,18 +555,22 @@ public final class CarriedState implements AutoCloseable {
     private <T> T read(long window, Runnable onLongRead, Function<PartitionView, T> reader) {
         shape.readLock().lock();
         try {
-            requireUsable();
-            if (!indexed) {
-                throw new IllegalStateException("Partition " + partition + " is read before its indexes are built");
-            }
-            if (!isKept(window)) {
-                throw EngineException.noLongerKept(window);
-            }
+            requireReadable(window);
             return reader.apply(new View(window, onLongRead));
         } finally {
             shape.readLock().unlock();
             // The reader may have met a damaged page, or files that this state's successor has begun to use.
             requireUsable();
+        }
+    }
+
+    private void requireReadable(long window) {
+        requireUsable();
+        if (!indexed) {
+            throw new IllegalStateException("Partition " + partition + " is read before its indexes are built");
+        }
+        if (!isKept(window)) {
+            throw EngineException.noLongerKept(window);
         }
     }
 
@@ -606,7 +616,7 @@ public final class CarriedState implements AutoCloseable {
     private <T> T withoutQueries(Supplier<T> change) {
         shape.writeLock().lock();
         try {
-            windowInMemory = NO_WINDOW;
+            idleView.set(null);
             return change.get();
         } finally {
             shape.writeLock().unlock();
@@ -726,13 +736,32 @@ public final class CarriedState implements AutoCloseable {
         }
     }
 
-    private final class View implements PartitionView {
+    /** Keeps the tables that it has opened, since opening them costs a lookup's step more than reading them. */
+    private final class KeptView extends View {
+        private final Map<String, TableView> opened = new HashMap<>();
+
+        KeptView(long window) {
+            super(window, () -> {});
+        }
+
+        @Override
+        public TableView table(TableSpec spec) {
+            TableView table = opened.get(spec.name());
+            if (table == null) {
+                table = super.table(spec);
+                opened.put(spec.name(), table);
+            }
+            return table;
+        }
+    }
+
+    private class View implements PartitionView {
         /** That is some 30,000 old values, which may each be on the disk. */
         private static final int LONG_READS_IN_A_PAGE = 1_000;
 
-        private final long window;
+        final long window;
+        int longReads;
         private final Runnable onLongRead;
-        private int longReads;
 
         View(long window, Runnable onLongRead) {
             this.onLongRead = () -> {

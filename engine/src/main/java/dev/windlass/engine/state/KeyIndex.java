@@ -91,6 +91,11 @@ final class KeyIndex implements RowIndex {
     }
 
     @Override
+    public void guessSlots(long[] keys, int count) {
+        buckets.guessSlots(keys, count);
+    }
+
+    @Override
     public int insert(long key, byte[] bytes, int offset, int length) {
         buckets.reserve();
         int found = buckets.probe(key, bytes, offset, length, Integer.MAX_VALUE, vacancies.now());

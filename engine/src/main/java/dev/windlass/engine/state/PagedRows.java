@@ -175,6 +175,14 @@ final class PagedRows implements AutoCloseable {
         }
     }
 
+    /** Like {@link #prefetch}, for a thread that only reads. It overwrites the slots, which must exist. */
+    void prefetchFields(long[] slots, int count) {
+        for (int index = 0; index < count; index++) {
+            slots[index] *= longsPerRow;
+        }
+        fields.gather(slots, count);
+    }
+
     /** Lists the rows in a range of {@code keys} whose key is not the one in the slot beside them, and returns how many there are. It loads the values too. */
     int listWithOtherKeys(Rows keys, int from, int to, int[] slots, int[] listed, long[] scratch) {
         prefetch(slots, from, to, scratch);

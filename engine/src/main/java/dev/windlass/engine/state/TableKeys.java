@@ -39,6 +39,23 @@ abstract class TableKeys implements TableView {
     }
 
     @Override
+    public final void prefetchKeys(long[] keys, int count) {
+        if (size() > 0) {
+            index.guessSlots(keys, count);
+            prefetchSlots(keys, count);
+        }
+    }
+
+    @Override
+    public final void prefetchSlots(long[] slots, int count) {
+        int last = size() - 1;
+        for (int index = 0; index < count; index++) {
+            slots[index] = Math.max(0, Math.min(slots[index], last));
+        }
+        rows.prefetchFields(slots, last < 0 ? 0 : count);
+    }
+
+    @Override
     public final boolean isVacant(int slot) {
         return vacant().has(slot);
     }

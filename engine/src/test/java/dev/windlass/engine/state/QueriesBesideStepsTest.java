@@ -120,6 +120,8 @@ class QueriesBesideStepsTest {
     private static void checkTable(TableView table, long window, SplittableRandom random) {
         long end = (window + 1) * NEW_KEYS;
         assertThat(table.size()).isEqualTo(end);
+        table.prefetchKeys(new long[] {-1, 0, end - 1, end, end + NEW_KEYS}, 5);
+        table.prefetchSlots(new long[] {-1, 0, end - 1, end, Integer.MAX_VALUE}, 5);
         for (int probe = 0; probe < 50; probe++) {
             long key = probe % 2 == 0 ? random.nextInt(BUSY_KEYS) : Math.max(0, end + random.nextInt(-3, NEW_KEYS / 2));
             int slot = table.find(key, textOf(key), 0, textOf(key).length);

@@ -158,6 +158,16 @@ public class Nodes implements TableView {
     }
 
     @Override
+    public void prefetchKeys(long[] keys, int count) {
+        ids.prefetchKeys(keys, count);
+    }
+
+    @Override
+    public void prefetchSlots(long[] nodes, int count) {
+        values.prefetchSlots(nodes, count);
+    }
+
+    @Override
     public boolean isVacant(int slot) {
         return ids.isVacant(slot);
     }
