@@ -44,6 +44,15 @@ final class Party {
         return size;
     }
 
+    /** Returns how many rows have taken at least so many steps. */
+    int countWithSteps(int least) {
+        int count = 0;
+        for (int member = 0; member < size; member++) {
+            count += steps[member] >= least ? 1 : 0;
+        }
+        return count;
+    }
+
     long ticket(int member) {
         return tickets[member];
     }

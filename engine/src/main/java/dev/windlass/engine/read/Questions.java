@@ -46,6 +46,20 @@ final class Questions {
         group.noteAsked(index, holder, now);
     }
 
+    /** Comes after {@link #askBestHolder}, and asks the partition's other holder the same. The first answer counts. */
+    void askOtherHolderToo(WalkGroup group, int index) {
+        int first = group.askedNode(index);
+        if (first == node.id()) {
+            return;
+        }
+        OfRoute questions = of(group.route);
+        for (int holder : questions.holdersOf(group.partition(index))) {
+            if (holder != first && laggards.of(holder, now) != Prospect.UNWELL) {
+                questions.add(holder, group, index);
+            }
+        }
+    }
+
     /** Asks about a row again, at all holders of its partition except {@code leftOut}, which may be {@link Followers#NOBODY}. */
     void askAgain(WalkGroup group, int index, int leftOut, boolean evenSilentOnes) {
         OfRoute questions = of(group.route);

@@ -24,6 +24,10 @@ final class UsualTime {
         millis = usual + weight * Math.min(now - begunAt - usual, Math.max(2, usual / 2));
     }
 
+    boolean isAbove(double someMillis) {
+        return millis > someMillis;
+    }
+
     long lateAfterMillis(long least) {
         return Math.max(least, (long) (LATE_AFTER_TIMES * millis));
     }

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * which node a row waits for:
  *
  * <ol>
+ *   <li>While answers are usually slow and this node has time to spare, both holders are asked at once.
  *   <li>If the answer is a few milliseconds late, the other holder is asked too, and is preferred for a while.
  *   <li>If both are silent, the row waits, since asking a busy cluster twice makes it busier. Both are asked again at long and growing
  *       gaps.
@@ -71,6 +72,12 @@ final class Walks {
     private static final long GAP_NANOS_PER_ROW = 100_000;
 
     private static final int ROWS_WITHOUT_GAP = 4;
+
+    /** Answers that usually take longer than this miss their tick. On one machine they take less than half of it. */
+    private static final double SLOW_ANSWER_MILLIS = Ticks.GAP_NANOS / 1e6;
+
+    /** Questions to second holders fill a tick up to so many rows. A node that has more has no time to spare for them. */
+    private static final int MOST_ROWS_WITH_REPEATS = 256;
 
     /** Whether a read waits for a failover when a partition does not answer. */
     enum Patience {
@@ -199,6 +206,8 @@ final class Walks {
     private void askAll(Questions questions) {
         Party due = toAsk;
         toAsk = new Party(due.size());
+        int twiceFromStep = firstStepToAskTwice(due);
+        int nodes = node.lineup().count();
         for (int member = 0; member < due.size(); member++) {
             WalkGroup group = groupOf(due.ticket(member));
             int index = WalkGroup.indexIn(due.ticket(member));
@@ -207,11 +216,28 @@ final class Walks {
             }
             if (group.tries(index) == 0) {
                 questions.askBestHolder(group, index);
+                // A small read meets few nodes, and each of its repeats would need a message of its own.
+                if (group.steps(index) >= twiceFromStep && group.isBrief() && group.size() >= nodes) {
+                    questions.askOtherHolderToo(group, index);
+                }
             } else {
                 boolean hasBounced = due.asker(member) != Followers.NOBODY;
                 questions.askAgain(group, index, due.asker(member), hasBounced || group.tries(index) >= TRY_FOR_ALL);
             }
         }
+    }
+
+    /**
+     * Returns after how many steps a row is asked about at both its holders at once. Where answers are slow, each step would otherwise
+     * wait for the slowest of all nodes. The rows that have come furthest go first, since their reads are the oldest.
+     */
+    private int firstStepToAskTwice(Party due) {
+        int room = usual.isAbove(SLOW_ANSWER_MILLIS) ? MOST_ROWS_WITH_REPEATS - due.size() : 0;
+        int step = 0;
+        while (room > 0 && due.countWithSteps(step) > room) {
+            step++;
+        }
+        return room > 0 ? step : Integer.MAX_VALUE;
     }
 
     /** Tries a {@linkplain Shortcuts shortcut} for a row, and tells whether the row has ended by one or now waits for one. */
