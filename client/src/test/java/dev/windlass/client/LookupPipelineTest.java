@@ -83,6 +83,64 @@ class LookupPipelineTest {
     }
 
     @Test
+    void aNodeThatHasBeenSlowForLongGetsNotEvenALoneLookup() throws IOException, InterruptedException {
+        AtomicInteger atSlowNode = new AtomicInteger();
+        LookupPipeline pipeline = pipelineTo(slowNode(atSlowNode), node(LookupPipelineTest::answerTo));
+
+        Semaphore room = new Semaphore(200);
+        int before;
+        do {
+            for (long start = System.nanoTime(); System.nanoTime() - start < 600_000_000; ) {
+                room.acquire();
+                var _ = pipeline.lookUp(List.of("a"), LONG).thenRun(room::release);
+            }
+            room.acquire(200);
+            room.release(200);
+            before = atSlowNode.get();
+            assertThat(pipeline.lookUp(List.of("b"), LONG).join().window()).isEqualTo(7);
+        } while (atSlowNode.get() > before);
+    }
+
+    /** Neither node is ever silent, or quicker than the other. */
+    @Test
+    void whatOneNodeCannotKeepUpWithSpillsOverToTheNext() throws IOException, InterruptedException {
+        AtomicInteger atFirst = new AtomicInteger();
+        AtomicInteger atSecond = new AtomicInteger();
+        LookupPipeline pipeline = pipelineTo(slowNode(atFirst), slowNode(atSecond));
+
+        Semaphore room = new Semaphore(200);
+        int sent = 0;
+        // A node that has only taken over from the other has had none beside it.
+        for (int sideBySide = 0; sideBySide < 5; ) {
+            atFirst.set(0);
+            atSecond.set(0);
+            while (atFirst.get() + atSecond.get() < 100) {
+                room.acquire();
+                var _ = pipeline.lookUp(List.of("id" + sent++), LONG).thenRun(room::release);
+            }
+            sideBySide = Math.min(atFirst.get(), atSecond.get()) >= 10 ? sideBySide + 1 : 0;
+        }
+
+        assertThat(pipeline.lookUp(List.of("b"), LONG).join().accounts())
+                .containsExactly(new WindowReader.Account("b", "ring", 2));
+    }
+
+    @Test
+    void aNextNodeThatRefusesDoesNotKeepLookupsFromTheSlowOne() throws IOException, InterruptedException {
+        AtomicInteger answered = new AtomicInteger();
+        LookupPipeline pipeline = pipelineTo(slowNode(answered), node(_ -> "-TRYAGAIN Not now\r\n"));
+
+        Semaphore room = new Semaphore(50);
+        for (int sent = 0; sent < 300; sent++) {
+            room.acquire();
+            var _ = pipeline.lookUp(List.of("a"), LONG).thenRun(room::release);
+        }
+        room.acquire(50);
+
+        assertThat(answered.get()).isGreaterThanOrEqualTo(300);
+    }
+
+    @Test
     void aReplyKeepsItsTagsAndItsUnseenIdsInOrder() throws IOException {
         String json = """
                 {"window":7,"later":{"a":[1]},"account":"é","label":"r","size":3,"tags":{"x":1,"y":2},"full":true}""";
@@ -128,6 +186,14 @@ class LookupPipelineTest {
         for (List<String> ids : List.of(List.<String>of(), List.of("\ud800"), List.of("x".repeat(129)))) {
             assertThatThrownBy(() -> pipeline.lookUp(ids, LONG).join()).isInstanceOf(IllegalArgumentException.class);
         }
+    }
+
+    private URI slowNode(AtomicInteger answered) throws IOException {
+        return node(id -> {
+            LockSupport.parkNanos(2_000_000);
+            answered.incrementAndGet();
+            return answerTo(id);
+        });
     }
 
     private static String answerTo(String id) {
