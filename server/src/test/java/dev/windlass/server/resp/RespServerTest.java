@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
@@ -26,6 +27,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.core.JsonGenerator;
 
 /** Each key's value is the key and the window, as {@code "a@7"}. The key "unseen" has none, and no node answers for "lost". */
@@ -33,11 +36,14 @@ import tools.jackson.core.JsonGenerator;
 class RespServerTest {
     private static final long HEAP_BYTES = 256 << 20;
 
-    private final MemoryAccount memory = new MemoryAccount(HEAP_BYTES, 1);
+    private MemoryAccount memory = new MemoryAccount(HEAP_BYTES, 1);
     private final LongAccumulator mostReserved = new LongAccumulator(Math::max, 0);
 
     /** While reads are held, each waits here to be given its window. */
     private final BlockingQueue<LongConsumer> held = new LinkedBlockingQueue<>();
+
+    private final AtomicInteger keysUnderWay = new AtomicInteger();
+    private final LongAccumulator mostKeysUnderWay = new LongAccumulator(Math::max, 0);
 
     private volatile boolean holdsReads;
     private RespServer server;
@@ -138,6 +144,32 @@ class RespServerTest {
 
         assertThat(List.of(client.reply(), client.reply(), client.reply()))
                 .containsExactly("\"a@8\"", "\"b@8\"", "+PONG");
+    }
+
+    /** The command that passes the limit is still begun, and the later ones wait for replies. */
+    @ParameterizedTest
+    @CsvSource({"256, 4096", "16384, 32768"})
+    void aConnectionHasAsManyKeysUnderWayAsItsNodesMemoryAllows(long heapMib, int limit)
+            throws IOException, InterruptedException {
+        allMemoryComesBack();
+        memory = new MemoryAccount(heapMib << 20, 1);
+        serve(Duration.ofMinutes(5));
+        holdsReads = true;
+        int commands = limit / 1_000 + 5;
+        client.sendRaw(RespClient.spelled(List.of(("MGET" + " a".repeat(1_000)).split(" ", -1)))
+                .repeat(commands));
+
+        await(() -> keysUnderWay.get() >= limit);
+        // Another connection is not held up.
+        try (RespClient other = new RespClient(server.port())) {
+            assertThat(other.ask("PING")).isEqualTo("+PONG");
+        }
+        for (int command = 0; command < commands; command++) {
+            held.take().accept(7);
+            assertThat(client.reply().split(",", -1)).hasSize(1_000);
+        }
+
+        assertThat(mostKeysUnderWay.get()).isBetween((long) limit, limit + 999L);
     }
 
     /** Its replies are 130 MB, and no socket holds those. */
@@ -245,7 +277,11 @@ class RespServerTest {
             mostReserved.accumulate(memory.reservedBytes(Use.READS));
             CompletableFuture<Long> window = new CompletableFuture<>();
             if (holdsReads) {
-                held.add(window::complete);
+                mostKeysUnderWay.accumulate(keysUnderWay.addAndGet(size()));
+                held.add(found -> {
+                    keysUnderWay.addAndGet(-size());
+                    window.complete(found);
+                });
             } else {
                 window.complete(7L);
             }
