@@ -1,24 +1,28 @@
 package dev.windlass.bench.load;
 
 import java.util.Locale;
+import java.util.concurrent.TimeUnit;
+import org.HdrHistogram.AtomicHistogram;
 import org.HdrHistogram.Histogram;
 
 /** The times that calls took, to three digits. Thread-safe. */
 public final class Latencies {
 
-    private final Histogram micros = new Histogram(3);
+    private static final long LONGEST_MICROS = TimeUnit.HOURS.toMicros(1);
 
-    public synchronized void recordSince(long startNanos) {
-        long elapsed = Math.max(0, System.nanoTime() - startNanos) / 1000;
-        micros.recordValue(elapsed);
+    /** It takes no lock, since threads that waited for one would be late for their next replies. */
+    private final Histogram micros = new AtomicHistogram(LONGEST_MICROS, 3);
+
+    public void recordSince(long startNanos) {
+        micros.recordValue(Math.clamp((System.nanoTime() - startNanos) / 1000, 0, LONGEST_MICROS));
     }
 
-    public synchronized long count() {
+    public long count() {
         return micros.getTotalCount();
     }
 
     @Override
-    public synchronized String toString() {
+    public String toString() {
         return String.format(
                 Locale.ROOT,
                 "p50 %.1f ms, p99 %.1f ms, max %.1f ms",
