@@ -11,6 +11,7 @@ import dev.windlass.cluster.Port;
 import dev.windlass.cluster.Release;
 import dev.windlass.cluster.disk.OwnerOnly;
 import dev.windlass.cluster.host.ClusterPlatform;
+import dev.windlass.cluster.host.LookupPriority;
 import dev.windlass.cluster.resize.Resizer;
 import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.Tuning;
@@ -236,6 +237,7 @@ public final class NodeCommand implements Callable<Integer> {
                 pageBytes,
                 account,
                 metadata -> checked.complete(new NodeSettings(metadata, id, options, () -> membersOf(config))));
+        LookupPriority.start();
         Platform platform = cluster.platform();
         NodeSettings stored = checked.resultNow();
         stored.enter();
