@@ -12,15 +12,18 @@ import dev.windlass.api.Table;
 import dev.windlass.api.TableView;
 import dev.windlass.components.contraction.removal.Retractions;
 import dev.windlass.components.contraction.store.Binding;
+import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.ForestPhase;
 import dev.windlass.components.contraction.store.Generation;
 import dev.windlass.components.contraction.store.HeightParts;
 import dev.windlass.components.contraction.store.Staged;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,6 +65,12 @@ final class Flood {
     private static final int LARGE = 1;
     private static final int SORTED = 2;
 
+    /** The first turns in a large ring. Searches wait for those, and each of their levels would otherwise wait for a level of another giant. */
+    private static final int YOUNG = 3;
+
+    /** A tree is young until it has this many times the square root of a partition's accounts there. That is more than a {@link Region} needs. */
+    private static final int YOUNG_PER_ROOT = 16;
+
     /**
      * A huge ring's turns are sorted by slot, for this many supersteps' work at once. The turns of one superstep then share blocks
      * of the link store, instead of fetching one each.
@@ -92,7 +101,9 @@ final class Flood {
     private final Heights heights;
     private final Offers offers;
     private final @Nullable Staged staged;
-    private final List<Rows> added = List.of(new Rows(WIDTH), new Rows(WIDTH));
+    private final List<Rows> added =
+            Stream.generate(() -> new Rows(WIDTH)).limit(YOUNG + 1).toList();
+    private final Map<Long, Integer> queuesOfLargeTrees = new HashMap<>();
 
     interface Offers {
         /** Offers an account a level above its neighbour {@code down}, by a link whose first sighting has this time. */
@@ -114,8 +125,8 @@ final class Flood {
 
     /** Returns a bit mask of this partition's queues that are not empty: bit 0 for the small rings, and bit 1 for the large ones. */
     static long waiting(LoopPhase phase) {
-        boolean hasLarge =
-                queue(phase, LARGE).size() > 0 || queue(phase, SORTED).size() > 0;
+        boolean hasLarge = IntStream.of(LARGE, SORTED, YOUNG)
+                .anyMatch(queue -> queue(phase, queue).size() > 0);
         return (queue(phase, SMALL).size() > 0 ? 1L << SMALL : 0) | (hasLarge ? 1L << LARGE : 0);
     }
 
@@ -131,7 +142,7 @@ final class Flood {
 
     /** Returns the bit, in a mask from {@link #waiting}, of the queue that holds a tree's turns. */
     static long bitOf(long tree) {
-        return 1L << queueOf(tree);
+        return 1L << (isOfLargeRing(tree) ? LARGE : SMALL);
     }
 
     /** Tells whether this partition has found that a tree is so deep that its flood may take thousands of supersteps. */
@@ -165,16 +176,18 @@ final class Flood {
      * Only links from before {@code joinedBefore} are followed.
      *
      * @param sorts whether to sort the large rings' turns into the link store's order first, which writes each turn a second time
+     * @param skipsGrown whether to leave the turns of large trees that are no longer young
      */
-    int advance(int entries, long joinedBefore, boolean sorts) {
+    int advance(int entries, long joinedBefore, boolean sorts, boolean skipsGrown) {
         store();
-        if (sorts) {
+        if (sorts && !skipsGrown) {
             sortAhead(Math.ceilDiv(entries, FIRST_LIMIT));
         }
         Rows own = new Rows(WIDTH);
         int left = entries;
         int count = 0;
-        for (int queue : new int[] {SMALL, queue(phase, SORTED).size() > 0 ? SORTED : LARGE}) {
+        int grown = queue(phase, SORTED).size() > 0 ? SORTED : LARGE;
+        for (int queue : skipsGrown ? new int[] {SMALL, YOUNG} : new int[] {SMALL, YOUNG, grown}) {
             Archive archive = queue(phase, queue);
             int from = takenOf(phase, queue);
             Rows turns =
@@ -330,7 +343,18 @@ final class Flood {
         return row == KeyedRows.ABSENT ? 0 : (int) taken.get(row, 1);
     }
 
-    private static int queueOf(long tree) {
-        return Tree.sizeClass(tree) < LEAST_LARGE_CLASS ? SMALL : LARGE;
+    private int queueOf(long tree) {
+        return isOfLargeRing(tree)
+                ? queuesOfLargeTrees.computeIfAbsent(tree, _ -> isYoung(tree) ? YOUNG : LARGE)
+                : SMALL;
+    }
+
+    private boolean isYoung(long tree) {
+        return heights.accountsIn(tree)
+                < YOUNG_PER_ROOT * Math.sqrt(phase.table(Forest.ACCOUNTS).size());
+    }
+
+    private static boolean isOfLargeRing(long tree) {
+        return Tree.sizeClass(tree) >= LEAST_LARGE_CLASS;
     }
 }

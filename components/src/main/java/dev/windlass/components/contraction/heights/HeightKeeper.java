@@ -172,6 +172,7 @@ public final class HeightKeeper {
     private final Set<Integer> changedRoots = new TreeSet<>();
     private final Set<List<Long>> overruns = new HashSet<>();
     private long plantedQueues;
+    private boolean wantsOnlyYoungTrees;
 
     private long stateOfAll;
     private boolean knowsOthers;
@@ -246,7 +247,7 @@ public final class HeightKeeper {
         if (floods && !grows && Flood.waiting(step) != 0) {
             Flood flood = new Flood(step, context, heights, offers::add);
             boolean sorts = step.table(Forest.ACCOUNTS).size() > (long) UNSORTED_ACCOUNTS_PER_ENTRY * sliceEntries;
-            turns = flood.advance(entries, allowance.joinedBefore, sorts);
+            turns = flood.advance(entries, allowance.joinedBefore, sorts, wantsOnlyYoungTrees);
             flood.store();
         }
         boolean lacksMemory = queues != 0 && lackingMemory(step) > 0;
@@ -269,6 +270,7 @@ public final class HeightKeeper {
         overruns.clear();
         changedRoots.clear();
         plantedQueues = 0;
+        wantsOnlyYoungTrees = false;
         return floods && queues != 0;
     }
 
@@ -331,6 +333,11 @@ public final class HeightKeeper {
      */
     void plant(long root, long known, long anchor, long treeOfAnchor) {
         news.add(root, News.PLANT.code(), known, anchor, treeOfAnchor);
+    }
+
+    /** Says that in this superstep nothing waits for the flood of a large tree beyond its first turns. */
+    void wantOnlyYoungTrees() {
+        wantsOnlyYoungTrees = true;
     }
 
     void wear(long tree, long ends) {

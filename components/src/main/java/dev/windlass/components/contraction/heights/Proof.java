@@ -50,8 +50,11 @@ public final class Proof {
     private static final long REGION_IS_BUSY = 64;
     private static final long WANTS_HEARING = 128;
 
+    /** It comes with {@link #WANTS_FLOOD}, unless that is only for a tree's first turns. */
+    private static final long WANTS_GROWN_TREE = 512;
+
     /** No search runs while the state has only these. */
-    private static final long IS_QUIET = HAS_PARKED | AWAITS_MEMORY | WANTS_FLOOD | WANTS_HEARING;
+    private static final long IS_QUIET = HAS_PARKED | AWAITS_MEMORY | WANTS_FLOOD | WANTS_GROWN_TREE | WANTS_HEARING;
 
     /** It is never contributed. It keeps an end that relies on detours unsettled, since any change calls their hearing off. */
     private static final long IS_ACCEPTED = 256;
@@ -318,6 +321,9 @@ public final class Proof {
         long stateOfAll = step.aggregated(STATE);
         boolean hasParked = (stateOfAll & HAS_PARKED) != 0;
         terms.set(Term.IS_WAITING, (stateOfAll & WANTS_FLOOD) != 0);
+        if ((stateOfAll & (WANTS_FLOOD | WANTS_GROWN_TREE)) == WANTS_FLOOD) {
+            keeper.wantOnlyYoungTrees();
+        }
         terms.set(Term.AWAITS_MEMORY, hasParked && (terms.is(Term.AWAITS_MEMORY) || (stateOfAll & AWAITS_MEMORY) != 0));
         boolean isQuiet = (stateOfAll & ~IS_QUIET) == 0;
         terms.set(Term.QUIET_SUPERSTEPS, isQuiet && hasParked ? terms.get(Term.QUIET_SUPERSTEPS) + 1 : 0);
@@ -350,7 +356,8 @@ public final class Proof {
         state[0] |= (region.exists() ? HAS_REGION : 0) | (region.isBusy() ? HAS_REGION | REGION_IS_BUSY : 0);
         state[0] |= searches.isBusy() || rings.isWaiting() || detours.isOutdated() ? IS_SEARCHING : 0;
         state[0] |= searches.isHeldBack() || region.isHeldBack() ? IS_HELD_BACK : 0;
-        state[0] |= searches.wantsFlood() || region.wantsFlood(heights) ? WANTS_FLOOD : 0;
+        state[0] |= searches.wantsFlood() ? WANTS_FLOOD | WANTS_GROWN_TREE : 0;
+        state[0] |= region.wantsFlood(heights) ? WANTS_FLOOD : 0;
         step.contribute(STATE, state[0]);
         step.contribute(Ends.UNSETTLED, ends.unsettled());
         if (state[0] != 0 || hasParked || isWaiting()) {
@@ -414,13 +421,15 @@ public final class Proof {
             return IS_SEARCHING;
         }
         if (state == Ends.State.PARKED && keeper.lacksMemory() && ends.timesParked(end) >= TRIES_WITHOUT_MEMORY) {
-            return HAS_PARKED | WANTS_FLOOD | AWAITS_MEMORY;
+            return HAS_PARKED | WANTS_FLOOD | WANTS_GROWN_TREE | AWAITS_MEMORY;
         }
         if (state == Ends.State.PARKED && !retries && !mayTryDetours(step, heights, end)) {
             long goal = ends.floodGoalOf(end);
             long tree = ends.treesOf(heights, end).current();
             if (goal == 0 || !ends.coverageOf(heights, end).hasReached(goal)) {
-                return HAS_PARKED | (goal > 0 && (tree == Tree.NONE || keeper.isFlooding(tree)) ? WANTS_FLOOD : 0);
+                long wants =
+                        tree == Tree.NONE ? WANTS_FLOOD : keeper.isFlooding(tree) ? WANTS_FLOOD | WANTS_GROWN_TREE : 0;
+                return HAS_PARKED | (goal > 0 ? wants : 0);
             }
         }
         if (state == Ends.State.PARKED) {

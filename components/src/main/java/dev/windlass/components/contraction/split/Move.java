@@ -288,10 +288,16 @@ public final class Move {
      */
     private void announcePieces(Superstep step) {
         NodeTable nodes = ForestPhase.nodes(step);
-        takeRows(step, nodes.extraRows(), 2)
+        int from = cursor(step);
+        int to = from + Math.min(nodes.extraRows() - from, 2 * itemsAllowed());
+        int[] roots = IntStream.range(from, to)
                 .map(nodes::nodeInExtraRow)
                 .filter(node -> Forest.isRoot(nodes, node))
-                .forEach(node -> announce(step, node, Nodes.slotOf(nodes, node), /* gone= */ false));
+                .toArray();
+        for (int root : roots) {
+            announce(step, root, Nodes.slotOf(nodes, root), /* gone= */ false);
+        }
+        note(to, nodes.extraRows(), Math.ceilDiv(roots.length, 2));
     }
 
     private void announce(Superstep step, int piece, int slot, boolean gone) {

@@ -50,12 +50,14 @@ public final class HeightParts {
 
     /**
      * The queues of accounts whose links the flood has yet to read. Small and large rings have one each, so that a small ring does
-     * not wait behind a huge one. The third holds the large rings' next accounts, sorted into the link store's order.
+     * not wait behind a huge one. The third holds the large rings' next accounts, sorted into the link store's order. The fourth
+     * holds the first accounts of a large ring's tree, which go before those of other large rings.
      */
     public static final List<ArchiveSpec> FLOOD_QUEUES = List.of(
             new ArchiveSpec("flood-of-small-rings", 8),
             new ArchiveSpec("flood-of-large-rings", 8),
-            new ArchiveSpec("sorted-flood", 8));
+            new ArchiveSpec("sorted-flood", 8),
+            new ArchiveSpec("flood-of-young-trees", 8));
 
     /** Maps the index of each of the {@link #FLOOD_QUEUES} to how many of its rows are done. */
     public static final TableSpec FLOOD_TAKEN = new TableSpec("flood-taken", 2).startingEmpty();
