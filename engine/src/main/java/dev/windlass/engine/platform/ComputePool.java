@@ -4,7 +4,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.LinkedTransferQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -30,12 +30,13 @@ final class ComputePool implements Executor {
         this.size = size;
         var factory = Thread.ofPlatform().name(name, 0).daemon().factory();
         // The queue has no limit, so the pool never grows past its core size. Threads beyond it end once they are idle.
+        // It wakes a thread for each task at once. With a LinkedBlockingQueue, each thread would wake the next.
         this.pool = new ThreadPoolExecutor(
                 size,
                 Integer.MAX_VALUE,
                 1,
                 TimeUnit.SECONDS,
-                new LinkedBlockingQueue<>(),
+                new LinkedTransferQueue<>(),
                 worker -> factory.newThread(() -> work(worker)));
     }
 
