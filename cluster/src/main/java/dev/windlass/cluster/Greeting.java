@@ -17,16 +17,22 @@ import java.util.UUID;
 public record Greeting(int sender, long firstList, Optional<UUID> cluster) {
     public static final int BYTES = 48;
 
-    /** These first bytes hold the versions, and their layout never changes. */
+    /** The length of a greeting's start, which holds the protocol's versions. Its layout never changes, so any two releases can read it. */
     public static final int VERSION_BYTES = 12;
 
     private static final int MAGIC = 0x574e_444c;
     private static final UUID NO_CLUSTER = new UUID(0, 0);
 
-    /** Raised by a release that adds something which a later one may come to depend on. */
+    /**
+     * The newest protocol version that this node speaks. A release raises it when it adds something that a later one may come to
+     * depend on.
+     */
     static final int NEWEST_VERSION = 6;
 
-    /** Raised by a release that can no longer work beside nodes which lack what a version added. */
+    /**
+     * The oldest protocol version that this node accepts. A release raises it when it can no longer work beside nodes that lack what
+     * a version added.
+     */
     static final int OLDEST_VERSION = 6;
 
     /** Returns what this node sends on a connection with another. */
@@ -80,12 +86,18 @@ public record Greeting(int sender, long firstList, Optional<UUID> cluster) {
         return read(ByteBuffer.wrap(bytes), config, port);
     }
 
-    /** A node that is joining fails this until it has heard the cluster's list. */
+    /**
+     * Throws unless the peer was started with the same first list of nodes. A node that is joining fails this until it has heard the
+     * cluster's list.
+     */
     public void requireSameList(NodeConfig config) throws ProtocolException {
         require(firstList == config.known().list().cluster(), "it was started with another list of nodes");
     }
 
-    /** This passes while either side has no identity, so a connection that lasts must ask again. */
+    /**
+     * Throws if the peer belongs to another cluster. It passes while either side has no identity yet, so a lasting connection must
+     * check again.
+     */
     public void requireSameCluster(NodeConfig config) throws OtherClusterException {
         if (config.identity().conflictsWith(cluster)) {
             throw new OtherClusterException(

@@ -17,10 +17,10 @@ public interface BatchArrival extends AutoCloseable {
         return new int[0];
     }
 
-    /** Does what {@link Engine#submit} does, once. */
+    /** Submits the batch as {@link Engine#submit} does. It may be called only once. */
     Verdict submit(Submission submission);
 
-    /** Like {@link #submit}, for a thread that must not block. Nor may whatever follows on the future. */
+    /** Like {@link #submit}, for a thread that must not block. Actions that depend on the future must not block either. */
     default CompletableFuture<Verdict> begin(Submission submission) {
         return CompletableFuture.completedFuture(submission).thenApply(this::submit);
     }
@@ -30,7 +30,7 @@ public interface BatchArrival extends AutoCloseable {
         throw refusal;
     }
 
-    /** Does not block. */
+    /** Ends the request. It does not block. */
     @Override
     default void close() {}
 }

@@ -63,12 +63,12 @@ public final class EngineException extends RuntimeException {
         return new EngineException(Reason.NOT_PUBLISHED, "Window " + window + " is not published yet");
     }
 
-    /** For a fault that the engine finds in a job. What a job throws is reported by {@link JobCode}. */
+    /** Returns the exception for a fault that the engine finds in a job. What a job throws is reported by {@link JobCode}. */
     public static EngineException jobFailed(String message) {
         return new EngineException(Reason.JOB_FAILED, message);
     }
 
-    /** For a loop that has outgrown its node's heap. */
+    /** Returns the exception for a loop that has outgrown its node's heap. */
     public static EngineException loopTooLarge(String message) {
         return new EngineException(Reason.JOB_FAILED, message, /* lacksHeap= */ true);
     }

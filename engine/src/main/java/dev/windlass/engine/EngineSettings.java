@@ -33,7 +33,7 @@ public record EngineSettings(
     /** Windows reach their bound before this, so it shortens no wait. */
     public static final Duration DEFAULT_MAX_RETRY_WAIT = Duration.ofSeconds(90);
 
-    /** Later windows take no input and never close, so that sums of window numbers cannot overflow. */
+    /** The highest window number. Later windows take no input and never close, so that sums of window numbers cannot overflow. */
     public static final long LAST_WINDOW = Long.MAX_VALUE / 4;
 
     private static final int MIN_DEFAULT_KEPT_WINDOWS = 1_440;
@@ -92,7 +92,7 @@ public record EngineSettings(
         return allowances.get().kept().linkWindows();
     }
 
-    /** A loop that needs more fails. */
+    /** Returns the limit on a loop's supersteps. A loop that needs more fails. */
     public int maxSupersteps() {
         return allowances.get().maxSupersteps();
     }

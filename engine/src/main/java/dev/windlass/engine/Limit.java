@@ -5,7 +5,7 @@ package dev.windlass.engine;
  * shrinks every limit that is listed here. No stored format depends on one.
  */
 public enum Limit {
-    /** A journal's record that is larger takes several entries of a ledger. */
+    /** The most bytes in one entry of a ledger. A journal's record that is larger takes several entries. */
     LEDGER_ENTRY_BYTES(1 << 20, 32),
     /** How much of a journal is read at once, if the heap allows. */
     JOURNAL_READ_BYTES(4 << 20, 256),
@@ -19,24 +19,33 @@ public enum Limit {
     IMAGE_SLICE_BYTES(8 << 20, 256),
     /** How much of a window's input one request reads back. */
     INPUT_PAGE_BYTES(1 << 20, 64),
-    /** A repeated idempotency key costs the read of one block of verdicts, and the index has 16 bytes for each. */
+    /**
+     * The size of a block of stored verdicts. A repeated idempotency key costs the read of one block, and the index has 16 bytes for
+     * each block.
+     */
     VERDICT_BLOCK_BYTES(16 << 10, 64),
-    /** One record of a stored filter of idempotency keys. */
+    /** The size of one record of a stored filter of idempotency keys. */
     FILTER_PIECE_BYTES(256 << 10, 8),
     /** About how much of the runs of verdicts a merge has in the heap at once, before it is decoded. */
     MERGE_SLICE_BYTES(1 << 20, 64),
     /** Up to this size, sending a frame of messages twice now and then costs less than acknowledging every one. */
     UNACKNOWLEDGED_FRAME_BYTES(64 << 10, 32),
-    /** The centre of a star gets a frame from each of so many members in a superstep, and sends each one. */
+    /** The most nodes in a <em>star</em>, a group whose messages in a superstep all go through one central node. */
     STAR_MEMBERS(48, 2),
 
-    /** A superstep goes by stars if the last one had fewer messages than these for each. More would keep their centres too long. */
+    /**
+     * A superstep sends its messages through stars if the last one had fewer than this many for each star. More would keep the
+     * central nodes too busy.
+     */
     STAR_MESSAGES(16_000, 1),
 
-    /** A member with more mail than this does not hand it to the centre of its star. */
+    /** A node with more bytes of messages than this sends them directly, and not through the centre of its star. */
     STAR_MAIL_BYTES(512 << 10, 32),
 
-    /** Up to this size, a pass's record goes to the standby with the news of it, and need not be read from a ledger. */
+    /**
+     * Up to this size, a pass's record is sent to the standby together with the notice of it, so the standby need not read it from a
+     * ledger.
+     */
     HANDED_RECORD_BYTES(64 << 10, 64),
 
     /** Up to this much of a node's changes are encoded one after another and synced together. More is worth several threads. */

@@ -142,7 +142,7 @@ public record Submission(
         this(key, fingerprint, records, note, Long.MIN_VALUE, Verdict.NO_READING, null, null, /* restamps= */ false);
     }
 
-    /** Returns this submission from a sender that also keeps the window of that time open. */
+    /** Returns this submission with the note that its sender also keeps the window of {@code time} open. */
     public Submission holding(long time) {
         long earliest = heldTime == null ? time : Math.min(heldTime, time);
         return new Submission(

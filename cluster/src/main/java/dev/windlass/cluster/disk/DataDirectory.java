@@ -35,7 +35,10 @@ public final class DataDirectory implements Closeable {
     private static final int FORMAT = 8;
     private static final Pattern MARKER = Pattern.compile("windlass-format-(\\d{1,9})\\.(.+)");
 
-    /** An earlier release, or a copy, may have left these open to all. The directory itself may hold other things, and is left alone. */
+    /**
+     * The folders whose permissions are tightened, since an earlier release or a copy may have left them open to all. The directory
+     * itself may hold other things, and is left alone.
+     */
     private static final List<String> HOLDING_DATA =
             List.of("ledgers", "metadata", "copies", "scratch", "audit", "nodes");
 

@@ -17,7 +17,10 @@ import java.util.List;
 
 /** A {@link Folder} that is a directory, which comes into being with its first file. */
 public final class LocalFolder implements Folder {
-    /** The JDK passes heap memory through a direct buffer of the same size, and keeps that for the thread. */
+    /**
+     * The most bytes in one read or write. The JDK passes heap memory through a direct buffer of the same size, and keeps that for
+     * the thread.
+     */
     private static final int MAX_TRANSFER_BYTES = 256 << 10;
 
     private final Path directory;
@@ -57,7 +60,8 @@ public final class LocalFolder implements Folder {
     @Override
     public File open(String name) {
         return call(() -> {
-            // Creating one that is there throws inside, and runs of sets are opened for each read.
+            // Check first, since creating a directory that exists throws internally, which is slow, and the link store
+            // opens files for each read.
             if (!Files.isDirectory(directory)) {
                 Files.createDirectories(directory);
             }

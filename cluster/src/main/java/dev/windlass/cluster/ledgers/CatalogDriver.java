@@ -135,7 +135,7 @@ final class CatalogDriver implements MetadataClientDriver {
         }
     }
 
-    /** Random ids cost no write to ZooKeeper, and never meet an old disk's entries under the same id. */
+    /** Gives ledgers random ids. Those cost no write to ZooKeeper, and never clash with the entries on an old disk. */
     private record RandomIds(SecureRandom random) implements LedgerIdGenerator {
         @Override
         public void generateLedgerId(GenericCallback<Long> callback) {

@@ -34,7 +34,10 @@ public record DiskSpace(LongSupplier freeBytes, long reserveBytes) {
         return freeBytes.getAsLong() < reserveBytes;
     }
 
-    /** Sealing writes a few entries again, and must come before a ledger can be read and then deleted. */
+    /**
+     * Tells whether there is room to seal a ledger, which may use most of the reserve. Sealing rewrites a few entries, and a ledger
+     * cannot be read and deleted before it is sealed.
+     */
     boolean hasRoomToSeal() {
         return freeBytes.getAsLong() >= reserveBytes / 8;
     }

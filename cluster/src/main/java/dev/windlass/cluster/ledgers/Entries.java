@@ -23,7 +23,7 @@ final class Entries {
     /** BookKeeper's entry id for the engine's entry 0. */
     static final int FIRST_ENTRY_ID = 1;
 
-    /** The two ids, the last confirmed entry, the ledger's size and the checksum. */
+    /** The length of an entry's header: the ledger's and the entry's id, the last confirmed entry, the ledger's size and the checksum. */
     private static final int HEAD_BYTES = DigestManager.METADATA_LENGTH + Integer.BYTES;
 
     private static final byte[] KEY = deriveKey();
@@ -39,8 +39,8 @@ final class Entries {
     static final long FIRST_LEDGER_ID = PROBE_LEDGER_ID + 1;
 
     /**
-     * No entry has an id from here on. To ask for this one plus a number tells a bookie that the catalog has that number as its
-     * {@link StoreGeneration}. It denies the entry as it would any other, once it has compared the two.
+     * No real entry has an id from here on. A read of {@code GENERATION_ZERO_ID + n} tells a bookie that the catalog has {@code n}
+     * as its {@link StoreGeneration}. The bookie compares that with its own, and then answers that it has no such entry.
      */
     static final long GENERATION_ZERO_ID = 1L << 32;
 
@@ -56,7 +56,7 @@ final class Entries {
             return new Entry(entry.getEntryId(), entry.getLength(), ByteBufUtil.getBytes(entry.getEntryBuffer()));
         }
 
-        /** Takes an intact entry as a bookie stores it. */
+        /** Copies an entry from the form in which a bookie stores it. The entry must be intact. */
         static Entry copyOf(ByteBuf stored) {
             int start = stored.readerIndex();
             byte[] data = ByteBufUtil.getBytes(stored, start + HEAD_BYTES, stored.readableBytes() - HEAD_BYTES);

@@ -39,7 +39,10 @@ final class GuardedBookie extends MinimalBookie {
     private final LedgerStore store;
     private final StoreGeneration generation;
 
-    /** The ledgers of which this run has not seen everything: those that it held at its start, and those that it has freed. */
+    /**
+     * The ledgers that this run of the process has not seen from their beginning: those that it held at its start, and those that it
+     * has freed.
+     */
     private final Set<Long> unwitnessed = ConcurrentHashMap.newKeySet();
 
     private final Catalog catalog;
@@ -50,7 +53,7 @@ final class GuardedBookie extends MinimalBookie {
     private final Map<StoredLedger, CompletableFuture<Boolean>> admitted =
             new MapMaker().weakKeys().makeMap();
 
-    /** The connections whose answers are about to be sent. Those of one sync go out together. */
+    /** The connections whose answers are about to be sent. The answers for all entries of one sync go out together. */
     private final Set<BookieRequestHandler> owingAnswers = ConcurrentHashMap.newKeySet();
 
     GuardedBookie(
@@ -69,8 +72,9 @@ final class GuardedBookie extends MinimalBookie {
     }
 
     /**
-     * A bookie forgets that a ledger is sealed when its disk is replaced or the ledger is deleted. So it asks the catalog
-     * once for each ledger, or a writer that wakes from a long pause could have entries confirmed that nobody will read.
+     * Stores an entry, unless its ledger is sealed. A bookie forgets that a ledger is sealed when its disk is replaced or the ledger
+     * is deleted. So it asks the catalog once for each ledger, or a writer that wakes from a long pause could have entries confirmed
+     * that nobody will read.
      */
     @Override
     public void addEntry(ByteBuf entry, boolean ackBeforeSync, WriteCallback callback, Object connection, byte[] key) {
@@ -107,7 +111,10 @@ final class GuardedBookie extends MinimalBookie {
         return store.fence(ledgerId).thenApply(_ -> true);
     }
 
-    /** For a missing entry, the kind of exception tells a {@link Survey} how far it can rely on that. The protocol has no more room. */
+    /**
+     * Reads an entry. If it is missing, the type of the exception tells a {@link Survey} how far it can rely on that, since the
+     * protocol has no other way to say it.
+     */
     @Override
     public ByteBuf readEntry(long ledgerId, long entryId) throws IOException, BookieException {
         if (entryId >= Entries.RECEIPT_ZERO_ID) {
@@ -129,7 +136,10 @@ final class GuardedBookie extends MinimalBookie {
         }
     }
 
-    /** It may sleep, so that checking all of a node's data leaves most of its CPU to the engine. */
+    /**
+     * Tells whether the store has an undamaged copy of an entry. It may sleep, so that checking all of a node's data leaves most of
+     * its CPU to the engine.
+     */
     boolean holdsIntact(long ledgerId, long entryId) {
         try {
             ByteBuf entry = store.read(ledgerId, entryId);
@@ -148,7 +158,7 @@ final class GuardedBookie extends MinimalBookie {
                 .allMatch(entryId -> holdsIntact(ledgerId, entryId));
     }
 
-    /** Has a ledger's file read anew, since one that is open would hide its deletion. Returns its size. */
+    /** Closes a ledger's file so that it is opened again, since an open file would hide that it has been deleted. Returns its size. */
     long reopen(long ledgerId) {
         store.release(ledgerId);
         return store.bytesOf(ledgerId);
@@ -193,7 +203,7 @@ final class GuardedBookie extends MinimalBookie {
 
     private CompletableFuture<Boolean> isOpen(StoredLedger ledger) {
         if (unwitnessed.contains(ledger.id())) {
-            // It is sealed or about to be, and a seal may rest on nothing but a fence that this store has lost.
+            // Refuse it: it is sealed or about to be, and the seal may depend on a fence that this store has forgotten.
             return CompletableFuture.completedFuture(false);
         }
         return catalog.read(ledger.id())
@@ -217,7 +227,10 @@ final class GuardedBookie extends MinimalBookie {
         });
     }
 
-    /** Sealing reads on from what this entry says was confirmed, so an earlier one serves as well as one that is damaged. */
+    /**
+     * Returns the ledger's last readable entry. Sealing only uses it to learn what was confirmed, so an earlier entry can stand in
+     * for a damaged one.
+     */
     private ByteBuf readLast(long ledgerId) throws IOException {
         long entryId = store.lastEntryBefore(ledgerId, Long.MAX_VALUE);
         while (true) {

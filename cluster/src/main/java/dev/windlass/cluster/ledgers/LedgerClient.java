@@ -44,7 +44,7 @@ final class LedgerClient implements AutoCloseable {
     private static final Method READ_BATCH = batchReadMethod();
     private static final Constructor<?> NEW_READ_HANDLE = readHandleConstructor();
 
-    /** A standby reads the same ledger after every pass. */
+    /** Caches open ledgers, since a standby reads the same ledger after every pass. */
     private final Cache<Long, ReadHandle> openedLately =
             CacheBuilder.newBuilder().maximumSize(MAX_KEPT_HANDLES).build();
 
@@ -126,7 +126,10 @@ final class LedgerClient implements AutoCloseable {
         });
     }
 
-    /** Like {@link #open}, but the ledger's copies may have moved since. A read then fails, or finds the same entries elsewhere. */
+    /**
+     * Like {@link #open}, but it may return a cached handle, whose copies may have moved since. A read then fails, or finds the same
+     * entries on the old nodes.
+     */
     CompletableFuture<ReadHandle> openAsLastSeen(long ledgerId) {
         ReadHandle kept = openedLately.getIfPresent(ledgerId);
         return kept != null ? CompletableFuture.completedFuture(kept) : open(ledgerId);
@@ -181,7 +184,7 @@ final class LedgerClient implements AutoCloseable {
                 .exceptionallyCompose(failure -> explainRead(ledger.getLedgerMetadata(), first, failure));
     }
 
-    /** BookKeeper names no node, and would call the answer of an empty or old disk a wrong password. */
+    /** Turns a failed read into a clearer error. BookKeeper's names no node, and reports an empty or old disk as a wrong password. */
     private <T> CompletableFuture<T> explainRead(LedgerMetadata ledger, long entryId, Throwable failure) {
         int code = BKException.getExceptionCode(failure);
         List<Integer> nodes =
@@ -222,7 +225,7 @@ final class LedgerClient implements AutoCloseable {
         return Survey.begin(bookies, nodes, ledgerId, entryId);
     }
 
-    /** Has another node hold a fragment in one's place, and returns the ledger's new record. */
+    /** Moves one copy of a fragment from the node {@code from} to {@code to}, and returns the ledger's new record. */
     Versioned<LedgerMetadata> moveCopy(Versioned<LedgerMetadata> record, Fragment fragment, int from, int to)
             throws IOException, InterruptedException {
         return move(record, fragment, from, to, LedgerRecords.withCopyMoved(record.getValue(), fragment, from, to));
@@ -243,13 +246,13 @@ final class LedgerClient implements AutoCloseable {
             Versioned<LedgerMetadata> record, Fragment fragment, int from, int to, LedgerMetadata moved)
             throws IOException, InterruptedException {
         long ledgerId = record.getValue().getLedgerId();
-        // A node keeps the copies that it or its zone is to get back. It would store their entries twice.
+        // Skip the copying if the target has kept the entries from earlier, since it would store them twice.
         boolean mayHaveIt = LedgerRecords.holders(record.getValue()).contains(to);
         if (!(mayHaveIt && holdsEnds(to, ledgerId, fragment))) {
             copy(ledgerId, fragment.first(), fragment.end(), to);
         }
-        // The new holder checks its copy, in case it lost its disk before its index listed the ledger.
-        // The old one may free its own.
+        // Notify both nodes. The new holder checks its copy, in case it lost its disk before its index listed the
+        // ledger. The old one may free its copy.
         Set<Integer> told = peers.retiring().contains(from) ? Set.of(to) : Set.of(to, from);
         return Futures.await(catalog.update(moved, record.getVersion(), told));
     }
@@ -350,7 +353,10 @@ final class LedgerClient implements AutoCloseable {
         return store(node, Entries.PROBE_LEDGER_ID, new Entry(0, 0, new byte[0]), -1);
     }
 
-    /** After a mere disconnect, the client would still take up a connection that it had begun to the old machine. */
+    /**
+     * Drops the connections to nodes whose addresses have changed. A mere disconnect is not enough, since the client would still
+     * finish a connection that it had begun to the old machine.
+     */
     private void leaveOldAddresses(NodeList before, NodeList after) {
         IntStream.range(0, before.size())
                 .filter(node -> !before.addressOf(node).equals(after.addressOf(node)))
@@ -362,8 +368,8 @@ final class LedgerClient implements AutoCloseable {
     }
 
     /**
-     * The public call takes a bookie that is down for one that is too old for batches. From then on it asks for all the entries
-     * at once, whatever their size.
+     * Reads a batch of entries through BookKeeper's private method. The public one mistakes a bookie that is down for one that is
+     * too old for batches, and from then on asks for all entries at once, whatever their size.
      */
     @SuppressWarnings("unchecked") // As the method declares it.
     private static CompletableFuture<LedgerEntries> readBatch(ReadHandle ledger, long first, int count, long maxBytes) {
@@ -387,8 +393,8 @@ final class LedgerClient implements AutoCloseable {
     }
 
     /**
-     * The public way to open a ledger also fetches its whole last entry from every bookie, to learn what is confirmed. Our readers know
-     * that already.
+     * Creates a read handle through a private constructor. The public way also fetches the ledger's whole last entry from every
+     * bookie, to learn what is confirmed, which our readers know already.
      */
     private ReadHandle newReadHandle(Versioned<LedgerMetadata> record) {
         try {
@@ -422,7 +428,7 @@ final class LedgerClient implements AutoCloseable {
         }
     }
 
-    /** The client has no call that makes it forget a bookie. */
+    /** Returns the client's private map of connections, since it has no public call that makes it forget a bookie. */
     private static Map<?, ?> poolsOf(BookieClientImpl bookies) {
         try {
             return (Map<?, ?>) FieldUtils.readField(bookies, "channels", /* forceAccess= */ true);

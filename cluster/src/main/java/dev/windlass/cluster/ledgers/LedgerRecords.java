@@ -20,19 +20,19 @@ import org.apache.bookkeeper.net.BookieId;
 
 /** What the catalog stores about one ledger: BookKeeper's metadata, with notes of ours in it. */
 final class LedgerRecords {
-    /** Every node that has ever had a copy, so that all of them learn of the ledger's deletion. */
+    /** The note that lists every node that has ever had a copy, so that all of them learn of the ledger's deletion. */
     private static final String HOLDERS = "holders";
 
-    /** Present once somebody other than the writer has begun to seal the ledger. */
+    /** The note that is present once somebody other than the writer has begun to seal the ledger. */
     private static final String RECOVERING = "recovering";
 
-    /** Whom the ledger was created for. Release 0.2.0 did not note that. */
+    /** The note that says whom the ledger was created for. Release 0.2.0 did not write it. */
     private static final String OWNER = "owner";
 
-    /** Present from release 0.5.0 on, whose bookies take only the entries that are meant for them. */
+    /** A note that is present from release 0.5.0 on, whose bookies take only the entries that are meant for them. */
     private static final String GREETED = "greeted";
 
-    /** Each {@link StandIn}, as three numbers. */
+    /** The note that lists each {@link StandIn}, as three numbers. */
     private static final String STAND_INS = "stand-ins-1";
 
     /** The name of the note that holds the node number of the ledger's {@link Notary}, if it has one. */
@@ -171,7 +171,7 @@ final class LedgerRecords {
         return fragments;
     }
 
-    /** Has other nodes hold the entries from {@code first} on, which are all in the last fragment. */
+    /** Returns the metadata with other nodes holding the entries from {@code first} on, which must all be in the last fragment. */
     static LedgerMetadata withEndMoved(LedgerMetadata metadata, long first, List<Integer> nodes) {
         List<BookieId> ensemble = nodes.stream().map(Peers::bookieOf).toList();
         LedgerMetadataBuilder builder = LedgerMetadataBuilder.from(metadata);
@@ -207,7 +207,7 @@ final class LedgerRecords {
         return withStandIns(moved, all);
     }
 
-    /** Leaves out those that a later move has outdated. */
+    /** Returns a ledger's stand-ins, without those that a later move has made obsolete. */
     static List<StandIn> standIns(LedgerMetadata metadata) {
         List<StandIn> all = new ArrayList<>();
         ByteBuffer note = ByteBuffer.wrap(metadata.getCustomMetadata().getOrDefault(STAND_INS, new byte[0]));

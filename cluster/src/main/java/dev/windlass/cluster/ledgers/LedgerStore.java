@@ -33,7 +33,10 @@ final class LedgerStore implements AutoCloseable {
     private static final String SUFFIX = ".ledger";
     private static final Pattern FILE_NAME = Pattern.compile("(\\d{1,19})" + Pattern.quote(SUFFIX));
 
-    /** A smaller entry costs less to write a second time, to the journal, than to sync by itself on an idle disk. */
+    /**
+     * Entries from this size on are synced in their ledger's own file. A smaller one costs less to write a second time, to the
+     * journal, than to sync by itself.
+     */
     static final int MIN_DIRECT_BYTES = 32 << 10;
 
     private static final int INDEX_BYTES = 8 << 20;
@@ -58,7 +61,7 @@ final class LedgerStore implements AutoCloseable {
 
     private record Refusals(long firstNanos, long lastNanos) {}
 
-    /** Must be followed by {@link #recover}, and closed even if that fails. */
+    /** Creates a store. Call {@link #recover} next, and close the store even if that fails. */
     LedgerStore(Path directory, Syncer.Device device) throws IOException {
         DurableFiles.createDirectories(directory);
         this.directory = directory;
@@ -262,7 +265,8 @@ final class LedgerStore implements AutoCloseable {
         if (ledger.id() != Entries.PROBE_LEDGER_ID) {
             additions.increment();
         }
-        // A disk that falls behind is thus asked for fewer syncs, and one that keeps up for fewer bytes.
+        // The more syncs are pending, the more entries go through the journal. So a slow disk gets fewer syncs, and one
+        // that keeps up fewer bytes.
         if (entry.readableBytes() < MIN_DIRECT_BYTES * (1L + syncer.pending())) {
             return journal.append(ledger, entry, afterBurst);
         }
@@ -278,7 +282,10 @@ final class LedgerStore implements AutoCloseable {
         return ledger;
     }
 
-    /** It may lock another ledger, so the caller holds no lock. A huge index counts as less, or it would be dropped at once. */
+    /**
+     * Marks a ledger as recently used, which may evict and so lock another, so the caller must hold no lock. A huge index counts as
+     * less than its size, or it would be evicted at once.
+     */
     private void noteUse(StoredLedger ledger) {
         Integer share = Math.clamp(ledger.indexBytes(), INDEX_BYTES / MAX_OPEN_FILES, INDEX_BYTES / 4);
         if (!share.equals(inUse.getIfPresent(ledger))) {

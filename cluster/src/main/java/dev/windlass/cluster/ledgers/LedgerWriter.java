@@ -89,7 +89,7 @@ final class LedgerWriter extends LedgerReader implements Ledgers.Writer, StallWa
         }
         started.incrementAndGet();
         stallWatch.wake();
-        // Each connection would make a copy of its own outside the heap.
+        // Copy it into one direct buffer, or each connection would make its own copy outside the heap.
         ByteBuf entry = DirectBuffers.POOL.directBuffer(length);
         parts.forEach(entry::writeBytes);
         return send(entry)
@@ -108,8 +108,8 @@ final class LedgerWriter extends LedgerReader implements Ledgers.Writer, StallWa
     }
 
     /**
-     * The client picks an entry's nodes first, and queues it next. If a move of the ledger ended in between, the entry would be confirmed by
-     * the old nodes, and a new one would truly deny it. So both are done on the thread that ends moves.
+     * Appends an entry. The client picks an entry's nodes first, and queues it next. If a move of the ledger ended in between, the
+     * entry would be confirmed by the old nodes, and a new one would truly deny it. So both are done on the thread that ends moves.
      */
     private CompletableFuture<Long> send(ByteBuf entry) {
         try {
@@ -148,7 +148,10 @@ final class LedgerWriter extends LedgerReader implements Ledgers.Writer, StallWa
         return Stream.concat(nodes().stream(), notary.node().stream()).toList();
     }
 
-    /** The client replaces only a bookie that has failed, so it is told just that, on the thread that owns the handle. */
+    /**
+     * Moves the ledger off a node. BookKeeper's client replaces only a bookie that has failed, so it is told that this one has, on
+     * the thread that owns the handle.
+     */
     @Override
     public void replace(int node) {
         Runnable reportFailure = () -> {

@@ -32,12 +32,15 @@ final class Peers {
     /** Caches each node's bookie id, since BookKeeper compiles a regular expression for each id that it parses. */
     private static final Map<Integer, BookieId> BOOKIES = new ConcurrentHashMap<>();
 
-    /** A bookie that has just failed is no candidate at all, so that a writer with nowhere to go fails at once. */
+    /** For this long after a failure, a bookie is not chosen even as a last resort, so that a writer with nowhere to go fails at once. */
     private static final Duration BARRED_FOR = Duration.ofMillis(500);
 
     private static final Duration SUSPECT_FOR = Duration.ofSeconds(10);
 
-    /** By then the coordinator has given a silent node up too, unless the cluster is starved. */
+    /**
+     * How long a bookie that has failed is not called. By then the coordinator has given up a silent node too, unless the cluster is
+     * starved.
+     */
     private static final Duration NOT_CALLED_FOR = Duration.ofSeconds(2);
 
     /** With one node in twenty out, six groups of seven are whole. */
@@ -61,7 +64,7 @@ final class Peers {
         this.clockNanos = clockNanos;
     }
 
-    /** A bookie is named for its node, so that stored ledgers outlive a change of address. */
+    /** Returns a node's bookie id. It is made from the node's number, so that stored ledgers stay valid after a change of address. */
     static BookieId bookieOf(int node) {
         return BOOKIES.computeIfAbsent(node, _ -> BookieId.parse(BOOKIE_PREFIX + node));
     }
@@ -96,7 +99,7 @@ final class Peers {
         }
     }
 
-    /** A slow bookie gets no new entries while others can take them. It keeps what it has, and may still be called. */
+    /** Sets which nodes are slow. Those get no new entries while others can take them, but keep what they have, and may still be read. */
     synchronized void avoidSlow(Set<Integer> nodes) {
         slow = Set.copyOf(nodes);
     }
@@ -223,7 +226,7 @@ final class Peers {
         return layout;
     }
 
-    /** Tells whether this node has a zone, and does not know those of all others. */
+    /** Tells whether this node has a zone, and does not yet know the zones of all other nodes. */
     boolean awaitsZones() {
         return config.known().ownZone().isPresent() && !zones().cover(layout().keepers());
     }
@@ -255,7 +258,8 @@ final class Peers {
     /** Chooses a node for one more copy, at random among the best, beside the nodes that hold the other copies. */
     synchronized Optional<Integer> choose(Collection<Integer> holders, Collection<Integer> excluded) {
         Set<String> usedHosts = holders.stream().map(this::hostOf).collect(Collectors.toSet());
-        // The last few nodes of a zone would get a copy of everything.
+        // Prefer only zones that are mostly healthy, or the last few nodes of a failed zone would get a copy of
+        // everything.
         Set<Integer> inFreeZones = nodesIn(layout().zonesWithout(holders, zones()).stream()
                         .filter(zone -> isMostly(zone, this::isHealthy))
                         .toList())

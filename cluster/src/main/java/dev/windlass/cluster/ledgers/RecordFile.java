@@ -53,7 +53,7 @@ final class RecordFile {
         return channel != null;
     }
 
-    /** Has the first record of this run go after those of earlier ones. */
+    /** Makes this run's first record go at {@code position}, after those of earlier runs. */
     void continueAt(long position) {
         end = position;
     }
@@ -119,7 +119,7 @@ final class RecordFile {
         Files.deleteIfExists(path);
     }
 
-    /** An interrupt of any thread that uses a channel closes it. */
+    /** Returns the file's channel, and opens it again if need be, since an interrupt of any thread that uses a channel closes it. */
     private FileChannel open(boolean create) throws IOException {
         if (channel == null || !channel.isOpen()) {
             if (create && Files.notExists(path)) {

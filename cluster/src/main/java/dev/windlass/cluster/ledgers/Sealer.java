@@ -31,7 +31,7 @@ import org.apache.bookkeeper.versioning.Versioned;
  * that none does and that the {@link SealRule} lets go. BookKeeper's own recovery would stop at the first two denials.
  */
 final class Sealer {
-    /** A bookie may hang on a node that the coordinator still hears from. */
+    /** How long to wait for a bookie's answer. It may hang even on a node that the coordinator still hears from. */
     private static final Duration SILENT_AFTER = Duration.ofSeconds(1);
 
     /** Bounds the memory of one seal. */
@@ -42,7 +42,10 @@ final class Sealer {
     private final BookieClient bookies;
     private final Store store;
 
-    /** Since when each has failed to answer. One that has not been asked lately may have been well in between. */
+    /**
+     * Since when each node has failed to answer. Entries expire, since a node that has not been asked lately may have been well in
+     * between.
+     */
     private final Cache<Lapse, Long> lapsesSinceNanos =
             CacheBuilder.newBuilder().expireAfterAccess(Duration.ofSeconds(30)).build();
 
@@ -50,7 +53,10 @@ final class Sealer {
         CompletableFuture<Void> on(int node, long ledgerId, Entry entry, long lastConfirmed);
     }
 
-    /** No copy has even the header. Either its writer never got that far, or it is on disks that are away, so it is not closed. */
+    /**
+     * No copy of a ledger has even its header. Either its writer never got that far, or the entries are on disks that are away, so
+     * the ledger is not closed.
+     */
     static final class NothingStored extends IOException {
         NothingStored(long ledgerId, List<Integer> nodes) {
             super("Nodes %s have nothing of ledger %d. Put back the disks that they had when it was written"
@@ -61,7 +67,7 @@ final class Sealer {
     /** A node's failure to read one ledger, or with {@link Entries#NO_LEDGER_ID} its failure to answer at all. */
     private record Lapse(int node, long ledgerId) {}
 
-    /** The entries from {@code first} on, for which the {@code sound} ones of the ledger's nodes are too few. */
+    /** The ledger's entries from {@code first} on, which have too few healthy copies. {@code sound} lists the nodes with those. */
     private record WeakEnd(long first, List<Integer> sound) {}
 
     /** Entries on their way to further nodes. */
@@ -94,7 +100,7 @@ final class Sealer {
         Versioned<LedgerMetadata> record = lastSeen;
         while (!record.getValue().isClosed()) {
             LedgerMetadata ledger = record.getValue();
-            // The first step keeps the writer from moving to other bookies.
+            // First mark the ledger as in recovery, which keeps its writer from moving to other bookies. Then close it.
             LedgerMetadata next = ledger.getState() == LedgerMetadata.State.OPEN
                     ? LedgerMetadataBuilder.from(ledger).withInRecoveryState().build()
                     : closed(ledger);
@@ -135,7 +141,7 @@ final class Sealer {
                 requireNoReceipt(ledger, end, survey.answers());
                 break;
             }
-            // Readers will rely on the entry as on one that was confirmed.
+            // Readers will rely on this entry as if it had been confirmed, so make sure that it has enough copies.
             Map<Integer, Answer> answers = survey.answers();
             if (weakEnd.isEmpty() && needsOtherNodes(answers, hasSpares)) {
                 weakEnd = Optional.of(new WeakEnd(end, sound(answers)));
@@ -173,7 +179,7 @@ final class Sealer {
                 && (peers.areInOneLosableZone(sound) || (mayBeCutOff && peers.areLosable(sound)));
     }
 
-    /** Gives the last entries to other nodes, in the place of those that do not answer and may never have got them. */
+    /** Copies the ledger's last entries to other nodes, in place of the nodes that do not answer and may never have got them. */
     private LedgerMetadata withEndCopied(LedgerMetadata ledger, WeakEnd weakEnd, long end)
             throws IOException, InterruptedException {
         long ledgerId = ledger.getLedgerId();
@@ -212,7 +218,10 @@ final class Sealer {
         return survey;
     }
 
-    /** Any copy's last entry shows a point up to which all is confirmed. Without one, the whole last fragment is asked for. */
+    /**
+     * Returns any copy's last entry, which shows a point up to which all entries are confirmed. Without one, sealing has to ask
+     * about the whole last fragment.
+     */
     private Optional<Found> anyLastEntry(long ledgerId, List<Integer> nodes) throws InterruptedException {
         Survey survey = Survey.begin(bookies, nodes, ledgerId, BookieProtocol.LAST_ADD_CONFIRMED);
         while (survey.found().isEmpty() && needsTip(survey.answers())) {
@@ -221,7 +230,7 @@ final class Sealer {
         return survey.found();
     }
 
-    /** A sound copy that has nothing leaves little to ask for. */
+    /** Tells whether to keep waiting for a last entry. If a healthy copy has none, there is little to ask about anyway. */
     private static boolean needsTip(Map<Integer, Answer> answers) {
         return answers.containsValue(Answer.PENDING) && !answers.containsValue(Answer.DENIES);
     }
@@ -298,7 +307,10 @@ final class Sealer {
         return survey.answers().containsValue(Answer.FORGOTTEN);
     }
 
-    /** A process that was put back from a snapshot takes itself for a witness, until it is told how far it had come. */
+    /**
+     * Throws unless a node can vouch for a ledger's end. A process that was put back from a snapshot believes that it can, until it
+     * is told its store's latest generation.
+     */
     private void requireCurrentMemory(int witness, long ledgerId) throws IOException, InterruptedException {
         long generation = Futures.await(catalog.glanceAtGenerationOf(witness));
         Survey survey = Survey.begin(bookies, List.of(witness), ledgerId, Entries.GENERATION_ZERO_ID + generation);

@@ -28,7 +28,7 @@ final class SoleCopies {
                     + " the data directory or restore a backup into a new one, and send the later input again";
     private static final int MAX_FAULTS_KEPT = 4_096;
 
-    /** The only bookie is this node's. Its answers do not tell damage from a read error that may pass, but these do. */
+    /** The local bookie's recent read faults. Its answers do not tell damage from a read error that may pass, but these do. */
     private final Cache<EntryId, ReadFault> recentFaults =
             CacheBuilder.newBuilder().maximumSize(MAX_FAULTS_KEPT).build();
 
@@ -50,7 +50,7 @@ final class SoleCopies {
     <T> CompletableFuture<T> explainSeal(LedgerMetadata ledger, Throwable failure) {
         return explain(ledger, failure, () -> {
             long lastId = Futures.await(catalog.lastConfirmed(ledger));
-            // From the end, where a seal is likely to have stumbled.
+            // Check from the end backwards, since that is where sealing has most likely failed.
             for (long entryId = lastId; entryId >= 0; entryId--) {
                 requireHeld(ledger, entryId);
             }
@@ -119,7 +119,7 @@ final class SoleCopies {
     }
 
     private DataLoss loss(LedgerMetadata ledger, String what) throws IOException, InterruptedException {
-        // This fails if the ledger has been deleted meanwhile.
+        // Check that the ledger still exists. This throws if it has been deleted meanwhile, which is no loss.
         Futures.await(catalog.read(ledger.getLedgerId()));
         return new DataLoss("The store in %s has lost confirmed entries: %s. %s".formatted(directory, what, REMEDY));
     }

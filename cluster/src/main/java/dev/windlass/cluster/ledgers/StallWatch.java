@@ -25,12 +25,12 @@ final class StallWatch {
     private static final int DROP_AFTER_TICKS = 8;
     private static final int DROP_UNHEALTHY_AFTER_TICKS = 2;
 
-    /** If more bookies than this seem silent at once, the cause is likely here, and moving would add to the load. */
+    /** If more bookies than this seem silent at once, the cause is likely on this node, and moving writers would only add to the load. */
     private static final int MAX_RECENT_DROPS = 2;
 
     private static final int RECENT_TICKS = 100;
 
-    /** A writer. */
+    /** A ledger's writer, as this class sees it. */
     interface Watched {
         long appendsStarted();
 
@@ -44,7 +44,7 @@ final class StallWatch {
             return nodes();
         }
 
-        /** Has another node take this one's place, for the entries that are not confirmed yet and all later ones. */
+        /** Makes another node take {@code node}'s place, for the entries that are not confirmed yet and all later ones. */
         void replace(int node);
     }
 
@@ -72,7 +72,10 @@ final class StallWatch {
         this.disconnect = disconnect;
     }
 
-    /** Comes after an append has started, or a node has been found slow. An idle node has no ticks. Any thread may call this. */
+    /**
+     * Starts the periodic checks, which do not run on an idle node. Call it after an append has started, or a node has been found
+     * slow. Any thread may call this.
+     */
     void wake() {
         if (!woken) {
             woken = true;
@@ -131,7 +134,8 @@ final class StallWatch {
         }
         for (int node : writer.awaited()) {
             if (peers.isAvoided(node) && peers.canSpare(node)) {
-                // The coordinator has waited for it already, and a window may be waiting for this append.
+                // Give the node up at once: the coordinator has already waited for it, and a window may be waiting for
+                // this append.
                 givenUp.add(node);
             } else if (now - last.tick() >= PROBE_AFTER_TICKS) {
                 probes.computeIfAbsent(node, _ -> new Probe(sendProbe.apply(node), now));

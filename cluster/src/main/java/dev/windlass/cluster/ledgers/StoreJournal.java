@@ -69,7 +69,10 @@ final class StoreJournal {
         file = nextFile();
     }
 
-    /** Puts back the entries in the files of earlier runs, and deletes those. One that is torn was never confirmed. */
+    /**
+     * Puts the entries in the journal files of earlier runs back into the store, and deletes those files. A torn entry was never
+     * confirmed, and is skipped.
+     */
     void replayInto(LedgerStore store) throws IOException, InterruptedException {
         for (Path path : leftOver) {
             try (FileWindow earlier = new FileWindow(path)) {

@@ -66,7 +66,7 @@ final class StoreUpkeep implements AutoCloseable {
         collections.start();
     }
 
-    /** A checkpoint is left to end, because an interrupt would close a file under it. */
+    /** Stops the threads. A running checkpoint is not interrupted, because that would close a file that it is using. */
     @Override
     public void close() {
         closed.countDown();
@@ -103,7 +103,10 @@ final class StoreUpkeep implements AutoCloseable {
         }
     }
 
-    /** This node's index may be stale, so it only names the ledgers to ask about. */
+    /**
+     * Deletes the files of deleted ledgers. This node's index may be out of date, so it only picks the candidates, which are then
+     * checked with the voters.
+     */
     private void collect() throws IOException, InterruptedException {
         List<Long> unlisted = store.ledgerIds().stream()
                 .filter(ledgerId -> !index.ledgers().contains(ledgerId))

@@ -23,16 +23,19 @@ final class StoredLedger {
     private final long id;
     private final RecordFile file;
 
-    /** Absent until it is needed, and again once the store has taken its memory back. */
+    /** The index of the ledger's file. It is null until it is needed, and again once the store has reclaimed its memory. */
     private @Nullable LedgerScan scan;
 
-    /** A scan that has met an error is repeated, but such repeats take no more than half of the time. */
+    /** When a scan that has met an error may be repeated. Such repeats take no more than half of the time. */
     private long rescanFromNanos;
 
     /** Where this run's records begin, or -1 until the file has been scanned for the first. */
     private long runStart = -1;
 
-    /** The entries that this run has stored. A seal may rest on this copy's denial alone, so that must not depend on the file. */
+    /**
+     * The entries that this run of the process has stored. Sealing may rely on this copy alone to say that an entry was never
+     * written, so that answer must not depend on the file.
+     */
     private final RangeSet<Long> takenInRun = TreeRangeSet.create();
 
     private boolean fenced;
@@ -171,7 +174,7 @@ final class StoredLedger {
         file.close();
     }
 
-    /** A copy that is about to be freed shows no entry and takes none, so that nobody counts on it. */
+    /** Marks this copy as about to be freed. It then shows no entry and accepts none, so that nobody counts on it. */
     synchronized void setWithdrawn(boolean isWithdrawn) {
         withdrawn = isWithdrawn || file.isDeleted();
     }

@@ -54,7 +54,10 @@ final class Survey {
         nodes.forEach(node -> answers.put(node, Answer.PENDING));
     }
 
-    /** {@link BookieProtocol#LAST_ADD_CONFIRMED} asks for the last entry that each has. */
+    /**
+     * Asks some nodes for one entry, and fences the ledger there. The id {@link BookieProtocol#LAST_ADD_CONFIRMED} asks for the last
+     * entry that each has.
+     */
     static Survey begin(BookieClient bookies, List<Integer> nodes, long ledgerId, long entryId) {
         return ask(bookies, nodes, ledgerId, entryId, BookieProtocol.FLAG_DO_FENCING);
     }

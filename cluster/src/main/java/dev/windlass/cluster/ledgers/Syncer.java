@@ -14,7 +14,7 @@ import java.util.concurrent.atomic.AtomicReference;
  * failed sync and still show them to readers, so nothing that is confirmed afterwards could be trusted.
  */
 final class Syncer implements AutoCloseable {
-    /** A file system commits the syncs that wait at the same time together. */
+    /** How many syncs may run at once. Several help, since a file system commits together the syncs that wait at the same time. */
     private static final int THREADS = 8;
 
     private static final long QUICK_NANOS = 1_000_000;

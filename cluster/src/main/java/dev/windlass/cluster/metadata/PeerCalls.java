@@ -28,7 +28,10 @@ public final class PeerCalls {
      * @param unconfirmed whether it has that list from a disk, and not from running voters
      */
     public record Introduction(Greeting peer, Optional<NodeList> list, boolean unconfirmed, boolean waitingToJoin) {
-        /** A node that takes a cluster's list belongs to that cluster, or it could pass the list on to another. */
+        /**
+         * Adopts the peer's list of nodes, and with it the peer's cluster id. Otherwise this node could pass the list on to another
+         * cluster.
+         */
         public void adoptList(KnownNodes known) throws IOException {
             if (list.isPresent()) {
                 if (peer.cluster().isPresent()) {
@@ -162,7 +165,10 @@ public final class PeerCalls {
         RESTARTING.write(out, new Restarting(refused));
     }
 
-    /** Many a hosts file gives its machine's name a loopback address, which says nothing of where the peers find that name. */
+    /**
+     * Tells whether a host name resolves to a loopback address here. Many hosts files do that for their own machine's name, which
+     * says nothing of where the peers find it.
+     */
     private static boolean isLocalAlias(NodeAddress address) {
         InetSocketAddress here = address.resolve(Port.BOOT_GATE);
         return !InetAddresses.isInetAddress(address.host())

@@ -34,10 +34,10 @@ public final class Voter implements AutoCloseable {
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
     /** Elections take well under a second, unless their connections are stuck. */
     private static final int CHECKS_BEFORE_RECONNECTING = 20;
-    /** A start that fails although there was room is tried again, since others may have taken the room meanwhile. */
+    /** How often to try starting the server. A start may fail although the disk had room, since others may have taken that meanwhile. */
     private static final int START_ATTEMPTS = 5;
 
-    /** The writes that have been logged take a moment to be committed. */
+    /** How often to check whether the writes that have been logged are committed too, which takes a moment. */
     private static final int CHECKS_FOR_LAST_COMMITS = 10;
 
     private static final int EXIT_STATUS = 70;
@@ -55,7 +55,7 @@ public final class Voter implements AutoCloseable {
             Thread.ofPlatform().name("voter-files").daemon().unstarted(this::checkFiles);
     private volatile @Nullable EmbeddedServer server;
 
-    /** No server of any other electorate runs here. */
+    /** The set of voters for which this node runs a server, or null. No server for any other set runs here. */
     private volatile @Nullable Electorate electorate;
 
     private volatile boolean filesAreDamaged;
@@ -71,7 +71,7 @@ public final class Voter implements AutoCloseable {
     /** Returns once a voter has passed the boot gate and its server has started, perhaps still without a quorum. */
     public static Voter start(NodeConfig config) throws IOException, InterruptedException {
         if (config.isVoter()) {
-            // ZooKeeper opens these later, on threads that would only log a failure.
+            // Check the ports now. ZooKeeper opens them later, on threads that would only log a failure.
             requireFreePorts(config);
         }
         Voter voter = new Voter(config);
@@ -196,17 +196,21 @@ public final class Voter implements AutoCloseable {
         try {
             history.word().spend();
         } catch (IOException _) {
-            // A disk that fails writes stops the server, which says so.
+            // Ignore it. A disk that fails writes stops the server, which reports that.
         }
     }
 
-    /** Nothing else reads a running voter's files, until another voter copies them or this one starts again. */
+    /**
+     * Checks this voter's files for damage now and then. Nothing else reads them until another voter copies them or this one starts
+     * again.
+     */
     private void checkFiles() {
         try {
             while (true) {
                 Thread.sleep(READ_BACK_INTERVAL);
                 EmbeddedServer running = server;
-                // Between two servers the files are being replaced.
+                // Ignore a failure if the server has changed meanwhile, since the files are replaced between two
+                // servers.
                 if (running != null && !history.isWhole() && server == running) {
                     filesAreDamaged = true;
                 }
@@ -217,8 +221,8 @@ public final class Voter implements AutoCloseable {
     }
 
     /**
-     * Stops a server, and writes its history anew if its memory has all of that. A lone voter has no other source. Otherwise the
-     * disk goes to the boot gate as a bad one.
+     * Stops a server whose files are damaged, and writes its history again from memory if that has all of it. A lone voter has no
+     * other source. Otherwise the boot gate treats the disk as a bad one.
      */
     private void mendFromMemory(EmbeddedServer running) throws InterruptedException {
         Image memory = running.image();
@@ -330,7 +334,10 @@ public final class Voter implements AutoCloseable {
         }
     }
 
-    /** A port stays taken until the thread that waits on it has woken, and ZooKeeper does not join those threads. */
+    /**
+     * Waits until the stopped server's ports are free. A port stays taken until the thread that waits on it has woken, and ZooKeeper
+     * does not join those threads.
+     */
     private void awaitFreePorts() throws InterruptedException {
         long startNanos = System.nanoTime();
         while (System.nanoTime() - startNanos < STOP_TIMEOUT.toNanos()) {

@@ -35,10 +35,13 @@ import org.jspecify.annotations.Nullable;
 final class FrameReader extends ByteToMessageDecoder {
     private static final int GREETING_TIMEOUT_SECONDS = 10;
 
-    /** Smaller frames, which all urgent ones are, mostly arrive in one read and never wait. */
+    /** Only frames from this size on wait for memory. Smaller ones, which include all urgent ones, mostly arrive in one read. */
     private static final int MIN_RESERVED_BYTES = 64 << 10;
 
-    /** A sender that is paused in the middle of a frame would keep its memory from all others, until their connections timed out. */
+    /**
+     * How long a large frame may stall before its connection is closed. A sender that is paused in the middle of one would otherwise
+     * keep its memory from all others.
+     */
     private static final int STALL_MILLIS = 750;
 
     private final NodeConfig config;
@@ -108,7 +111,7 @@ final class FrameReader extends ByteToMessageDecoder {
         super.channelRead(context, bytes);
     }
 
-    /** The superclass would read on, because no message is passed down the pipeline. */
+    /** Overridden because the superclass would keep reading, since no message is ever passed down the pipeline. */
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
         discardSomeReadBytes();
@@ -201,7 +204,7 @@ final class FrameReader extends ByteToMessageDecoder {
         isHoldingBack = false;
         context.channel().config().setAutoRead(true);
         closeIfStalled(context, large);
-        // The rest of the frame may have been read already.
+        // Decode again, since the rest of the frame may already be in the buffer.
         context.pipeline().fireChannelRead(Unpooled.EMPTY_BUFFER);
     }
 

@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
 final class LightFrames {
     private static final long ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-    /** So many are no flood, even if the process has been paused among them. */
+    /** This many frames are always handled in a round, whatever the time, since the process may merely have been paused. */
     private static final int ALWAYS_TAKEN = 256;
 
     private static final FastThreadLocal<LightFrames> OF_THREAD = new FastThreadLocal<>() {

@@ -28,11 +28,14 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored") // Every failure closes the channel, and that is listened for.
 final class Link {
     private static final int RECONNECT_DELAY_MILLIS = 100;
-    /** A dying process's port may still take a connection after its others have ended, so one check is not enough. */
+    /**
+     * How often to reconnect to see whether the peer has crashed. A dying process's port may still take a connection after its
+     * others have ended, so once is not enough.
+     */
     private static final int CHECKS = 3;
 
     private static final int CHECK_DELAY_MILLIS = 10;
-    /** A connection that ends sooner was probably turned away, and checking after each would never end. */
+    /** A connection that ends sooner than this was probably turned away. Reconnecting after each of those would never end. */
     private static final long ACCEPTED_AFTER_NANOS = TimeUnit.SECONDS.toNanos(1);
     /** Frames are copied off the heap piece by piece, as the socket takes them, so direct memory stays small. */
     private static final int MAX_WRITE_BYTES = 256 << 10;

@@ -88,7 +88,10 @@ public final class NettyNetwork implements Network, AutoCloseable {
         receiver = newReceiver;
     }
 
-    /** A connection does not say which lane it is, but the two that were used last are the present ones. */
+    /**
+     * Returns how long a sender's connections have been quiet. A connection does not say which lane it is, but the two that were
+     * used last are the present ones.
+     */
     @Override
     public long quietMillis(int sender) {
         return readers.stream()

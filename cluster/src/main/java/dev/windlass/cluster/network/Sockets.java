@@ -29,7 +29,10 @@ import java.util.concurrent.TimeUnit;
 /** Owns the network's threads, and sets up every socket. It uses epoll on Linux, where TCP's time-outs can be set. */
 final class Sockets implements AutoCloseable {
     private static final boolean EPOLL = Epoll.isAvailable();
-    /** A port that closes during the handshake resets the connection. Epoll gives the error's number, in any language. */
+    /**
+     * The error messages that mean a closed port. One that closes during the handshake resets the connection. With epoll the error's
+     * number is matched, which works in any language.
+     */
     private static final List<String> REFUSALS = EPOLL
             ? List.of(
                     "error(" + Errors.ERROR_ECONNREFUSED_NEGATIVE + ")",
@@ -40,7 +43,7 @@ final class Sockets implements AutoCloseable {
     private static final int MAX_THREADS = 4;
     private static final int BACKLOG = 4_096;
     private static final int MAX_READ_BYTES = 256 << 10;
-    /** A fresh try beats waiting, since TCP repeats a lost SYN after 1 s and then ever more rarely. */
+    /** The time-out for connecting. A fresh try beats waiting, since TCP repeats a lost SYN after 1 s and then ever more rarely. */
     private static final int CONNECT_TIMEOUT_MILLIS = 1_000;
     /**
      * The kernel ends a connection whose bytes go unacknowledged for this long. Until then it has repeated them at gaps of
@@ -55,7 +58,10 @@ final class Sockets implements AutoCloseable {
 
     private final EventLoopGroup ofLightFrames = newThreads("network-reads", 1);
 
-    /** An event loop that is told to end in the middle of a turn leaves its channels open, so they are closed first. */
+    /**
+     * All open channels, so that they can be closed first. An event loop that is told to end in the middle of a turn would leave
+     * them open.
+     */
     private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, /* stayClosed= */ true);
 
     /**
@@ -67,7 +73,7 @@ final class Sockets implements AutoCloseable {
                 && REFUSALS.stream().anyMatch(String.valueOf(failure.getMessage())::contains);
     }
 
-    /** Has a channel closed with the others. */
+    /** Registers a channel, so that it is closed when the network is. */
     void own(Channel channel) {
         channels.add(channel);
     }
@@ -109,7 +115,7 @@ final class Sockets implements AutoCloseable {
             return new NioSocketChannel();
         }
         Channel connection = new EpollSocketChannel();
-        // As an option of the bootstrap, its refusal would fail the connection.
+        // Set this directly. As an option of the bootstrap, the system's refusal of it would fail the connection.
         CongestionControl.avoidPacing(connection);
         return connection;
     }

@@ -85,7 +85,10 @@ public final class ListFollower implements AutoCloseable {
         thread.interrupt();
     }
 
-    /** The metadata does not hold the first list. Voters compare theirs at the boot gate, and any other node asks one of them. */
+    /**
+     * Checks that this node was started with the same first list of nodes as the others, which the metadata does not hold. Voters
+     * compare theirs at the boot gate, and any other node asks one of them.
+     */
     private void requireSameFirstList() throws IOException {
         int voter = ThreadLocalRandom.current().nextInt(config.voters().size());
         try {
@@ -122,7 +125,7 @@ public final class ListFollower implements AutoCloseable {
         return true;
     }
 
-    /** Without a quorum there is no {@link StepRunner} to do this. */
+    /** Sends the present list of nodes to the other voters. Without a quorum there is no {@link StepRunner} to do this. */
     private void remindOtherVoters() {
         NodeList list = known.list();
         if (list.version() > 0 && config.ownElectorate().isPresent()) {
@@ -133,7 +136,10 @@ public final class ListFollower implements AutoCloseable {
         }
     }
 
-    /** Either list may be the one that is out of date. */
+    /**
+     * Exchanges lists of nodes with a random peer. It picks that from the stored list or the configured one, since either may be out
+     * of date.
+     */
     private void askSomePeer() {
         ThreadLocalRandom random = ThreadLocalRandom.current();
         NodeList list = random.nextBoolean() ? known.list() : known.configured();
@@ -153,7 +159,10 @@ public final class ListFollower implements AutoCloseable {
         }
     }
 
-    /** One node of another cluster proves nothing, since it may be the one that is out of place. */
+    /**
+     * Ends this node if the voters belong to another cluster. One such voter proves nothing, since it may be the one that is out of
+     * place.
+     */
     private void departIfOutOfPlace() {
         List<NodeAddress> voters = config.voters();
         List<UUID> others = new ArrayList<>();
@@ -179,7 +188,7 @@ public final class ListFollower implements AutoCloseable {
                 + " an empty one";
     }
 
-    /** A process that has yet to join keeps no list, so that it can be started again under another id. */
+    /** Saves the list of nodes to the disk. A process that has yet to join saves none, so that it can be started again under another id. */
     private synchronized void save(NodeList list) {
         if (!closed && list.version() > savedVersion && (known.hasServed() || known.isListed(list))) {
             try {

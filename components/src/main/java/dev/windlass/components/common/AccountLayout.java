@@ -9,13 +9,16 @@ import java.util.function.IntPredicate;
 
 /** How a job's accounts lead to their components: each points towards a root, which knows the size and the label. */
 public interface AccountLayout {
-    /** Holds the text of labels, which do not fit in a field. A label's field holds its slot here. */
+    /** The texts of labels, which do not fit in a field. A root whose label is a text stores that text's slot in this table. */
     TableSpec LABEL_TEXTS = new TableSpec("label-texts", 1).withRemoval();
 
     /** Returns the table that has a row for each account, keyed by its id. */
     TableSpec table();
 
-    /** Returns the row at which an account's way to its root starts. That is {@link KeyedRows#ABSENT} if it is gone, or its slot is. */
+    /**
+     * Returns the row at which an account's path to its root starts, or {@link KeyedRows#ABSENT} if the account is gone or
+     * {@code slot} is itself ABSENT.
+     */
     default int nodeOf(TableView accounts, int slot) {
         return slot;
     }

@@ -13,13 +13,13 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ArrayRecordComponent") // It is never compared.
 record Climber(PublishedWindow window, Query climb, long @Nullable [] windows) {
-    /** The field of a climbing row that holds the address it has got to. The other fields are the caller's. */
+    /** The field of a climbing row that holds the address which it has reached. The other fields are the caller's. */
     static final int ADDRESS = 1;
 
     /** The field of an answer that holds a root's size, and 0 for any other account. */
     static final int SIZE = 2;
 
-    /** Takes a row whose address is a root, with an answer whose key is that root's label. */
+    /** Receives a row that has reached its root, together with an answer whose key is that root's label. */
     interface Arrival {
         void accept(Rows rows, int row, Rows answers, int answer);
     }
@@ -31,7 +31,10 @@ record Climber(PublishedWindow window, Query climb, long @Nullable [] windows) {
         }
     }
 
-    /** Returns the rows that have further to go, with room for as many as were given. */
+    /**
+     * Moves each row up one level, and passes those that have reached a root to {@code arrival}. Returns the rows that have further
+     * to go.
+     */
     Rows round(Rows rows, Arrival arrival) {
         long[] past = windows;
         DistinctAddresses distinct = DistinctAddresses.of(

@@ -19,16 +19,19 @@ public final class LabelQueries {
     public static final Aggregate ACCOUNTS = Aggregate.sum("account-count");
     public static final Aggregate COMPONENTS = Aggregate.sum("component-count");
 
-    /** How many rows of the latest window with input were not links. */
+    /** How many rows of the latest window with input were not links, but for example changes of tags. */
     public static final Aggregate OTHER_ROWS = Aggregate.sum("other-rows");
 
-    /** In place of a number, tells that the window has tags. A total would tell too, but may take a call to the coordinator. */
+    /**
+     * Stands in an answer in place of a number, to tell that the window has tags. A total would tell too, but reading it may take a
+     * call to the coordinator.
+     */
     static final long HAS_TAGS = -1;
 
     /** A flag that is added to an account's number in an answer if the account is full, that is, over its cap. */
     static final long IS_FULL = 1L << Integer.SIZE;
 
-    /** In place of the parent in a page, for a row that only keeps the count. */
+    /** Stands in a page in place of the parent, for a placeholder row that only keeps the rows' positions right. */
     public static final long SKIPPED = -1;
 
     /** An optional field of a request's row, with the earlier window in which to answer that row. */
@@ -36,7 +39,7 @@ public final class LabelQueries {
 
     public static final int PAGE_ROWS = 32_768;
 
-    /** A page of text ids ends sooner, so that it takes about the memory that one of integers does. */
+    /** A page ends once its ids have this many bytes of text, so that it takes about as much memory as a page of integer ids. */
     private static final int PAGE_TEXT_BYTES = 256 << 10;
 
     private static final int PREFETCH_ROWS = 128;
@@ -47,13 +50,16 @@ public final class LabelQueries {
      */
     final Query find = new Query("find", Routing.BY_KEY, inEachWindow(this::find));
 
-    /** From (address, number) to (label, number, size) for a root, and to (parent, number, 0) for any other. */
+    /**
+     * Takes rows of (address, number). It answers with (label, number, size) for a root, and with (parent, number, 0) for any other
+     * account.
+     */
     final Query climb = new Query("climb", Routing.BY_ADDRESS, inEachWindow(this::climb));
 
-    /** From (partition and offset, slice, slices) to a page of (id, parent). */
+    /** Reads a page of (id, parent). The request has a partition and an offset, and which of how many slices of that partition to read. */
     final Query page = new Query("page", Routing.BY_ADDRESS, this::page);
 
-    /** From (a root's address, number) to (number), with the ring's {@link RingTags}. */
+    /** Takes rows of (a root's address, number), and answers with each number and that ring's {@link RingTags}. */
     final Query tagsOfRoots = new Query("tags-of-roots", Routing.BY_ADDRESS, inEachWindow(this::tagsOfRoots));
 
     final RootWalk walk;
@@ -71,13 +77,13 @@ public final class LabelQueries {
         declareIn(flow, flow::declare);
     }
 
-    /** Leaves it to the caller how the queries are declared. */
+    /** Declares this class's parts. Each query is passed to {@code declare}, so that the caller can wrap it. */
     public void declareIn(Dataflow flow, Consumer<Query> declare) {
         flow.declare(layout.table(), AccountLayout.LABEL_TEXTS, ACCOUNTS, COMPONENTS, OTHER_ROWS);
         Stream.of(find, climb, page, walk.step, tagsOfRoots).forEach(declare);
     }
 
-    /** Tells whether a page has no room for another row. One that has is the last of its slice. */
+    /** Tells whether a page has no room for another row. A page that still has room is the last of its slice. */
     public static boolean isFull(Rows page) {
         return page.size() >= PAGE_ROWS || page.bytesOffset(page.size()) >= PAGE_TEXT_BYTES;
     }

@@ -29,10 +29,10 @@ import org.jspecify.annotations.Nullable;
 /** Reads labels and sizes from any job that has an {@link AccountLayout}. */
 public class LabelReader implements ComponentsReader {
     private static final int MAX_STREAMS = 4;
-    /** An address, and its place in the index of the answers. */
+    /** The heap for one root while its tags are fetched: its address, and its entry in the index of the answers. */
     private static final int TAGS_BYTES_PER_ROOT = 40;
 
-    /** A ring may have over 4 kB of tags. */
+    /** The most roots whose tags are fetched in one round, since one ring may have over 4 kB of tags. */
     private static final int ROOTS_PER_ROUND_OF_TAGS = 2_048;
 
     /** Most have a few bytes, and a round costs a call to every node. */
@@ -64,7 +64,7 @@ public class LabelReader implements ComponentsReader {
 
     @Override
     public final long links(long records) {
-        // An empty window has the totals of an earlier one.
+        // A window without records still shows an earlier window's totals, so those must not be subtracted.
         return records == 0 ? 0 : records - window.total(LabelQueries.OTHER_ROWS);
     }
 
@@ -97,7 +97,7 @@ public class LabelReader implements ComponentsReader {
         if (accounts.size() == 1 && windows == null) {
             return queries.walk.lookUpOne(window, accounts);
         }
-        // Row 0 stands for the label of an unseen account.
+        // Row 0 is a placeholder for the label of an account that does not exist.
         Rows roots = new Rows(3);
         roots.add();
         int[] rootOf = new int[accounts.size()];
@@ -225,7 +225,7 @@ public class LabelReader implements ComponentsReader {
             public TaggedLabels nextWithTags() {
                 LongStream.Builder roots = LongStream.builder();
                 Labels page = stream.next(roots);
-                // An export has reserved the memory of its pages.
+                // No further memory is reserved here, since an export has already reserved that of its pages.
                 return new TaggedLabels(page, tagsOf(roots.build().toArray(), null, _ -> {}));
             }
         };
@@ -294,7 +294,7 @@ public class LabelReader implements ComponentsReader {
         return queries.walk.locate(window, account);
     }
 
-    /** {@code parents} has (index, parent) for the accounts that exist. */
+    /** The result of looking accounts up. {@code parents} has a row of (index, parent) for each account that exists. */
     private record Found(Rows parents, boolean hasTags, BitSet full) {}
 
     private Found find(AccountIds accounts, long @Nullable [] windows) {

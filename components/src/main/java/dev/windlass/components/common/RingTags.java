@@ -27,7 +27,7 @@ public interface RingTags {
         void appendTo(Rows out, int root);
     }
 
-    /** Tells whether any partition may have a count. */
+    /** Tells whether any partition may have a count of tags. */
     boolean areUsed(PartitionView state);
 
     Appender in(PartitionView state);

@@ -22,26 +22,32 @@ import java.util.stream.IntStream;
  * parent's owner tell the asker of the grandparent. Meanwhile the asker holds its edges here.
  */
 final class Climbs {
-    /** A parent's address, and where to answer. */
+    /** Asks a parent's owner for the grandparent. A row has the parent's address, and the address to answer to. */
     static final Channel QUESTIONS = Channel.byAddress("parent-questions", 2);
-    /** Where the answer goes, and the grandparent's handle. A root gives none. */
+    /** Answers a question, with the address that asked and the grandparent's handle. A parent that is a root sends no answer. */
     static final Channel ANSWERS = Channel.byAddress("grandparents", 2);
-    /** An edge whose near handle has made way for a hash of its ends, and follows the other fields. */
+    /**
+     * Sends an edge to the partition given by a hash of its two ends, where its repeats meet. The hash takes field 0, so the near
+     * handle moves to the last field.
+     */
     static final Channel PAIRS = Channel.byKey("edges-by-pair", Solver.MOVED_NEAR + 1);
-    /** The one in which those answers arrive. */
+    /** The superstep in which the grandparents' answers arrive. */
     static final int LAST_SUPERSTEP = 3;
 
-    /** A parent is busy if all partitions together might send its owner this share of what a partition has to answer. */
+    /**
+     * A parent counts as busy, and is not asked, if the questions about it from all partitions could be 1/16 of all that its owner
+     * has to answer.
+     */
     private static final int QUESTIONS_PER_BUSY_PARENT = 16;
 
     private static final int LEAST_BUSY_COUNT = 4;
     private static final int EARLIEST = 1;
 
-    /** In place of the questions of an edge between two parents that were not asked. */
+    /** Stands in {@link #questions} for an edge between two busy parents, neither of which was asked. */
     private static final long BOTH_BUSY = -1;
 
     private final Rows edges;
-    /** For each of the first edges, the pair of the numbers of its ends' questions. */
+    /** For each edge that has them, the numbers of its two ends' questions, packed into one long. Those edges come first. */
     private final Rows questions;
 
     Climbs(LoopContext context, String name) {
@@ -49,12 +55,12 @@ final class Climbs {
         questions = context.rows(name + "-questions", 1);
     }
 
-    /** One partition's {@link #QUESTIONS} in one superstep. */
+    /** Sends one partition's {@link #QUESTIONS} in one superstep, and leaves out those for busy parents. */
     static final class Asking {
         private final Outbox owners;
         private final Repeats asked;
 
-        /** {@code links} is how many all partitions have. */
+        /** {@code links} is the number of links in all partitions together. */
         Asking(Superstep step, long links, int partitions) {
             long accounts = Math.ceilDiv(2 * links, partitions);
             owners = step.outbox(QUESTIONS);
@@ -62,7 +68,7 @@ final class Climbs {
                     accounts, Math.max(LEAST_BUSY_COUNT, accounts / partitions / QUESTIONS_PER_BUSY_PARENT));
         }
 
-        /** Asks a parent unless it has turned out to be busy, and tells whether it has asked. */
+        /** Asks a parent for the grandparent, unless that parent has turned out to be busy. Tells whether it has asked. */
         boolean ask(long parent, long replyTo) {
             asked.add(parent);
             if (asked.isFrequent(parent)) {
@@ -73,7 +79,10 @@ final class Climbs {
         }
     }
 
-    /** Only a hook of an earlier window is sure to be before the asker's links. */
+    /**
+     * Answers the questions for grandparents. It answers only for a parent that was attached in an earlier window, since only that
+     * is sure to be before the asker's links.
+     */
     static void answer(Superstep step) {
         for (Rows asked : step.inbox(QUESTIONS)) {
             Table forest = step.table(Forest.ACCOUNTS);
@@ -90,7 +99,7 @@ final class Climbs {
         }
     }
 
-    /** Returns the edges that are held, to which the caller adds. */
+    /** Returns the edges that are held here. The caller adds new ones to them. */
     Rows edges() {
         return edges;
     }
@@ -132,7 +141,10 @@ final class Climbs {
         keep(row -> !gone[row]);
     }
 
-    /** Moves the edges' ends up. Drops those whose ends meet, and of those with the same ends keeps the earliest. */
+    /**
+     * Moves the edges' ends up to their grandparents. It drops the edges whose ends then meet, and of edges with the same ends keeps
+     * only the earliest.
+     */
     void weed(Superstep step) {
         for (Rows pairs : step.inbox(PAIRS)) {
             for (int row = 0; row < pairs.size(); row++) {

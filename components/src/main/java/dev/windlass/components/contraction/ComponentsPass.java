@@ -16,7 +16,7 @@ final class ComponentsPass implements Loop {
     private final boolean expires;
     private final BiFunction<LoopContext, @Nullable Rows, ContractionLoop> contraction;
 
-    /** Has a row if the entry has chosen stages. */
+    /** A flag, set by adding a row: the pass's first superstep has chosen to run in stages. */
     private final Rows staged;
 
     private @Nullable Loop loop;

@@ -55,17 +55,20 @@ public final class Contraction implements Job {
         this.strategy = strategy;
     }
 
-    /** Returns the job with another bound on the edges that one partition finishes. With a low one, small tests run as large passes do. */
+    /**
+     * Returns the job with another limit on the edges that one partition solves alone. With a low limit, small tests run as large
+     * passes do.
+     */
     public static Contraction withRemainder(int edges) {
         return new Contraction(new Strategy(edges, true, Effort.DEFAULT));
     }
 
-    /** Returns the job with other bounds on the work for retractions. With low ones, small tests take the ways that large graphs do. */
+    /** Returns the job with other limits on the work for retractions. With low limits, small tests take the code paths of large graphs. */
     public Contraction with(Effort effort) {
         return new Contraction(new Strategy(strategy.remainderEdges(), strategy.sparesHubs(), effort));
     }
 
-    /** Returns the job without its remedy for hubs, to show what that is worth. */
+    /** Returns the job without its special handling of hubs, so that a benchmark can show what that gains. */
     public static Contraction withoutHubRemedy() {
         return new Contraction(new Strategy(Strategy.DEFAULT.remainderEdges(), false, Effort.DEFAULT));
     }
@@ -78,7 +81,7 @@ public final class Contraction implements Job {
         return job.declarations().contains(LinkStore.LINKS);
     }
 
-    /** The job must keep links. */
+    /** Returns a reader of a window's links. The job must have a link store. */
     public static LinkReader linkReader(PublishedWindow window) {
         return new LinkPages(window);
     }
@@ -87,7 +90,8 @@ public final class Contraction implements Job {
     public void define(Dataflow flow) {
         flow.declare(Forest.ACCOUNTS, Forest.ARRIVALS, SizeIndex.SIZES, SizeIndex.ENTRIES);
         flow.declare(Joins.ARCHIVE, MergeLog.GROUPS, MergeLog.FORMER_RINGS, MainParts.TAKEOVERS);
-        // One link can join any two components, so all accounts together must fit in one.
+        // One link can join any two components, so the accounts of all partitions together must fit the limit on one
+        // component's size.
         flow.declare(new RowLimit(Forest.ACCOUNTS.name(), Forest.MAX_REFERENCE, Forest.MAX_NUMBER));
         Stream.of(MergeLog.GROUPS, SizeIndex.ENTRIES)
                 .forEach(part -> flow.declare(new RowLimit(part.name(), Forest.MAX_REFERENCE)));

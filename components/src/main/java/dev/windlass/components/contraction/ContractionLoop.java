@@ -42,10 +42,10 @@ import org.jspecify.annotations.Nullable;
  * joined, and a later pass of their window may replace them.
  */
 final class ContractionLoop implements Loop {
-    /** Links and edges that are not yet dropped, used for a hook or handed to the solver. It never rises. */
+    /** Counts the links and edges that have not yet been dropped, used for a hook or handed to the solver. It never rises. */
     static final Aggregate OPEN_EDGES = Aggregate.sum("open-edges");
 
-    /** Partitions whose messages may yet lead to a hook or to a question. */
+    /** Counts the partitions whose messages may still lead to a hook or to a question. */
     static final Aggregate UNSETTLED = Aggregate.sum("unsettled");
 
     static final int ANSWERING = 1;
@@ -73,12 +73,12 @@ final class ContractionLoop implements Loop {
     private final RetractionIntake retractions;
     private @Nullable Joining joining;
 
-    // This partition's counts, as the last finish has left them.
+    // This partition's numbers of accounts, of rings and of ids with tags, as the last finish has left them.
     private long accounts;
     private long rings;
     private long marked;
 
-    /** {@code copies} takes each link by its addresses, for a second forest. */
+    /** If {@code copies} is not null, each link is also added to it by its addresses, for the forest of a rebuild. */
     ContractionLoop(
             LoopContext context,
             Strategy strategy,
@@ -110,7 +110,7 @@ final class ContractionLoop implements Loop {
         retractions = new RetractionIntake(context, expiry);
     }
 
-    /** Declares what only the links of a pass's input need. */
+    /** Declares the channels and aggregates that only a pass's own links need, and not the links that are joined again after a removal. */
     static void declareIn(Dataflow flow) {
         flow.declare(
                 LaterWindow.SHARING,
@@ -229,7 +229,10 @@ final class ContractionLoop implements Loop {
         return tags.changed();
     }
 
-    /** Returns the later windows that this partition can take part in, given for how many more rows it has room. */
+    /**
+     * Returns the later windows that may share this pass as far as this partition is concerned: up to {@code most}, with up to
+     * {@code room} rows together.
+     */
     private List<LaterWindow> sharingWindows(Superstep step, int most, long room) {
         List<LaterWindow> offered = step.laterWindows();
         int limit = Math.min(
@@ -352,7 +355,10 @@ final class ContractionLoop implements Loop {
         return copies == null ? keeper : new CopiedSightings(keeper, copied.rows());
     }
 
-    /** Changes of tags in later windows count too, until the solver has been told of them. */
+    /**
+     * Tells whether this partition still has links to join. Later windows' changes of tags count too, until the solver has been told
+     * of them.
+     */
     private boolean hasLinksLeft() {
         return waiting.size() > 0
                 || (gate != null && gate.hasEdges())

@@ -17,10 +17,13 @@ final class HalfLinks {
     private static final int TIME = 3;
     private static final int TIE_BREAKER = 4;
 
-    /** The key of the other end and the fields above, with the bytes of a {@linkplain LinkRows link} whose {@code src} is that end. */
+    /**
+     * Takes a half link to the owner of its unknown end. A row has that end's key and the fields above. Its bytes are those of a
+     * {@linkplain LinkRows link} whose {@code src} is that end.
+     */
     static final Channel CHANNEL = Channel.byKey("half-links", TIE_BREAKER + 1);
 
-    /** So many links tell what share of all will become edges, whose rows then need not grow. */
+    /** After this many links, the share that became edges is used to reserve room for all, so that the rows need not grow again. */
     private static final int SAMPLE_LINKS = 2_000;
 
     private static final double SPARE_ROOM = 1.125;

@@ -25,13 +25,16 @@ final class Intake {
     private static final int DST_KEY = 1;
     private static final int TIME = 2;
 
-    /** The key of the {@code src} and the fields above, with the {@linkplain LinkRows link's} bytes. */
+    /**
+     * Takes a link to the owner of its {@code src}. A row has the key of the {@code src} and the fields above, with the
+     * {@linkplain LinkRows link's} bytes.
+     */
     static final Channel LINKS = Channel.byKey("links", TIME + 1);
 
-    /** An account is busy if all partitions together might send its owner this share of what a partition has to look up. */
+    /** An account counts as busy if its links from all partitions could be 1/16 of all that its owner has to look up. */
     private static final int LOOKUPS_PER_BUSY_ACCOUNT = 16;
 
-    /** Many ordinary accounts come twice. */
+    /** An account must occur at least this often in a partition to count as busy, since many ordinary accounts occur twice. */
     private static final int LEAST_BUSY_COUNT = 3;
 
     private final LoopContext context;
@@ -44,7 +47,10 @@ final class Intake {
         this.waiting = waiting;
     }
 
-    /** Sends each link off or makes it wait. */
+    /**
+     * Starts the pass's links on their way: each is either sent to the owner of its {@code src}, or waits here while its accounts
+     * are looked up.
+     */
     void enter(Superstep step, List<Rows> input, boolean areFew) {
         long links = PassInput.size(input);
         Horizon.recall(step);
@@ -63,13 +69,16 @@ final class Intake {
         waiting.ask(step, context.window());
     }
 
-    /** Comes after that, for each later window in order. */
+    /** Starts the links of a later window that shares this pass. Call it after {@link #enter}, for each such window in order. */
     void enterLater(Superstep step, LaterWindow later) {
         PassInput.links(later.input()).forEach(this::askAboutAll);
         waiting.ask(step, later.window());
     }
 
-    /** Looks up the {@code src} of the links that have come here and sends them on. Returns how many there are. */
+    /**
+     * Looks up the {@code src} of the links that have arrived, and sends them on to the owner of their {@code dst}. Returns how many
+     * there are.
+     */
     long forward(Superstep step, OwnAccounts accounts) {
         long links = 0;
         for (Rows batch : step.inbox(LINKS)) {

@@ -18,12 +18,12 @@ final class Joining {
 
     /** The edges that a partition has made from links in one superstep. */
     static final class NewEdges {
-        /** Those whose near end is an account here and the lower one, so that they need no further message. */
+        /** The edges whose near end is an account of this partition and is the lower end, so that they need no further message. */
         final Rows own = new Rows(Edge.WIDTH);
 
         final Rows others = new Rows(Edge.WIDTH);
 
-        /** How many of the others have had their ends traced. */
+        /** How many of the {@link #others} have had their ends traced to their roots. */
         int traced;
 
         /**
@@ -37,7 +37,7 @@ final class Joining {
         this(context, strategy, horizon, strategy.fewLinks());
     }
 
-    /** {@code solverEdges} is the same in all partitions. */
+    /** {@code solverEdges} is how few edges must be left for one partition to solve them alone. It must be the same in all partitions. */
     Joining(LoopContext context, Strategy strategy, Horizon horizon, long solverEdges) {
         this.solverEdges = solverEdges;
         this.strategy = strategy;
@@ -74,7 +74,10 @@ final class Joining {
         return step.aggregated(ContractionLoop.OPEN_EDGES) <= solverEdges;
     }
 
-    /** Tells whether this partition has sent any links or edges. */
+    /**
+     * Moves this superstep's edges on: to their lower ends, or to the solver once few are left. Tells whether this partition has
+     * sent any links or edges.
+     */
     private boolean moveEdges(Superstep step, NewEdges made, Rows toTrace) {
         Rows edges = made.others;
         int open = made.linksSent;

@@ -20,7 +20,7 @@ final class LaterEnds {
     private final Course course;
     private final Deferred ends;
 
-    /** Takes what {@link Sets#add} does. */
+    /** Receives entries for the link store, with the same arguments as {@link Sets#add}. */
     interface Store {
         void add(long key, long value, long first, long last, byte[] kind, int offset, int length);
     }
@@ -31,7 +31,10 @@ final class LaterEnds {
         ends = new Deferred(context.rows("later-ends", LAST_TIME + 1), FIRST_TIME, course::windowOf);
     }
 
-    /** Returns a store for the ends of any window, which is valid for one call of the loop. */
+    /**
+     * Returns a store that writes the running window's entries at once, and holds back those of later windows. It is valid for one
+     * call of the loop.
+     */
     Store open(LoopPhase phase) {
         Store links = direct(phase);
         return (key, value, first, last, kind, offset, length) -> {

@@ -68,7 +68,10 @@ final class OwnAccounts {
         return address(slot) | Standing.of(rules, binding, ids, row, slot);
     }
 
-    /** Returns where an account's link starts: the highest handle that is known to be joined to it by earlier links. */
+    /**
+     * Returns the handle at which the edge for an account's link starts: the highest node that earlier links are known to have
+     * joined it to.
+     */
     long end(int account, long time) {
         int slot = Nodes.of(accounts, account);
         long state = Forest.state(accounts, slot);

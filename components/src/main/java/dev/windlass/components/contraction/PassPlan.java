@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PassPlan implements Stages.Plan<PassPlan.Stage> {
     enum Stage {
-        // The switch to a forest that was ready when the previous window ended.
+        // These three switch to a rebuilt forest that was ready when the previous window ended.
         LIST_PIECES,
         FIND_OLD_ROOTS,
         NAME_HEIRS,
@@ -33,7 +33,7 @@ final class PassPlan implements Stages.Plan<PassPlan.Stage> {
 
         LINKS,
 
-        // Until then, both forests get the links.
+        // These two run shortly before that switch, when each pass gives its links to both forests.
         LINKS_FIRST,
         CATCH_UP
     }
@@ -148,7 +148,10 @@ final class PassPlan implements Stages.Plan<PassPlan.Stage> {
         return ForestPhase.live(phase, context.window());
     }
 
-    /** The pass's own links and changes of tags, which it keeps for a rebuild. One that begins to follow during the pass finds them in the store. */
+    /**
+     * Joins the pass's own links and changes of tags, and keeps a copy for a running rebuild. A rebuild that starts during the pass
+     * finds them in the link store instead.
+     */
     private final class Links implements Loop {
         private final LoopContext own;
         private final Rows copies;

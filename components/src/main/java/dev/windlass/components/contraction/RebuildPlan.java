@@ -36,14 +36,14 @@ import org.jspecify.annotations.Nullable;
 final class RebuildPlan implements Stages.Plan<RebuildPlan.Stage> {
     enum Task {
         CLEAR,
-        /** Changes of tags hold the pass, so they do not wait for the links. */
+        /** Applies the waiting changes of tags. This cannot be suspended, so it is not combined with the slower joining of links. */
         CLIMB,
-        /** All arrears come before a repair, since they may have links that it removes. */
+        /** Joins links. All waiting new links are joined before a repair, since that may remove some of them. */
         JOIN,
         CHOOSE_SUSPECTS,
         LIST_CHANGED,
         COMPARE,
-        /** If a repair has moved accounts of the live forest meanwhile. */
+        /** Repeats the comparison, if a repair has moved accounts of the live forest meanwhile. */
         COMPARE_AGAIN,
         REPAIR,
         WEIGH,
@@ -51,7 +51,7 @@ final class RebuildPlan implements Stages.Plan<RebuildPlan.Stage> {
         CHOOSE_HEIRS
     }
 
-    /** {@code part} means something only in a repair. */
+    /** One stage of a round. {@code part} is the repair's own stage, and means nothing for any other task. */
     record Stage(Task task, Repair.Stage part) {
         Stage(Task task) {
             this(task, Repair.Stage.SEARCH);
@@ -71,7 +71,7 @@ final class RebuildPlan implements Stages.Plan<RebuildPlan.Stage> {
             .flatMap(task -> Arrays.stream(Repair.Stage.values()).map(part -> new Stage(task, part)))
             .toList();
 
-    /** As they were when a stage began. */
+    /** Values that are remembered when a stage begins, to notice later whether they have changed. */
     private enum Noted {
         HOOKS,
         APPLIED

@@ -35,10 +35,13 @@ final class Rejoining implements Loop {
     /** Stands in place of an edge's end if that account's owner knows that the link does not bind. */
     private static final long UNBOUND = -2;
 
-    /** A row of {@link LinksLeft}, and the handle at which the other account's links start. */
+    /**
+     * Takes a link to the owner of one of its accounts. A row is like those of {@link LinksLeft}, followed by the handle of the
+     * other account's end.
+     */
     static final Channel LINKS = Channel.byAddress("links-anew", OTHER_END + 1);
 
-    /** All that it sends and contributes, apart from the {@link TagPass#CHANNELS}. */
+    /** All channels and aggregates that this loop uses, apart from the {@link TagPass#CHANNELS}. */
     static final List<Declaration> DECLARATIONS = List.of(
             LINKS,
             Hooks.PROPOSALS,
@@ -131,7 +134,7 @@ final class Rejoining implements Loop {
                 send(step.outbox(LINKS), other, account, end, batch, row);
                 edges.linksSent++;
             } else if (end != UNBOUND && otherEnd != UNBOUND && !Handle.isSameAccount(end, otherEnd)) {
-                // The store keeps no direction.
+                // The link store does not keep a link's direction, so take the lower address as its src.
                 long side = account < other ? Edge.SRC_BIT : 0;
                 int edge = edges.others.add(end, otherEnd, account | side, other | (side ^ Edge.SRC_BIT));
                 edges.others.set(edge, Edge.TIME, batch.get(row, LinksLeft.TIME));

@@ -39,7 +39,7 @@ final class RepairPlan implements Stages.Plan<Repair.Stage> {
     private final BooleanSupplier standsStill;
     private final Repair repair;
 
-    /** Has a row if this partition wants a rebuild. */
+    /** A flag, set by adding a row: this partition wants a rebuild, to free the memory of moved accounts. */
     private final Rows untidy;
 
     RepairPlan(
@@ -118,7 +118,8 @@ final class RepairPlan implements Stages.Plan<Repair.Stage> {
 
     @Override
     public Loop loopOf(Repair.Stage stage, LoopContext own) {
-        // Only in the window's own era can a survey tell that window's hooks, which later passes may displace.
+        // Stages that only read use the window's own era, since only there can they tell which hooks later passes may
+        // still replace.
         boolean writes = stage.compareTo(Repair.Stage.REJOINING) >= 0;
         return ForestPhase.in(
                 phase -> writes ? ForestPhase.repairing(phase, pass.window()) : ForestPhase.live(phase, pass.window()),

@@ -22,10 +22,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The links that wait at their partition while it asks about one of their ends, or both. It asks about each account once. */
 final class WaitingLinks {
-    /** An id, where to answer, and the first window in which the asker has it. */
+    /**
+     * Asks an account's owner to look it up. A row has the id, the address to answer to, and the first window in which the asker has
+     * a link of it.
+     */
     static final Channel QUESTIONS = Channel.byKey("questions", 3);
 
-    /** Where the answer goes, and the fields below. */
+    /** Answers a question. A row has the address that asked, and the fields below. */
     static final Channel ANSWERS = Channel.byAddress("answers", 5);
 
     private static final int WINDOW = 2;
@@ -33,22 +36,23 @@ final class WaitingLinks {
     /** The field of an answer with the account's address, including its {@link Standing} bits. */
     private static final int ADDRESS = 1;
 
-    // Where the account's links start, if they are past its horizon and if they are not.
+    // Where the edges of the account's links start: for links after the account's HORIZON, and for those before it.
     private static final int LATE_END = 2;
     private static final int EARLY_END = 3;
     private static final int HORIZON = 4;
 
-    /** A horizon before all links, which also tells that the account's parent was too busy to be asked for its own. */
+    /** A horizon that is before all links. It also tells that the account's parent was too busy to be asked for the grandparent. */
     private static final long BELOW_BUSY_PARENT = Long.MIN_VALUE + 1;
 
-    // A waiting link has these two after its own fields.
+    // A waiting link's row has these two fields after the link's own: the numbers of the questions about its two
+    // accounts.
     private static final int SRC_QUESTION = LinkRows.WIDTH;
     private static final int DST_QUESTION = LinkRows.WIDTH + 1;
     private static final int NOT_ASKED = -1;
 
     private final LoopContext context;
 
-    /** Only the entry uses it. */
+    /** Numbers the distinct accounts that are asked about. Only the pass's first superstep uses it. */
     private final Endpoints endpoints;
 
     private final Rows links;
@@ -70,7 +74,7 @@ final class WaitingLinks {
         links.set(link, DST_QUESTION, askDst ? endpoints.add(batch, row, LinkEnd.DST) : NOT_ASKED);
     }
 
-    /** Comes before so many links are added with both their ends. */
+    /** Reserves room for {@code more} links that will be asked about at both their ends. */
     void reserve(int more) {
         links.reserve(more);
         endpoints.reserve(2 * more);
@@ -80,7 +84,7 @@ final class WaitingLinks {
         return links.size();
     }
 
-    /** Asks about the accounts of a window's links that no earlier window had. */
+    /** Sends the questions about a window's accounts, except those that were already asked about for an earlier window of this pass. */
     void ask(Superstep step, long window) {
         if (asked < endpoints.size()) {
             endpoints.ask(step.outbox(QUESTIONS), asked, window);
@@ -166,7 +170,7 @@ final class WaitingLinks {
         return ordered;
     }
 
-    /** Counts the links of each account that was asked about. */
+    /** Returns, for each question, how many waiting links have the account that it asks about. */
     private int[] usesOfQuestions() {
         int[] uses = new int[2 * links.size()];
         for (int link = 0; link < links.size(); link++) {
@@ -219,7 +223,7 @@ final class WaitingLinks {
         return out;
     }
 
-    /** An owner's answers in one superstep. */
+    /** Builds an owner's answers in one superstep. */
     private final class Answers {
         final Rows ends = new Rows(1);
 
@@ -242,7 +246,7 @@ final class WaitingLinks {
             }
         }
 
-        /** Windows must come in order. */
+        /** Answers the questions of one window. Windows must come in order. */
         void give(long window, Rows questions) {
             if (window == context.window()) {
                 giveForOwnWindow(questions);
@@ -283,7 +287,8 @@ final class WaitingLinks {
         }
 
         private void send(long replyTo, long address, long lateEnd, long earlyEnd, long horizon) {
-            // A small pass's traces start before any link's time is known here, and so take no short cut.
+            // A small pass traces its edges' ends before any link's time is known here, so it gets the horizon that
+            // allows no short cut.
             askers.send(replyTo, address, lateEnd, earlyEnd, way == Course.Way.WHOLE ? Long.MAX_VALUE : horizon);
             if (way == Course.Way.WHOLE) {
                 ends.add(earlyEnd);

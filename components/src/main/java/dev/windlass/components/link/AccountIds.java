@@ -39,7 +39,7 @@ public final class AccountIds {
         rows.appendBytesOf(source, row);
     }
 
-    /** Adds the id that some bytes of UTF-8 spell, and throws {@link IllegalArgumentException} if they spell none. */
+    /** Parses an id from UTF-8 bytes and adds it. Throws {@link IllegalArgumentException} if it is not valid. */
     public void addSpelled(byte[] bytes, int offset, int length) {
         int stored = Spelling.storedLength("An account id", bytes, offset, length);
         addKey(Spelling.key(bytes, offset, length, stored), bytes, offset, stored);

@@ -27,7 +27,7 @@ public interface ComponentsReader {
      */
     TaggedLabels lookupEach(AccountIds accounts, long[] windows);
 
-    /** Like {@link #lookupWithTags}, for a few accounts. It does not block, and what depends on the future must not. */
+    /** Like {@link #lookupWithTags}, for a few accounts. It does not block, and actions that depend on the future must not block either. */
     CompletableFuture<TaggedLabels> lookupAsync(AccountIds accounts);
 
     /**
@@ -47,7 +47,7 @@ public interface ComponentsReader {
         return export(part, parts, Integer.MAX_VALUE);
     }
 
-    /** Like {@link #export(int, int)}, with streams that each work on fewer rows at a time if they usually would on more. */
+    /** Like {@link #export(int, int)}, but each stream works on at most {@code maxRowsPerStream} rows at a time. */
     Export export(int part, int parts, int maxRowsPerStream);
 
     /** Streams of pages that make up a share, and about how many rows they work on at a time together. */

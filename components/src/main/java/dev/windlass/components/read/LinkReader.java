@@ -27,7 +27,7 @@ public interface LinkReader {
      */
     record Page(List<DistinctLink> links, @Nullable String next, boolean complete) {}
 
-    /** A link with its first and last sighting. The last is null if it has been replaced by one in a later window. */
+    /** A link with its first and last sighting. The last is null if the link has been seen again in a later window, which overwrites it. */
     record DistinctLink(
             AccountId neighbour,
             String kind,
@@ -35,10 +35,13 @@ public interface LinkReader {
             @Nullable Long lastTime,
             boolean binds) {}
 
-    /** How many links lie between a cursor and the {@code next}, which is null after the last. */
+    /** How many links lie between the given cursor and {@code next}. That is null once the last link has been counted. */
     record Count(long links, @Nullable String next) {}
 
-    /** Counts some hundred thousand of an account's links, which is much quicker than listing them. An unseen account has no count. */
+    /**
+     * Counts up to some hundred thousand of an account's links from a cursor on, which is much quicker than listing them. It returns
+     * nothing for an unseen account.
+     */
     Optional<Count> count(AccountId account, @Nullable String cursor);
 
     /** An account that has had more neighbours than its cap allows, and the first window in which it had. */

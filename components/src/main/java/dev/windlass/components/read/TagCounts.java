@@ -38,7 +38,7 @@ public final class TagCounts extends AbstractMap<String, Long> {
         out.appendBytes(packed, 0, packed.length);
     }
 
-    /** For counts that {@link #of} has returned. One that is there several times counts once. */
+    /** Returns the heap that some maps from {@link #of} take. A map that is in the list several times counts once. */
     public static long heapBytesOf(List<Map<String, Long>> all) {
         Set<Map<String, Long>> distinct = Collections.newSetFromMap(new IdentityHashMap<>());
         distinct.addAll(all);

@@ -61,7 +61,7 @@ public final class Backups {
                         commit.graceMillis()));
     }
 
-    /** Reads the page at {@link Page#FIRST}, or at a position that another page of that window and partition names. */
+    /** Reads one page of a backup: the one at {@link Page#FIRST}, or at a position that another page of that window and partition names. */
     public Page page(long window, int partition, long position) {
         boolean isOrdered = partition == LoopContext.ORDERED_PARTITION;
         if (isOrdered && position >= InputPager.FIRST) {
@@ -161,7 +161,10 @@ public final class Backups {
         return node.fibers().enter(() -> load(backup, partition, null));
     }
 
-    /** Hands a page to its partition, and returns what is {@link #wanted} now. After a failure that is the first again. */
+    /**
+     * Loads a backup's page into its partition, and returns the position of the page that is {@link #wanted} next. After a failure
+     * that is the first page again.
+     */
     public long load(long backup, Page page) {
         return node.fibers().enter(() -> load(backup, page.partition(), page));
     }

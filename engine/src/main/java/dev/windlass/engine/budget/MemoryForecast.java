@@ -7,12 +7,15 @@ import java.util.stream.Stream;
 
 /** Forecasts the pages that each worker needs. Partitions are spread by their number, so the fullest node decides. */
 public final class MemoryForecast {
-    /** The rest is for forecasts that were too low, and for the pages that a window holds until they are spilled. */
+    /**
+     * The share of a node's pages that may be planned for. The rest is for forecasts that were too low, and for the pages that a
+     * window holds until they are spilled.
+     */
     public static final double LIMIT_SHARE = 0.9;
 
     /**
-     * A link of 24 bytes between two new accounts takes about 80 bytes of pages for good. Its history is not counted, since that
-     * is spilled every second, however much input is waiting.
+     * The memory that each byte of input is expected to need. A link of 24 bytes between two new accounts takes about 80 bytes of
+     * pages for good. Its history is not counted, since that is spilled every second, however much input is waiting.
      */
     private static final int PAGE_BYTES_PER_INPUT_BYTE = 4;
 

@@ -31,7 +31,10 @@ import java.util.function.Function;
  * and throw {@link EngineException} when they have no answer.
  */
 public interface Engine {
-    /** The coordinator renews its lease more often than this, so a read of that age costs the voters no write. */
+    /**
+     * How old a shared read of the control record may be. The coordinator renews its lease more often than this, so such a read
+     * costs the voters no write.
+     */
     Duration SHARED_VERSION_AGE = Duration.ofMillis(500);
 
     /**
@@ -114,7 +117,7 @@ public interface Engine {
      */
     WriterState mark(String writer, long mark, WriterTerms terms);
 
-    /** Ends a writer, if there is one of that name. */
+    /** Ends the named writer with this name, if there is one. */
     void endWriter(String writer);
 
     /** Returns the registered writers, by name. */
@@ -127,7 +130,7 @@ public interface Engine {
      */
     void hold(String name, long time, Duration ttl);
 
-    /** Ends a hold, if there is one of that name, and those whose names go on from it with a point. */
+    /** Ends the hold with this name, if there is one, and all holds whose names start with that name and a dot. */
     void releaseHold(String name);
 
     /**

@@ -39,18 +39,18 @@ final class Budget {
     private static final Logger LOG = LoggerFactory.getLogger(Budget.class);
 
     /**
-     * Input mostly needs less than is set aside for it, and a pass holds pages until they are spilled. So a lack of room is a shortage
-     * only once no input has run for this long.
+     * A lack of room counts as a shortage only once no input has run for this long. Input mostly needs less than is set aside for
+     * it, and a pass holds pages until they are spilled.
      */
     private static final long SETTLE_MILLIS = 3_000;
 
-    /** By then the reports show the room that the last pass has given back. */
+    /** After this long without a pass, the nodes' reports show the room that the last pass has given back. */
     private static final long IDLE_MILLIS = 500;
 
     /** A shortage ends only below this share of the limit, so that it does not come and go with a few pages. */
     private static final double RELIEVED_SHARE = 0.95;
 
-    /** Three in ledgers, the owner's and the standby's. */
+    /** How many copies of the data the disks hold: three in ledgers, the owner's and the standby's. */
     private static final int DISK_COPIES = 5;
 
     private static final long REMINDER_MILLIS = 3_600_000;
@@ -99,7 +99,7 @@ final class Budget {
         return footprints;
     }
 
-    /** {@code running} tells whether a pass is under way. */
+    /** Updates the forecasts and the nodes' allowances, if that is due. {@code running} tells whether a pass is under way. */
     void review(Control control, boolean running) {
         Plan plan = control.plan();
         Version next = new Version(control.published() + 1, control.passes().count());
@@ -109,7 +109,7 @@ final class Budget {
                 sinceProgress.restart();
             }
         }
-        // A review reads every node's report, so it is not made for each.
+        // A review reads every node's report, so limit how often one is made.
         if (sinceReview.isWithin(millisApart(plan)) || plan.epoch() == 0 || !roster.hearsMajorityOfVoters()) {
             return;
         }
@@ -181,7 +181,10 @@ final class Budget {
         log();
     }
 
-    /** A large cluster's reports come in, and its allowances go out, over a whole round. */
+    /**
+     * Returns the least time between two reviews. In a large cluster the reports come in, and the allowances go out, over a whole
+     * round.
+     */
     private long millisApart(Plan plan) {
         boolean atRest =
                 reviewedChanges == changesUnder(plan) && pendingBytes == 0 && !starved.isRunning() && overload == null;
@@ -308,7 +311,10 @@ final class Budget {
                                 .toList()));
     }
 
-    /** While a node is down, the forecast no longer allows for losing one, and so falls. That must not end a warning. */
+    /**
+     * Returns the figure to show for a resource. While a node is down, the forecast no longer allows for losing one, and so falls.
+     * That must not end a warning.
+     */
     private Room toShow(Room room) {
         Room before = roomsWithAllUp.getOrDefault(room.resource(), room);
         return before.deservesWarning() && before.share() > room.share() && !room.equals(shortage) ? before : room;
@@ -381,7 +387,7 @@ final class Budget {
                         afterCloseBytes)));
     }
 
-    /** A shortage is in the {@link FailureLog}. */
+    /** Logs a warning now and then while a resource is nearly used up. An actual shortage goes to the {@link FailureLog} instead. */
     private void log() {
         if (shortage == null && !sinceWarning.isWithin(REMINDER_MILLIS)) {
             rooms().stream().filter(Room::deservesWarning).findFirst().ifPresent(room -> {

@@ -38,9 +38,12 @@ record Control(
         /** Lasts until the first plan. */
         NEW,
         RUNNING,
-        /** Can begin only before any window has closed, and ends with the commit of the backup's window, or when the restore is refused. */
+        /**
+         * A restore is running. It can begin only before any window has closed, and ends with the commit of the backup's window, or
+         * when it is refused.
+         */
         RESTORING,
-        /** An operator begins and ends it. It holds for one build of the job, so that a mended one starts by itself. */
+        /** An operator has stopped the job. That holds only for one build of the job, so a corrected build starts by itself. */
         CANCELLED
     }
 
@@ -134,7 +137,10 @@ record Control(
                 .orLater(origin != null && origin.empty() ? Version.endOf(origin.window()) : Version.EMPTY);
     }
 
-    /** A release that saved no delays leaves an outage that began with its last write. */
+    /**
+     * Returns the record with a node as the new coordinator. If an older release has saved no delays, an outage is assumed to have
+     * begun with its last write.
+     */
     Control claimedBy(int node) {
         boolean unsaved =
                 open.delays() == null && plan.epoch() > 0 && watermark().clock() == ClockMode.WALL;

@@ -44,7 +44,7 @@ final class Coordinator {
     /** A writer that is not behind has sent its mark by this long after a window is due. */
     private static final long PROMPT_MARK_MILLIS = 1_000;
 
-    /** In a large cluster the news of many nodes shares one decision. */
+    /** Decisions are one millisecond apart for each this many nodes, so that in a large cluster many nodes' news shares one decision. */
     private static final int NODES_PER_MILLI_APART = 100;
 
     private final NodeContext node;
@@ -194,7 +194,7 @@ final class Coordinator {
         decided.raise();
     }
 
-    /** A decision reads every node's report. What does not call for one is seen at the next tick. */
+    /** Tells whether a new report needs a decision at once. A decision reads every node's report, so other news waits for the next tick. */
     private boolean callsForDecision(Report report, Report before) {
         return report.incarnation() != before.incarnation()
                 || report.answer().work().isNewsAfter(before.answer().work())
@@ -256,7 +256,10 @@ final class Coordinator {
         return pages.find(control.history(), fromWindow, wanted);
     }
 
-    /** Has a change stored with the next write, and waits until {@code done} holds. The change may decline. */
+    /**
+     * Adds a change to the next write of the control record, and waits until {@code done} holds. The change may decline, by
+     * returning the record as it is.
+     */
     void propose(UnaryOperator<Control> change, BiPredicate<Control, Roster> done, String otherwise) {
         if (!done.test(readControl(), roster)) {
             proposals.add(change);
@@ -265,7 +268,10 @@ final class Coordinator {
         }
     }
 
-    /** Has a change stored whose effect cannot be told from the record, and waits until it is. */
+    /**
+     * Adds a change to the next write of the control record, and waits until that is stored. It is for changes whose effect cannot
+     * be told from the record.
+     */
     void store(UnaryOperator<Control> change, String otherwise) {
         long[] partOfDecision = {Long.MAX_VALUE};
         propose(
@@ -297,7 +303,7 @@ final class Coordinator {
         ClusterStatus status = diagnose(Diagnosis.ANY_ECHO)
                 .status(clusterTime(), failures.log().all());
         if (!leased) {
-            // Which nodes are down matters most just now, and that takes no lease.
+            // Without a lease, still say which nodes are down. That matters most just now, and needs no lease.
             return ClusterStatus.unsure(status.clock(), status.epoch(), NO_LEASE, status.nodes());
         }
         return status;
@@ -309,8 +315,8 @@ final class Coordinator {
                 || (!status.fullyReplicated() && !roster.lineup().changing())) {
             return status;
         }
-        // Somebody may take a disk away on this word, so it must not rest on reports from before the question.
-        // It waits for the next round, so that however many ask, no node reports for them.
+        // An operator may remove a disk because of this status, so it must not rest on reports from before the
+        // question. Wait for the next regular round, so that many callers cause no extra reports.
         long sequence = directives.nextSequence();
         awaitEchoes(sequence);
         readControl();

@@ -19,7 +19,7 @@ final class CoordinatorHandlers {
         this.coordinator = coordinator;
     }
 
-    /** {@code coordinator} throws {@link EngineException} while this node is not the coordinator. */
+    /** Registers the handlers. {@code coordinator} must throw {@link EngineException} while this node is not the coordinator. */
     static void open(NodeContext node, Supplier<Coordinator> coordinator) {
         CoordinatorHandlers handlers = new CoordinatorHandlers(coordinator);
         Rpc rpc = node.rpc();

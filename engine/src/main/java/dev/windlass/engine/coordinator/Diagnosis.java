@@ -205,7 +205,7 @@ record Diagnosis(
                             .limit(20)
                             .toList() + " to start";
         }
-        // Whoever waits for a slow member looks busy, so that one comes first.
+        // Name a slow node first, since the nodes that wait for it look busy too.
         Optional<String> slowMember = control.plan().members().stream()
                 .flatMap(member -> quarantine.blame(member.node()).stream())
                 .filter(slow -> quarantine.isSlow(slow.node()) || isAwaited(slow.node(), next))
@@ -225,7 +225,10 @@ record Diagnosis(
                 .orElseGet(() -> openWindow(next, clusterTime));
     }
 
-    /** A stuck member blames the nodes that it cannot reach, whichever side of a cut it is on. */
+    /**
+     * Describes the nodes that the network has cut off, if any. A stuck node blames the nodes that it cannot reach, whichever side
+     * of the cut it is on.
+     */
     private Optional<String> cutOffNodes() {
         boolean isAnyStuck = control.plan().members().stream()
                 .flatMap(member -> roster.live(member.node()).stream())

@@ -13,7 +13,7 @@ import java.util.function.Predicate;
 final class HistoryPages {
     private static final int CACHED_PAGES = 512;
 
-    /** They take about 15 MB. */
+    /** The most totals of windows that are cached. They take about 15 MB. */
     private static final int CACHED_TOTALS = 150_000;
 
     private final Fibers fibers;
@@ -104,7 +104,8 @@ final class HistoryPages {
             return commits;
         }
         List<Commit> found = page(number);
-        // It has expired under a successor, so this coordinator will not store its record.
+        // If the page is missing, a later coordinator has let it expire. This one then cannot store its record, so the
+        // result does not matter.
         return found.isEmpty() ? commits : found;
     }
 

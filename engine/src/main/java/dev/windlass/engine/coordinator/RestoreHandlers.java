@@ -30,7 +30,7 @@ final class RestoreHandlers {
         node.rpc().serve(BackupCalls.PublishRestored.class, request -> publish(coordinator.get(), request));
     }
 
-    /** Ingest is stopped first, since only then does finding no input mean that there will be none. */
+    /** Begins a restore. Ingest is stopped first, since only then does finding no input mean that there will be none. */
     private static Request.Done begin(Coordinator coordinator, BackupCalls.BeginRestore request) {
         Origin claim = new Origin(request.backup(), request.window(), /* empty= */ false, /* announced= */ false);
         Control control = coordinator.readCurrentControl();

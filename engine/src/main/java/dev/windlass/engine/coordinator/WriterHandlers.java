@@ -38,7 +38,10 @@ import java.util.function.UnaryOperator;
 final class WriterHandlers implements Writers.Office {
     private static final long PATIENCE_MILLIS = TimeLimits.RESEND_MILLIS / 2;
 
-    /** A node that has failed with the predecessor must not hold up the replies for long. */
+    /**
+     * How long a new coordinator waits for a node to tell the marks that it has heard. A node that has failed with the old
+     * coordinator must not hold up the replies for long.
+     */
     private static final long RECALL_MILLIS = 500;
 
     private final NodeContext node;
@@ -55,7 +58,7 @@ final class WriterHandlers implements Writers.Office {
     /** Renewals are too many for the {@link OvertakenOrders} to remember. */
     private final Map<Writer, Precedents> precedents = new WeakHashMap<>();
 
-    /** Until then, a predecessor may still tell a writer that it is registered. */
+    /** Until this time, the previous coordinator may still be telling a writer that it is registered. */
     private final long overlapEndsAt;
 
     private boolean isOpen;
@@ -66,7 +69,7 @@ final class WriterHandlers implements Writers.Office {
         static final Precedents NONE = new Precedents(0, 0);
     }
 
-    /** The rest of an order that has been carried out in memory. It waits until the outcome holds, or throws. */
+    /** The answer to an order that has been carried out in memory. Getting it waits until the outcome is stored, or throws. */
     private interface Answer extends Supplier<Outcome> {}
 
     WriterHandlers(
@@ -212,7 +215,7 @@ final class WriterHandlers implements Writers.Office {
         try {
             writers.takeOver(claimed.holds().pages(), claimed.watermark().firstOpen(), TimeLimits.LEASE_MILLIS);
         } catch (EngineException _) {
-            // There is a successor, so this coordinator's next write ends its term.
+            // Another coordinator has taken over, so this one's next write will end its term.
             return;
         }
         if (!claimed.holds().all().isEmpty()) {
@@ -235,7 +238,7 @@ final class WriterHandlers implements Writers.Office {
                         .forEach(writers::recall);
             }
         } catch (EngineException _) {
-            // Its writers repeat their marks.
+            // Go on without that node's marks. Its writers will repeat them.
         }
     }
 
@@ -260,7 +263,7 @@ final class WriterHandlers implements Writers.Office {
         store(holds -> new Holds(List.of(), holds.pages()));
     }
 
-    /** The change must do nothing when it is made again. */
+    /** Stores a change of the holds, and retries until that succeeds. So the change must have no further effect if it is made twice. */
     private void store(UnaryOperator<Holds> change) {
         var _ = fibers.retry(
                 () -> {

@@ -40,7 +40,7 @@ public final class Backlog {
     /** About what a window takes in the heap besides its parts, here and in the journal's index. */
     private static final int WINDOW_OVERHEAD_BYTES = 320;
 
-    /** More than any pass takes. */
+    /** Stands for a size that is not known. It is more than any pass takes. */
     private static final long UNKNOWN_BYTES = Long.MAX_VALUE / 2;
 
     private final EngineSettings settings;
@@ -129,7 +129,7 @@ public final class Backlog {
         }
     }
 
-    /** Frees a window's first input, until it holds no more than so many bytes. */
+    /** Frees a window's first input, until the window holds no more than {@code heldBytes}. */
     void releaseDownTo(long window, long heldBytes) {
         WindowInput input = windows.get(window);
         if (input != null) {
@@ -391,12 +391,12 @@ public final class Backlog {
         try {
             return HeldPart.onShelf(position, part, shelf, settings);
         } catch (UncheckedIOException _) {
-            // Only running the input frees a full disk.
+            // The disk is full, so keep the part in the heap. Only running the input can free the disk.
             return List.of(HeldPart.inHeap(position, part, memory));
         }
     }
 
-    /** Does not use a stream, which would count all entries of a part of a map first. */
+    /** Returns the counts of the first {@code limit} windows. It avoids a stream, which would first count all entries of a submap. */
     private static List<WindowCount> counts(Map<Long, WindowInput> some, int limit) {
         List<WindowCount> counts = new ArrayList<>();
         for (Map.Entry<Long, WindowInput> entry : some.entrySet()) {

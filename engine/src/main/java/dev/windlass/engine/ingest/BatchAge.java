@@ -11,7 +11,7 @@ import java.util.Optional;
 record BatchAge(long medianTime, long latestTime) {
     private static final int SAMPLES = 31;
 
-    /** The parts of a batch must have a record. */
+    /** Returns the age of a batch, whose parts must have at least one record. */
     static BatchAge of(List<Rows> parts) {
         return ofSorted(sample(parts));
     }

@@ -13,7 +13,7 @@ import java.util.function.Supplier;
 final class CoverScan {
     static final Supplier<String> PLACE = () -> "The job failed while it looked for the records that a request covers";
 
-    /** So much is taken off the shelf at a time, and handed to another thread. */
+    /** How many bytes are read from scratch space at a time, and handed to another thread. */
     private static final int BYTES_AT_ONCE = 1 << 20;
 
     private final NodeContext node;
@@ -26,7 +26,10 @@ final class CoverScan {
         this.lastWindow = afterWindow;
     }
 
-    /** It is never before the first open window, so input that has closed or run meanwhile need not be found. */
+    /**
+     * Returns the last window with a covered record. It is never before the first open window, so input that has closed or run
+     * meanwhile need not be found.
+     */
     long lastWindow() {
         return Math.max(lastWindow, node.view().progress().firstOpen());
     }

@@ -195,14 +195,14 @@ public final class Gateway {
 
     private CompletableFuture<Verdict> forward(String writer, int partition, Submission submission, long[] windows) {
         long startedAt = node.fibers().now();
-        // A writer of several streams says which window each batch holds. All at its mark, they would crowd out the one
-        // that matters.
+        // Use the writer's mark only if the batch names no window itself. A writer of several streams does name one,
+        // since with all its batches at its mark they would crowd out the one that matters.
         Optional<Long> mark = submission.heldTime() == null ? writers.markOf(writer) : Optional.empty();
         return forwarder.send(
                 new Submit(partition, mark.map(submission::holding).orElse(submission)), verdict -> {
                     if (!verdict.repeated() && addsRecords(submission, windows, verdict)) {
-                        // The middle of the call falls on the right side of a mark that comes just before or just after
-                        // it.
+                        // Date the acceptance in the middle of the call, so that it falls on the right side of a mark
+                        // that comes just before or just after.
                         admission.noteAccepted(
                                 writer,
                                 node.view().clusterTime() - (node.fibers().now() - startedAt) / 2);
@@ -210,7 +210,10 @@ public final class Gateway {
                 });
     }
 
-    /** An ordered submission, such as a change of tags, comes with no windows. So it makes no sole writer lapse. */
+    /**
+     * Tells whether a verdict has accepted any records. An ordered submission, such as a change of tags, has no windows and so does
+     * not count. It therefore makes no sole writer lapse.
+     */
     private boolean addsRecords(Submission submission, long[] windows, Verdict verdict) {
         for (long window : windows) {
             long time = node.settings().startOf(window);
@@ -242,7 +245,7 @@ public final class Gateway {
         return plan.epoch() > 0 && plan.owners()[partition] == node.id();
     }
 
-    /** This node stands in for an owner that it cannot reach. */
+    /** Returns the owner of a key's partition, or this node if it cannot reach that owner. */
     private int keeperOf(String key) {
         Plan plan = node.view().plan();
         int owner = plan.epoch() == 0 ? node.id() : plan.owners()[partitionOf(key)];

@@ -41,15 +41,18 @@ public final class InputLog implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(InputLog.class);
 
     /**
-     * A new owner reads all that follows the checkpoint before it accepts input, and four megabytes take tens of milliseconds.
-     * Each checkpoint costs the voters a write.
+     * How many checkpoints a journal segment gets. A new owner reads all that follows the last one before it accepts input, and four
+     * megabytes take tens of milliseconds. But each checkpoint costs the voters a write.
      */
     private static final int CHECKPOINTS_PER_SEGMENT = 4;
 
-    /** Input that comes faster, as in a bulk load, gets one checkpoint for each segment. */
+    /**
+     * The least time between the checkpoints within a segment. So input that comes faster, as in a bulk load, gets only one for each
+     * segment.
+     */
     private static final long MIN_CHECKPOINT_INTERVAL_MILLIS = 30_000;
 
-    /** A bulk load pauses for less than this between its windows. */
+    /** How long without input counts as quiet. A bulk load pauses for less than this between its windows. */
     private static final long QUIET_MILLIS = 3_000;
 
     /** Rows that repeat take next to nothing in the journal, so one read of it may unpack to more than the heap. */
@@ -59,7 +62,7 @@ public final class InputLog implements AutoCloseable {
     private static final int MAX_BATCH_BYTES = 64 << 20;
     private static final int HEAP_PER_BATCH_BYTE = 8;
 
-    /** Looking at so many times costs less than handing them to another thread. */
+    /** A batch with up to this many records is checked on the calling fiber, which costs less than handing it to another thread. */
     private static final int MAX_TIMES_IN_TURN = 1 << 16;
 
     private final NodeContext node;
@@ -82,7 +85,7 @@ public final class InputLog implements AutoCloseable {
     private long checkpointedAt;
     private long loggedAt;
 
-    /** {@code onLogged} is told the first window that may have changed, when the backlog or {@link #sealedBelow} has. */
+    /** {@code onLogged} is called whenever the backlog or {@link #sealedBelow} changes, with the first window that may be affected. */
     public InputLog(NodeContext node, Journal journal, Admission admission, LongConsumer onLogged) {
         this.node = node;
         this.journal = journal;
@@ -111,7 +114,7 @@ public final class InputLog implements AutoCloseable {
                 .findFirst();
         counted.ifPresent(count -> backlog.startReleased(count, checkpoint.position()));
         if (counted.isPresent() && partition == LoopContext.ORDERED_PARTITION) {
-            // Its records are not read, so any of them may be such.
+            // This window's records are not read back, so assume that they include a covering submission.
             orderedWindows.noteCovering(next);
         }
         long from = index.extents().firstPositionAfter(counted.isPresent() ? next : next - 1, checkpoint.position());
@@ -228,7 +231,8 @@ public final class InputLog implements AutoCloseable {
 
     /** Returns what a key holds, once any verdict that is being logged is durable. */
     public KeyState stateOf(String key) {
-        // A read appends nothing, so nothing else would show that this node has been replaced during a pause.
+        // Check that this node still owns the journal. A read appends nothing, so nothing else would show that it has
+        // been replaced during a pause.
         journal.requireOwnership();
         InFlight earlier = inFlight.get(key);
         if (earlier != null) {
@@ -302,7 +306,8 @@ public final class InputLog implements AutoCloseable {
 
     public ReadInput.Page read(ReadInput request) {
         if (request.window() > published()) {
-            // A later owner may have taken more.
+            // For an unpublished window, check that this node still owns the journal, since a later owner may have
+            // accepted more.
             journal.requireOwnership();
         }
         requireKept(request.window());
@@ -413,7 +418,10 @@ public final class InputLog implements AutoCloseable {
         return inFlightBytes > 0 || backlog.firstWindow() < firstOpen;
     }
 
-    /** Does not wait between reading the first open window and entering the submission as in flight, and for a small one not at all. */
+    /**
+     * Judges a submission and logs it. It does not wait between reading the first open window and marking the submission as in
+     * flight, and for a small one not at all.
+     */
     private CompletableFuture<Decision> decide(Submission submission) {
         long firstOpen = node.view().progress().firstOpen();
         Verdict verdict = verdictOn(submission);
@@ -486,7 +494,7 @@ public final class InputLog implements AutoCloseable {
                 .orElseGet(() -> node.fibers().compute(() -> partsOf(submission, verdict)));
     }
 
-    /** The parts, and their encoded copy. */
+    /** Returns the heap that logging some parts takes: the parts, and their encoded copy. */
     private static long heldBytes(List<Part> parts) {
         return 2 * Backlog.bytesOf(parts);
     }
@@ -515,7 +523,10 @@ public final class InputLog implements AutoCloseable {
                 submission.reading());
     }
 
-    /** A record whose append fails stays in flight for good: it may be in the journal, so its window is not sealed. */
+    /**
+     * Enters a durable record in the index and the backlog. A record whose append fails stays in flight for good: it may be in the
+     * journal, so its window is not sealed.
+     */
     private void noteLogged(List<InputWriter.Judged> submissions, InputRecord record, Span span, int length) {
         index(record, span, length);
         if (Submission.isOrdered(record.decision().key())) {
@@ -534,7 +545,10 @@ public final class InputLog implements AutoCloseable {
         onLogged.accept(firstWindow);
     }
 
-    /** The input may have been accepted by a node with more memory, or by one that had fewer partitions. */
+    /**
+     * Adds a record from the journal to the backlog. It may not fit the heap, since it may have been accepted by a node with more
+     * memory or fewer partitions.
+     */
     private void addRestored(InputRecord record, Span span) {
         try {
             backlog.addRestored(
@@ -575,7 +589,10 @@ public final class InputLog implements AutoCloseable {
                 .map(Part::rows);
     }
 
-    /** A record that has been thinned has no key. */
+    /**
+     * Returns a record's rows of ordered submissions from a window on. A record whose key has been dropped may be such a one, and so
+     * is included.
+     */
     private static Optional<Rows> orderedIn(Logged logged, long firstWindow) {
         InputRecord record = decode(logged);
         String key = record.decision().key();
@@ -609,7 +626,7 @@ public final class InputLog implements AutoCloseable {
         });
     }
 
-    /** Only unpacking tells how large a batch is, so each counts as the largest. */
+    /** Waits for the memory to unpack one batch. Only unpacking tells how large a batch is, so it reserves enough for the largest. */
     private void awaitRoomForBatch(Reservation room) {
         long bytes = Math.min(MAX_BATCH_BYTES, node.memory().heapBytes() / HEAP_PER_BATCH_BYTE);
         if (!room.tryResize(bytes)) {
@@ -636,6 +653,6 @@ public final class InputLog implements AutoCloseable {
         return node.view().progress().published();
     }
 
-    /** A submission with a verdict, which adds to no window before {@code firstWindow}. */
+    /** A submission whose verdict is being logged. It adds to no window before {@code firstWindow}. */
     private record InFlight(long firstWindow, CompletableFuture<Decision> logged) {}
 }

@@ -21,7 +21,7 @@ import java.util.stream.IntStream;
 
 /** Asks all owners about the input that they have accepted. An answer takes in every record whose verdict had come before the call. */
 public final class InputSearch {
-    /** A large request goes to few nodes at a time, since each frame is a copy. */
+    /** The copies of a request that are under way take at most the heap divided by this, so a large request goes to few nodes at a time. */
     private static final int HEAP_PER_SENT_BYTE = 32;
 
     /** How far beyond the future windows a covering submission may be dated. All later ones would have to wait for it. */
@@ -32,7 +32,7 @@ public final class InputSearch {
     private final Supplier<Progress> stored;
     private int storedScreening;
 
-    /** {@code stored} reads what the voters hold. By an older plan, an owner that has been replaced might answer. */
+    /** {@code stored} reads the progress from the voters. With an older plan, an owner that has been replaced might answer. */
     public InputSearch(NodeContext node, Supplier<Progress> stored) {
         this.node = node;
         this.settings = node.settings();
@@ -101,7 +101,7 @@ public final class InputSearch {
             this.lastCovered = progress.firstOpen();
         }
 
-        /** Any other member may have left for good, since that makes no new plan. */
+        /** Asks all nodes that own partitions. Any other member may have left for good, since that causes no new plan. */
         Map<Integer, InputWindows> askAll() {
             Map<Integer, InputWindows> answers = new TreeMap<>();
             node.fibers()
@@ -110,7 +110,10 @@ public final class InputSearch {
             return answers;
         }
 
-        /** Mostly no node has input beyond the first open window, and the rows go to none. */
+        /**
+         * Returns the last window that has a record which some rows cover. Mostly no node has input beyond the first open window,
+         * and the rows need not be sent anywhere.
+         */
         long lastCoveredBy(Rows covering) {
             Permits atOnce = new Permits(
                     node.fibers(),

@@ -11,7 +11,7 @@ import java.util.TreeSet;
 
 /** Chooses the windows of ordered submissions. All that it remembers follows from the input that is not published. */
 final class OrderedWindows {
-    /** A clock that is further ahead of the cluster's time is wrong, and not just better informed. */
+    /** A node's clock that is more than this ahead of the cluster's time is taken to be wrong, and not just more up to date. */
     private static final long MAX_LEAD_MILLIS = 10_000;
 
     /** Up to this doubt about the cluster's time, the later time counts. At worst, changes then show that much later. */
@@ -84,7 +84,10 @@ final class OrderedWindows {
         return first == null ? Long.MAX_VALUE : first;
     }
 
-    /** The cluster's time as a node has heard it is behind by what the messages took, and a window may have ended in between. */
+    /**
+     * Returns the best guess at the present time. The cluster's time as a node has heard it lags by what the messages took, and a
+     * window may have ended in between.
+     */
     private long presentTime() {
         long heard = node.view().clusterTime();
         long own = node.platform().scheduler().wallMillis();

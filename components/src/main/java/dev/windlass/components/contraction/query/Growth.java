@@ -31,14 +31,17 @@ import java.util.stream.IntStream;
  * @param rootsOf finds the roots of accounts, and {@code rootsAt} those above addresses
  */
 record Growth(PublishedWindow window, Function<AccountIds, long[]> rootsOf, UnaryOperator<long[]> rootsAt) {
-    /** From (partition and offset, largest size, growth to beat) to {@link PartitionPages} of (root's address, size, stored growth). */
+    /**
+     * Finds roots that have grown. The request has a partition and an offset, the largest size, and the growth to beat. The answer
+     * is {@link PartitionPages} of (root's address, size, stored growth).
+     */
     static final Query GROWN = new Query("grown-roots", Routing.BY_ADDRESS, Growth::grown);
 
     private static final int SIZE = 1;
     private static final int GROWTH = 2;
     private static final int WIDTH = 3;
 
-    /** If the first rings by their stored growth do not do, so many times as many mostly will. */
+    /** If the rings with the greatest stored growth are not enough, this many times as many are tried, which mostly is. */
     private static final int CANDIDATES_PER_RING = 8;
 
     private static final Comparator<Ring> RANKING =

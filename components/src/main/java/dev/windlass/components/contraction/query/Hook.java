@@ -35,21 +35,21 @@ record Hook(
             .thenComparingLong(hook -> hook.link.src)
             .thenComparingLong(hook -> hook.link.dst);
 
-    /** What the release that published a window stored. */
+    /** What kind of link a hook holds, which depends on the release that published its window. */
     enum Age {
-        /** Any link of each pair. Its parts may have formed in an early pass. */
+        /** Any link between the two rings, and not always the earliest. Its parts may have formed in an early pass. */
         UNCORRECTED,
-        /** Any link of each pair, with {@linkplain EarliestLinks corrections}. */
+        /** Any link between the two rings, with stored {@linkplain EarliestLinks corrections} that give the earliest. */
         CORRECTED,
-        /** The links that joined. */
+        /** The link that really joined the two rings first. */
         CURRENT,
-        /** Links that a retraction left, either way round. */
+        /** A link that was chosen again after a retraction. Its direction may be reversed. */
         ANEW
     }
 
-    /** What has become of its accounts. */
+    /** What has become of the accounts of a hook's link. */
     enum Standing {
-        /** The cluster has had no retraction. */
+        /** Nothing has changed, since the cluster has had no retraction. */
         AS_JOINED,
         /** Both of the link's accounts are still in the ring, but the link itself may have been removed. */
         STAYED,
@@ -64,7 +64,7 @@ record Hook(
         }
     }
 
-    /** Stands for a link between two nodes that is no hook. */
+    /** Returns a stand-in hook for a stored bypass, which is a link between two nodes that joined nothing. */
     static Hook ofBypass(StoredLink link) {
         return new Hook(
                 Era.REBUILT,
@@ -79,7 +79,7 @@ record Hook(
                 Standing.STAYED);
     }
 
-    /** Tells whether a rebuild has chosen it. */
+    /** Tells whether a rebuild has chosen this hook's link. */
     boolean isRebuilt() {
         return era == Era.REBUILT && order > 0;
     }

@@ -32,13 +32,19 @@ import java.util.stream.Stream;
 
 /** Fetches the hooks of attached accounts, and spells out their links. */
 final class HookReads {
-    /** From an address to the account's hook: an {@link Edge}, and then the fields below. A root has none. */
+    /**
+     * Takes an account's address, and answers with its hook: an {@link Edge}, and then the fields below. A root has no hook, and
+     * gets no row.
+     */
     static final Query HOOKS = new Query("hooks-by-account", Routing.BY_ADDRESS, HookReads::hooks);
 
-    /** From an address to (id, address). */
+    /** Takes addresses, and answers with rows of (id, address). */
     static final Query IDS = new Query("ids", Routing.BY_ADDRESS, HookReads::ids);
 
-    /** From (an account's address, a moment, number) to (its node then, whether it still has that, number). */
+    /**
+     * Takes rows of (an account's address, a moment, number). It answers with (the account's node at that moment, whether it still
+     * has that node, number).
+     */
     static final Query NODES = new Query("nodes-at-moment", Routing.BY_ADDRESS, HookReads::nodes);
 
     /** Finds the account that each node belongs to. It takes nodes' addresses, and answers with rows of (account, node). */
@@ -67,7 +73,7 @@ final class HookReads {
         return hooks;
     }
 
-    /** Replaces the accounts of some hooks by their nodes. */
+    /** Replaces the accounts in some hooks by the nodes that they had when each hook was made. */
     private static void resolve(PublishedWindow window, List<Long> addresses, Map<Long, Hook> hooks) {
         Rows request = new Rows(3);
         for (long address : addresses) {

@@ -42,10 +42,10 @@ import java.util.stream.Stream;
  * has those sightings. Such a link stays the earliest between its two sides whatever else is removed. So if they span the ring, they are its tree.
  */
 final class JoiningLinks {
-    /** From (id, number) to (address, window of arrival, number). */
+    /** Takes rows of (id, number), and answers with (address, window in which the account arrived, number). */
     static final Query MEMBERS = new Query("arrivals-of-members", Routing.BY_KEY, JoiningLinks::members);
 
-    /** From addresses to the fields of their {@link Joint}s. */
+    /** Takes addresses, and answers with the fields of each account's {@link Joint}s. */
     static final Query JOINTS = new Query("joints-of-members", Routing.BY_ADDRESS, JoiningLinks::joints);
 
     private static final int ASKED_AT_ONCE = PairLinks.ASKED_AT_ONCE;
@@ -66,12 +66,18 @@ final class JoiningLinks {
         this.window = window;
     }
 
-    /** Reads from a ring's tree, unless the ring is too large or some of its links had to be chosen anew. */
+    /**
+     * Builds a ring's tree of joining links and applies {@code reader} to it. Returns nothing if the ring is too large, or some of
+     * its links had to be chosen anew.
+     */
     static <T> Optional<T> read(PublishedWindow window, Root root, Function<RingTree, T> reader) {
         return readAmong(window, root.size(), links -> links.addMembers(root), reader);
     }
 
-    /** Returns a path by the links that joined. Mostly those are among the accounts of any other path, which spares reading the ring. */
+    /**
+     * Returns the path by the links that first joined the ring. Those are mostly among the accounts of {@code other}, any path
+     * between the two, which spares reading the whole ring.
+     */
     static Optional<Path> path(PublishedWindow window, Root root, AccountId from, AccountId to, List<Link> other) {
         AccountId[] near = other.stream()
                 .flatMap(link -> Stream.of(link.src(), link.dst()))

@@ -59,7 +59,7 @@ public final class LinkPages implements LinkReader {
 
     private static final long RETRACTED = -1;
 
-    /** One partition often fills a page, but a hub of few links has only some in each. */
+    /** How many of a hub's other partitions the first round asks. One often fills a page, but a small hub has only a few links in each. */
     private static final int FIRST_PARTITIONS = 4;
 
     private static final int MAX_PARTITIONS = 64;
@@ -147,9 +147,13 @@ public final class LinkPages implements LinkReader {
         return entries;
     }
 
-    /** Adds the entries up to the first place that some partition has not been read up to, and returns that. */
+    /**
+     * Reads one round. It adds the entries up to the first position that some partition has not been read beyond, and returns that
+     * position.
+     */
     private static Optional<Place> readRound(LinkScan scan, Place from, int limit, int partitions, List<Entry> out) {
-        // A mark takes the place of an entry, and the round must get past it.
+        // Ask for one more, since a pointer to another partition takes the place of an entry, and the round must get
+        // past it.
         LinkScan.Found own = scan.ask(List.of(Keys.addressPartition(scan.account())), from, limit + 1);
         NavigableMap<Place, Entry> merged = new TreeMap<>();
         List<Place> stops = new ArrayList<>(own.stops());

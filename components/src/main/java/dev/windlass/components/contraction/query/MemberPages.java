@@ -18,7 +18,7 @@ final class MemberPages {
     private static final int BRANCH_BYTES = 1 + 2 * Long.BYTES;
     private static final int MAX_BRANCHES = 256;
 
-    /** Only a stretch of nodes that their accounts have left takes this many. */
+    /** The most rounds for one page. Only a long stretch of empty nodes, which their accounts have left, takes this many. */
     private static final int MAX_ROUNDS = 512;
 
     private final PublishedWindow window;

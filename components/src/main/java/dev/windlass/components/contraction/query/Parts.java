@@ -25,7 +25,7 @@ import java.util.Map;
  * put together before it joined the root is taken apart again, because no published window showed it.
  */
 final class Parts {
-    /** From an attached account's address to the fields below, with the label first and the address last. */
+    /** Takes an attached account's address, and answers with its part's label, the fields below, and that address. */
     static final Query PARTS = new Query("parts", Routing.BY_ADDRESS, Parts::parts);
 
     private static final int SIZE = 1;

@@ -26,12 +26,12 @@ import org.jspecify.annotations.Nullable;
  * its link is on their path. That leaves a smaller gap on each side of the link. All gaps share each round of questions.
  */
 final class PathSearch implements AutoCloseable {
-    /** A hook with its gap, and its entry in the map. */
+    /** The heap for one fetched hook, with its gap and its entry in the map. */
     private static final int BYTES_PER_HOOK = 300;
 
     /**
-     * A search for a path that needs more hooks makes room for the longest path at once. So a crowd of them is turned away
-     * early, and those that go on can finish.
+     * A search that needs more hooks than this reserves the memory for the longest path at once. So if many run together, some are
+     * refused early, and the rest can finish.
      */
     private static final int HOOKS_OF_A_SHORT_PATH = 512;
 
@@ -84,7 +84,7 @@ final class PathSearch implements AutoCloseable {
         return links[0] <= limit;
     }
 
-    /** Drops the hooks that it has fetched, if they are many. */
+    /** Frees heap by dropping the hooks that have been fetched, if they are many. */
     void makeRoom() {
         if (hooks.size() > RingReader.MAX_PATH_LINKS / 2) {
             hooks.clear();
@@ -215,7 +215,7 @@ final class PathSearch implements AutoCloseable {
     /** A hook's link, with its accounts in the order in which the path passes them. */
     record Crossing(long before, Hook hook, long after) {}
 
-    /** A stretch of the path whose links are not known yet. The link of {@code exit} leads to the next. */
+    /** A stretch of the path whose links are not known yet. The link of {@code exit} leads to the next stretch. */
     static final class Gap {
         final long from;
         long to;

@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
 
 /** Merges of a history, whose parts may since have lost accounts to a retraction. */
 final class Remnants {
-    /** Counting this many members takes some tens of milliseconds. */
+    /** The most members that are counted. That takes some tens of milliseconds. */
     private static final int MAX_COUNTED = 32_768;
 
     private final PublishedWindow window;

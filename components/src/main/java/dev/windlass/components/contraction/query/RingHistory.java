@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * towards the main one. In the window in which a ring had only new accounts, the first link's {@code src} counts as the main part.
  */
 final class RingHistory {
-    /** From one address to the fields below, with the label first. */
+    /** Takes a root's address, and answers with its {@link Origin}: the label, and the fields below. */
     static final Query ORIGIN = new Query("origin", Routing.BY_ADDRESS, RingHistory::origin);
 
     private static final int SIZE = 1;
@@ -50,7 +50,7 @@ final class RingHistory {
 
     private static final long NO_ADDRESS = -1;
 
-    /** Corrections change the times of old windows' links. Otherwise the sort changes nothing. */
+    /** Sorts merges by time. That matters only for old windows, whose links' times are changed by corrections. */
     private static final Comparator<Merge> NEWEST_FIRST = Comparator.comparingLong(Merge::window)
             .thenComparingLong(merge -> merge.link().time())
             .reversed();

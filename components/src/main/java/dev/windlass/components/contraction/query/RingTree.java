@@ -35,7 +35,7 @@ final class RingTree {
     private final Map<AccountId, Member> members = new HashMap<>();
     private final List<Join> joins;
 
-    /** The oldest link comes first. */
+    /** {@code arrivals} has the window in which each member arrived. {@code joins} must have the oldest link first. */
     RingTree(Map<AccountId, Long> arrivals, List<Join> joins) {
         this.joins = joins;
         arrivals.forEach((id, window) -> members.put(id, new Member(id, window)));

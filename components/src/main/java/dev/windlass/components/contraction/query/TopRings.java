@@ -28,7 +28,10 @@ import java.util.stream.IntStream;
 /** Finds the largest and the fastest-growing rings in the {@link SizeIndex}. Each partition offers its own first few. */
 final class TopRings {
 
-    /** Both go from (0, limit, largest size) to rows of (label, size, growth, bytes of the label), with the {@link RingTags}. */
+    /**
+     * The queries by size and by growth take (0, limit, largest size). They answer with rows of (label, size, growth, bytes of the
+     * label), with the {@link RingTags}.
+     */
     static final Query BY_SIZE = new Query(
             "top-by-size",
             Routing.BY_ADDRESS,
@@ -39,7 +42,7 @@ final class TopRings {
             Routing.BY_ADDRESS,
             (request, state) -> new TopRings(state).byGrowth(request.get(0, 1), request.get(0, 2)));
 
-    /** From (a root's address) to the same fields. */
+    /** Takes roots' addresses, and answers with rows like those of {@link #BY_SIZE}. */
     static final Query OF_ROOTS =
             new Query("rings-of-roots", Routing.BY_ADDRESS, (request, state) -> new TopRings(state).describe(request));
 
@@ -99,7 +102,7 @@ final class TopRings {
                 .sorted(Comparator.comparingLong(slot -> -sizes.get(slot, 0)))
                 .mapToInt(Integer::intValue)
                 .toArray();
-        // A root that has shrunk may have reached the same size twice.
+        // List each root once. A ring that has shrunk and grown again may have two entries for the same size.
         Set<Integer> listed = new HashSet<>();
         for (int slot : largestFirst) {
             long end = Math.min(limit, answer.size() + sizes.get(slot, SizeIndex.ROOTS));
@@ -129,7 +132,10 @@ final class TopRings {
         return answer;
     }
 
-    /** Tells whether an entry of the window is that of a ring which has grown by more than so much, and is not too large. */
+    /**
+     * Tells whether an entry of this window is that of a ring which has grown by more than {@code growthToBeat}, and is no larger
+     * than {@code maxSize}.
+     */
     static boolean hasGrown(TableView accounts, ArchiveView entries, int entry, long growthToBeat, long maxSize) {
         return entries.get(entry, 1) > growthToBeat
                 && entries.get(entry, 2) <= maxSize

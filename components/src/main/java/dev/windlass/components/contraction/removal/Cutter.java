@@ -15,12 +15,12 @@ import java.util.stream.IntStream;
 
 /** Sets one lane's tombstones in one superstep, and counts the work. A link is removed once the owners of both its ends have cut it. */
 final class Cutter {
-    /** Finding a place in the store costs about as much as reading this many entries. */
+    /** Finding a position in the link store costs about as much as reading this many entries. */
     static final int ENTRIES_PER_SEEK = 32;
 
     private static final int SLICE_ENTRIES = 32_768;
 
-    /** As it is packed, without its kind. */
+    /** The bytes that a packed tombstone takes, without its link's kind. */
     private static final int BYTES_PER_TOMBSTONE = 8;
 
     /** What the listener keeps of a link. */
@@ -81,7 +81,7 @@ final class Cutter {
         }
     }
 
-    /** For a link that the other owner finds by itself, if it has a part of it. */
+    /** Removes a link in this partition only, for cases where the other account's owner finds its own part by itself. */
     void cutHere(long own, long other, byte[] kind, long firstTime, long fence) {
         cutEnd(own, other, kind, fence);
         cutLinks.add(own, other, kind, firstTime, fence);
@@ -110,12 +110,12 @@ final class Cutter {
         listener.retracted(step, lane, fence, own);
     }
 
-    /** Returns the sightings before {@link #until} that a cut leaves. */
+    /** Returns a view of the sightings before {@link #until} that the retractions in {@code cut} do not remove. */
     SetsView linksLeftBy(Cut cut) {
         return links.view(until, cut.quick(), cut.slow());
     }
 
-    /** The caller sends something there. */
+    /** Returns a channel's outbox, and notes that this superstep sends something. So call it only to send. */
     Outbox outbox(Channel channel) {
         hasSent = true;
         return step.outbox(channel);
@@ -143,7 +143,10 @@ final class Cutter {
         return work;
     }
 
-    /** The other's end is seldom here, but a tombstone for nothing costs less than a read, and soon goes in a merge. */
+    /**
+     * Writes a link's tombstones in this partition, in both directions. The reverse entry is seldom here, but a needless tombstone
+     * costs less than a read, and a merge soon drops it.
+     */
     private void cutEnd(long own, long other, byte[] kind, long fence) {
         addTombstone(Keys.addressIndex(own), other, kind, fence);
         addTombstone(LinkStore.keyOf(other, partition), own, kind, fence);

@@ -24,9 +24,12 @@ import java.util.TreeMap;
  * @param forgets whether an account ceases to exist once its last link has expired
  */
 public record Expiry(SortedMap<String, Long> ages, long everyMillis, boolean forgets) {
-    /** The job's parameter: {@code KIND=MILLISECONDS} with the kind percent-encoded, and commas between them. */
+    /**
+     * The job's parameter that {@code --expire} sets: rules {@code KIND=MILLISECONDS} with the kind percent-encoded, and commas
+     * between them.
+     */
     public static final String AGES = "expire";
-    /** The job's parameter, in milliseconds. */
+    /** The job's parameter that {@code --expire-every} sets: the period between two expiries, in milliseconds. */
     public static final String EVERY = "expire-every";
     /** The job's parameter that {@code --forget-unlinked} sets. Its value is {@code true} or {@code false}. */
     public static final String FORGETS = "forget-unlinked";
@@ -42,7 +45,10 @@ public record Expiry(SortedMap<String, Long> ages, long everyMillis, boolean for
     private static final int NOTES_ALL_INPUT = 1;
     private static final long NEVER = Long.MAX_VALUE;
 
-    /** After so many periods without input, only those in which a link may come of age get an expiry. That keeps a gap of years cheap. */
+    /**
+     * After this many periods without input, only the periods in which some link may become old enough get an expiry. That keeps a
+     * gap of years cheap.
+     */
     private static final int QUIET_PERIODS = 64;
 
     public static Expiry of(Dataflow flow) {
@@ -84,7 +90,10 @@ public record Expiry(SortedMap<String, Long> ages, long everyMillis, boolean for
         return millis;
     }
 
-    /** A window makes them if it is the first to reach their multiple of the period. */
+    /**
+     * Tells whether the window from {@code start} to {@code end} makes expiries, which it does if it is the first to reach the time
+     * of the next.
+     */
     boolean isDue(LoopPhase phase, long start, long end) {
         return mayBeDue(phase, start, end) && end >= nextTime(phase, start, end);
     }
@@ -94,7 +103,7 @@ public record Expiry(SortedMap<String, Long> ages, long everyMillis, boolean for
         return !ages.isEmpty() && end / everyMillis > lastUntil(phase, start) / everyMillis;
     }
 
-    /** Returns the {@link RetractionRows} of a window that is due. */
+    /** Creates the expiries of a window that {@link #isDue}, as {@link RetractionRows}, and records that they were made. */
     List<Rows> make(LoopPhase phase, long start, long end) {
         noteStart(phase, start, end);
         Progress.EXPIRY.set(phase, LAST_UNTIL, end);
@@ -114,20 +123,20 @@ public record Expiry(SortedMap<String, Long> ages, long everyMillis, boolean for
         return made;
     }
 
-    /** For the first pass of a cluster, before which it had no links. */
+    /** Records that there are no links before {@code start}. Call it in a cluster's very first pass. */
     void noteFirstPass(LoopPhase phase, long start) {
         if (!ages.isEmpty()) {
             new RetractionLog(phase, start).noteQuiet(0, start);
         }
     }
 
-    /** Input also counts while the rules are gone, since they may come back. */
+    /** Records that a window has had input. That is done even while there are no rules of expiry, since they may come back. */
     void noteInput(LoopPhase phase, long start, long end) {
         doubtEarlierNotes(phase, end);
         if (!ages.isEmpty()) {
             noteStart(phase, start, end);
             if (mayBeDue(phase, start, start) && !isPutOff(phase, start, end) && nextTime(phase, start, end) > start) {
-                // Periods that were left out are done with, or this input would bring an expiry in the middle of one.
+                // Mark the skipped periods as done, or this input would cause an expiry in the middle of a period.
                 Progress.EXPIRY.set(phase, LAST_UNTIL, start);
             }
         }
@@ -140,12 +149,15 @@ public record Expiry(SortedMap<String, Long> ages, long everyMillis, boolean for
         }
     }
 
-    /** A job has one due window, so this asks for {@code dueAnyway} if that is earlier than its own. */
+    /**
+     * Asks the engine to run the window of the next expiry. A job can name only one such window, so this asks for {@code dueAnyway}
+     * if that is earlier.
+     */
     void wake(Finish finish, DueWindows due, long dueAnyway, long start, long end) {
         doubtEarlierNotes(finish, end);
         long length = end - start;
         if (ages.isEmpty()) {
-            // Only a pass can see that the rules are back. It looks ever more rarely.
+            // Only a pass can notice that rules have been set again, so ask for one at ever longer intervals.
             long look = Progress.EXPIRY.get(finish, LAST_INPUT) == 0
                     ? DueWindows.NEVER
                     : start / length + Math.max(1, (end - lastUntil(finish, start)) / length);
@@ -155,7 +167,7 @@ public record Expiry(SortedMap<String, Long> ages, long everyMillis, boolean for
         noteStart(finish, start, end);
         if (lastUntil(finish, start) == end
                 && finish.sets(LinkStore.LINKS).fences(Lane.SLOW.number).anyMatch(until -> until == end)) {
-            // The window that is to show an expiry is due too.
+            // An expiry was just made, so ask for the next window too, in which it takes effect.
             due.ask(finish, Math.min(dueAnyway, end / length));
             return;
         }
@@ -168,7 +180,10 @@ public record Expiry(SortedMap<String, Long> ages, long everyMillis, boolean for
         }
     }
 
-    /** Returns the multiple of the period that gets the next ones, unless input comes. It goes by windows' times, and not by how they were closed. */
+    /**
+     * Returns the time of the next expiry, a multiple of the period, assuming that no input comes. It depends only on the windows'
+     * times, and not on when they were closed.
+     */
     private long nextTime(LoopPhase phase, long start, long end) {
         if (isPutOff(phase, start, end)) {
             return NEVER;
@@ -192,7 +207,7 @@ public record Expiry(SortedMap<String, Long> ages, long everyMillis, boolean for
         return untilOld > NEVER / 2 ? NEVER : multipleAfter(last + untilOld - untilOld % (end - start));
     }
 
-    /** Slow scans must not pile up. */
+    /** Tells whether to skip an expiry because earlier ones have been waiting for their scan for too long, so that they do not pile up. */
     private boolean isPutOff(LoopPhase phase, long start, long end) {
         long waited =
                 start - phase.sets(LinkStore.LINKS).firstFence(Lane.SLOW.number).orElse(start);
@@ -212,7 +227,7 @@ public record Expiry(SortedMap<String, Long> ages, long everyMillis, boolean for
         return Keys.hash(text, 0, text.length);
     }
 
-    /** The first pass with any rule may follow links of any age. */
+    /** Starts the bookkeeping in the first pass that has any rule. Links of any age may have come before it. */
     private static void noteStart(LoopPhase phase, long start, long end) {
         if (Progress.EXPIRY.get(phase, LAST_INPUT) == 0) {
             Progress.EXPIRY.set(phase, LAST_UNTIL, start);
@@ -220,7 +235,7 @@ public record Expiry(SortedMap<String, Long> ages, long everyMillis, boolean for
         }
     }
 
-    /** Release 0.5.0 noted no input while its rules were gone, so after it links may be of any age. */
+    /** After an upgrade from 0.5.0, assumes that links of any age may exist, since that release recorded no input while it had no rules. */
     private static void doubtEarlierNotes(LoopPhase phase, long end) {
         if (Progress.EXPIRY.get(phase, LAST_INPUT) != 0 && Progress.EXPIRED_BY.get(phase, NOTES_ALL_INPUT) == 0) {
             assumeInputBefore(phase, end);

@@ -14,8 +14,8 @@ import dev.windlass.components.contraction.store.LinkStore;
  * partitions together give each such link that was stored before the {@link #restart} at least once, and perhaps later ones.
  */
 public record LinksLeft(int partition) {
-    // The fields of a link, whose bytes are its kind. The first address is not above the second, and the time is a
-    // sighting that is left.
+    // The fields of a link: its two addresses, the lower first, and the time of a sighting that is not removed. The
+    // bytes are its kind.
     public static final int LOW = 0;
     public static final int HIGH = 1;
     public static final int TIME = 2;
@@ -23,7 +23,10 @@ public record LinksLeft(int partition) {
 
     private static final Cursor PLACE = Cursor.LINKS_LEFT;
 
-    /** Returns the link store as a marked cut leaves it. Reads list some values as {@link SetsView#REMOVED}. */
+    /**
+     * Returns the link store without the links that {@code cut} removes, whose tombstones must be written. Reads still list some of
+     * those, as {@link SetsView#REMOVED}.
+     */
     public static SetsView view(LoopPhase phase, Cut cut) {
         return phase.sets(LinkStore.LINKS).view(Long.MAX_VALUE, cut.quick(), cut.slow());
     }
@@ -36,7 +39,7 @@ public record LinksLeft(int partition) {
         return PLACE.get(phase).key() == Cursor.END.key();
     }
 
-    /** Moves on past the slice that {@link #next} gave. */
+    /** Stores the position after the slice that {@link #next} has returned, so that the next call goes on from there. */
     public void pass(LoopPhase phase, Rows last) {
         PLACE.set(phase, last.isEmpty() ? Cursor.END : Position.after(last, 0));
     }
@@ -83,7 +86,10 @@ public record LinksLeft(int partition) {
         }
     }
 
-    /** Picks one end of each link at random, since the lower address would leave the first partition twice its share. */
+    /**
+     * Tells whether a link is listed from this account and not from its neighbour. A hash decides, since always taking the lower
+     * address would give the first partition twice its share.
+     */
     public static boolean isListedFrom(long account, long neighbour) {
         return account == neighbour || (account < neighbour) == (Keys.mix(account + neighbour) < 0);
     }

@@ -20,14 +20,14 @@ final class Listings {
     private static final int AT_ONCE = 2_048;
     private static final int LEAST_ENTRIES_OF_EACH = 4;
 
-    // The fields of a listing. The first is the partition's address in a message, and the bytes are the kind to start
-    // from.
+    // The fields of a listing, which is a range of the link store to remove. Field 0 is the partition's address in a
+    // message, and the bytes are the kind to start from.
     private static final int KEY = 1;
     private static final int FIRST_VALUE = 2;
     private static final int LAST_VALUE = 3;
     private static final int FENCE = 4;
     private static final int WIDTH = 5;
-    /** In place of the last value, for one value and kind alone. */
+    /** Stands in place of the last value, for a listing of just one neighbour and kind. */
     private static final long ONE_LINK = -1;
 
     private static final byte[] NO_KIND = {};
@@ -59,7 +59,10 @@ final class Listings {
         added.add(0, Keys.addressIndex(own), 0, Long.MAX_VALUE, fence);
     }
 
-    /** Each owner may have sightings and kinds that the other lacks. */
+    /**
+     * Queues the removal of a pair's links here and at the other account's owner, since each may have sightings and kinds that the
+     * other lacks.
+     */
     void addPair(long own, long other, byte @Nullable [] kind, long fence) {
         byte[] from = kind == null ? NO_KIND : kind;
         added.add(
@@ -101,7 +104,7 @@ final class Listings {
         listInOrder(due, limit);
     }
 
-    /** Ends the superstep. */
+    /** Stores the listings that were added in this superstep. Call it at the superstep's end. */
     void flush() {
         backlog.add(cutter.step, added);
         added.clear();
@@ -111,7 +114,10 @@ final class Listings {
         return !backlog.hasAny(cutter.step, 0);
     }
 
-    /** One read takes only ranges that are apart, so one that overlaps the last starts another. */
+    /**
+     * Works off some listings in the store's order. One read takes only ranges that do not overlap, so an overlapping one starts
+     * another read.
+     */
     private void listInOrder(Rows listings, int limit) {
         Rows apart = new Rows(WIDTH);
         Rows ranges = new Rows(SetsView.WIDTH);
@@ -140,9 +146,9 @@ final class Listings {
     }
 
     private void list(Rows apart, Rows ranges, int limit) {
-        // What the other lane has marked may take effect later than this. And a tombstone of these very fences proves
-        // nothing:
-        // a backup may have it from a later window, without the one for the other end.
+        // Skip only links that are certain to be gone already. What the other lane has marked may take effect later
+        // than this. A tombstone of these very fences proves nothing either: a backup may have it from a later window,
+        // without the one for the link's other end.
         Cut done = cutter.lane == Lane.QUICK
                 ? new Cut(
                         cutter.firstFence - 1, Retractions.applied(cutter.step).slow())

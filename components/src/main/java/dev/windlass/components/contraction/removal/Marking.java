@@ -19,7 +19,7 @@ import java.util.stream.Stream;
  * partitions are done. A partition that has done its share for one pass stops the lane until the next.
  */
 public final class Marking implements Loop {
-    // Of each lane, the highest of all partitions' states.
+    // For each lane, the highest of all partitions' states: DONE, BUSY or STOPPED.
     static final Aggregate QUICK_STATE = Aggregate.max("quick-marking");
     static final Aggregate SLOW_STATE = Aggregate.max("slow-marking");
 
@@ -30,21 +30,21 @@ public final class Marking implements Loop {
     private static final long BUSY = 2;
     private static final long STOPPED = 3;
 
-    /** That many take some 30 ms, by which they may delay a window. */
+    /** The most entries that one pass handles. That takes some 30 ms, by which it may delay a window. */
     private static final int ENTRIES_PER_PASS = 250_000;
 
     private static final int DISK_BYTES_PER_ENTRY = 24;
     private static final int MAX_SUPERSTEPS = 32;
 
-    /** A pass's changes are in the heap as it ends, and so are two copies of them on their way to the journal. */
+    /** How many times a pass's changes are in the heap as it ends: once themselves, and twice on their way to the journal. */
     static final int COPIES_OF_CHANGES = 3;
 
     private final LoopContext context;
     private final RemovalListener listener;
-    /** One row, with the entries that each lane has handled. */
+    /** One row, with how many entries each lane has handled in this pass. */
     private final Rows work;
 
-    /** One row, with the bytes of each lane's tombstones. */
+    /** One row, with how many bytes of tombstones each lane has written in this pass. */
     private final Rows written;
 
     public Marking(LoopContext context, RemovalListener listener) {
@@ -54,13 +54,16 @@ public final class Marking implements Loop {
         written = context.rows("marking-bytes", Sets.LANES);
     }
 
-    /** It is the same in all partitions at the entry of a pass. */
+    /**
+     * Tells whether any retraction is ready to have its tombstones written. In a pass's first superstep, all partitions get the same
+     * answer.
+     */
     public static boolean isDue(LoopPhase phase, LoopContext context) {
         return dueFence(phase, context, Lane.QUICK).isPresent()
                 || dueFence(phase, context, Lane.SLOW).isPresent();
     }
 
-    /** Tells whether this pass may yet mark more. It is the same in all partitions. */
+    /** Tells whether this pass may still write more tombstones. All partitions get the same answer. */
     public boolean isBusy(Superstep step) {
         return isDue(step, context)
                 && (step.number() == 0
@@ -99,7 +102,10 @@ public final class Marking implements Loop {
                 .findFirst();
     }
 
-    /** What {@code seen} matches depends on all earlier retractions. */
+    /**
+     * Returns the latest fence that a lane may work on now. The slow lane waits for the quick one's earlier fences, since what a
+     * range of time matches depends on all earlier retractions.
+     */
     private static long latestDue(LoopPhase phase, LoopContext context, Lane lane) {
         long latest = context.window() * context.windowMillis();
         return lane == Lane.QUICK
@@ -142,7 +148,10 @@ public final class Marking implements Loop {
         }
     }
 
-    /** Fences that fall due meanwhile wait, or else the work might never end. */
+    /**
+     * Fixes which of a lane's fences are worked on together. Fences that become due later wait for the next round, or else the work
+     * might never end.
+     */
     private void takeUp(Superstep step, Lane lane, long first) {
         if (Progress.TAKEN_UP.get(step, lane.number) < first) {
             long latest = latestDue(step, context, lane);
@@ -157,7 +166,10 @@ public final class Marking implements Loop {
         }
     }
 
-    /** Handles all that has arrived, and perhaps a further slice. Tells whether this partition has nothing left. */
+    /**
+     * Handles all messages that have arrived, and a further slice of work if {@code goesOn}. Tells whether this partition has
+     * nothing left to do.
+     */
     private static boolean cut(Cutter cutter, boolean goesOn) {
         Listings listings = new Listings(cutter);
         Names names = new Names(cutter, listings);

@@ -21,13 +21,19 @@ record Names(Cutter cutter, Listings listings) {
         flow.declare(backlogOf(lane).spec(), pairsOf(lane));
     }
 
-    /** {@link RetractionRows} with their {@code until}, at the owner of their first id. That may still get its first link until then. */
+    /**
+     * Returns a lane's stored queue of named accounts and pairs, as {@link RetractionRows} with their {@code until}. Each waits at
+     * the owner of its first id, which may still get its first link until then.
+     */
     static Backlog backlogOf(Lane lane) {
         return new Backlog(
                 new ArchiveSpec(lane.nameOf("retracted-names-v1"), LinkRows.WIDTH), Progress.NAMES_DONE, lane);
     }
 
-    /** The same for the owner of the {@code dst}, with the address of the {@code src} in place of its key and the {@code until} last. */
+    /**
+     * Returns the channel that passes a retracted pair on to the owner of its {@code dst}. The row has the address of the
+     * {@code src} in place of its key, and the {@code until} last.
+     */
     private static Channel pairsOf(Lane lane) {
         return Channel.byKey(lane.nameOf("retracted-pairs"), UNTIL + 1);
     }

@@ -10,12 +10,12 @@ import dev.windlass.api.TableView;
 enum Progress {
     MARKED(0),
     APPLIED(1),
-    /** For each lane, how many rows of its names are done with. */
+    /** For each lane, how many rows of its queue of named accounts and pairs are done. */
     NAMES_DONE(2),
     LISTINGS_DONE(3),
-    /** How many accounts there were when the retracted ids without one were last looked up. */
+    /** How many accounts there were when new accounts were last looked up among the {@link RetractedIds}. */
     UNSEEN_CHECKED(12),
-    /** For each lane, the last of the fences that {@link Marking} has taken up together. */
+    /** For each lane, the last of the fences that {@link Marking} is working on together. */
     TAKEN_UP(14),
     /**
      * For {@link Expired}: the fence of the latest expiry that forgets accounts, and the slow lane's latest fence that a repair or a
@@ -30,28 +30,34 @@ enum Progress {
      */
     NAMES_CUT(42),
 
-    // Only partition 0 has the others.
-    /** 1 if the last pass had no room for tombstones. */
+    // Only partition 0 has the following ones.
+    /** 1 if the last pass had no room on the disks for tombstones. */
     LACKS_DISK(13),
-    /** The cut that the log knows to be applied. */
+    /** For each lane, the {@code until} up to which the {@link RetractionLog} has recorded retractions as applied. */
     LOGGED(4),
     /** How many retractions each lane has had. */
     COUNTS(5),
-    /** How many entries the log has, and one more than the last window whose input had a retraction. */
+    /** How many entries the {@link RetractionLog} has, and the last window whose input had a retraction, plus one. */
     ENTRIES(6),
-    /** The last window that applied any, and how many. */
+    /** The last window in which any retractions took effect, and how many did. */
     LAST_APPLIED(7),
-    /** How many each lane has applied. */
+    /** How many retractions of each lane have taken effect. */
     APPLIED_COUNTS(8),
-    /** The time before which all restored retractions have been taken in, and how many rows of the running window. */
+    /**
+     * For the retractions that a backup has brought along: the time before which all have been taken in, and how many rows of the
+     * running window have been.
+     */
     RESTORED_TAKEN(9),
-    /** The time of the next, and among how many rows. */
+    /** The time of the next retraction that a backup has brought along, and how many restored rows there were when that was worked out. */
     RESTORED_NEXT(10),
     /** The {@code until} of the last expiry, and the end of the last window with input. */
     EXPIRY(11),
-    /** How many entries the log had when its serials were last listed, and the window before which that list may lack some. */
+    /**
+     * How many entries the log had when its index by serial number was last updated, and the window before which that index may lack
+     * some.
+     */
     SERIALS_LISTED(30),
-    /** A hash of the ages by which the last expiry was made, and 1 once input counts even while there are none. */
+    /** A hash of the ages by which the last expiry was made, and 1 once input is recorded even while there are no ages. */
     EXPIRED_BY(31);
 
     static final TableSpec TABLE = new TableSpec("retraction-progress-v1", 3).startingEmpty();
@@ -62,7 +68,7 @@ enum Progress {
         this.key = key;
     }
 
-    /** {@code which} is 0 or 1. */
+    /** Returns one of this pair's two numbers. {@code which} is 0 or 1. */
     long get(TableView table, int which) {
         int row = table.find(key);
         return row == KeyedRows.ABSENT ? 0 : table.get(row, 1 + which);

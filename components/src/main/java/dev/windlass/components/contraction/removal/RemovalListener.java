@@ -18,9 +18,12 @@ public interface RemovalListener {
      */
     default void mayBeUnlinked(Superstep step, Lane lane, long until, long own) {}
 
-    /** All links of one of this partition's accounts before {@code until} go. */
+    /** Reports that an account of this partition is retracted, so that all its links before {@code until} are removed. */
     default void retracted(Superstep step, Lane lane, long until, long own) {}
 
-    /** An account's id was retracted before any link named it. That removed nothing, but the account exists only while it has links. */
+    /**
+     * Reports an account whose id was retracted before any link named it. That removed nothing, but the account now exists only
+     * while it has links.
+     */
     default void retractedUnseen(Superstep step, long own) {}
 }

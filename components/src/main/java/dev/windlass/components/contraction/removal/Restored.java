@@ -26,10 +26,13 @@ final class Restored {
 
     private static final int ROWS_PER_READ = 1_024;
 
-    /** That is about what a pass takes of input with texts. */
+    /**
+     * A pass takes in restored rows up to the node's spare heap divided by this. That is about what it takes of ordinary input with
+     * text ids.
+     */
     private static final int SPARE_HEAP_PER_BYTE = 8;
 
-    /** The rows of one retraction, which start with {@code first}. */
+    /** One restored retraction: its first row, and the range of all its rows in the archive. */
     record Found(Rows first, int from, int to) {
         long time() {
             return first.get(0, 0);
@@ -38,7 +41,7 @@ final class Restored {
 
     private Restored() {}
 
-    /** Returns those that have not been taken in, by their times. */
+    /** Returns the restored retractions that have not been taken in yet, sorted by time. */
     static List<Found> waiting(ArchiveView rows, TableView progress) {
         List<Found> waiting = new ArrayList<>();
         for (int from = 0, to; from < rows.size(); from = to) {
@@ -52,7 +55,7 @@ final class Restored {
         return waiting;
     }
 
-    /** Returns a time that none of them is before. */
+    /** Returns a lower bound on the time of the next restored retraction, or nothing if there are none. */
     static OptionalLong nextTime(LoopPhase phase) {
         int rows = phase.archive(ROWS).size();
         return rows == 0
@@ -63,13 +66,17 @@ final class Restored {
                                 : 0);
     }
 
-    /** Hands over the rows of each one up to the running window's end, or as many as fit a pass. Of one that {@code fails} that is only the first. */
+    /**
+     * Passes the rows of the restored retractions up to the running window's end to {@code taker}, or as many as fit one pass. Of a
+     * retraction that {@code fails}, it passes only the first row.
+     */
     static void take(Superstep phase, LoopContext context, Predicate<Summary> fails, Consumer<Rows> taker) {
         long start = context.window() * context.windowMillis();
         long end = start + context.windowMillis();
         Archive rows = phase.archive(ROWS);
         List<Found> waiting = waiting(rows, phase.table(Progress.TABLE));
-        // The fences of earlier windows may be lifted after this pass. Only 0.5.0 has skipped such windows.
+        // Take those of earlier windows whole, since their fences may be lifted after this pass. Only release 0.5.0 has
+        // skipped such windows.
         waiting.stream()
                 .filter(found -> found.time() < start)
                 .forEach(found -> taker.accept(rows.read(found.from, found.to)));
@@ -96,7 +103,10 @@ final class Restored {
         Progress.RESTORED_NEXT.set(phase, AMONG_ROWS, rows.size());
     }
 
-    /** Tells whether it has got to the end. It takes more than fit if the window's passes would not do otherwise. */
+    /**
+     * Passes as many rows as fit the heap to {@code taker}, or more if the window's remaining passes would not be enough. Tells
+     * whether it has passed all.
+     */
     private static boolean takeSome(Superstep step, int passesLeft, List<Found> all, Consumer<Rows> taker) {
         long total = all.stream().mapToLong(found -> found.to - found.from).sum();
         long taken = Progress.RESTORED_TAKEN.get(step, ROWS_OF_WINDOW);

@@ -15,12 +15,12 @@ import java.util.stream.IntStream;
  */
 public record Retraction(long number, RetractionId id, Summary summary, Stage stage, int percent, OptionalLong window) {
     public enum Stage {
-        /** Its window is still open, or not yet published. */
+        /** The retraction's window is still open, or not yet published. */
         WAITING,
         REMOVING,
         RELABELLING,
         APPLIED,
-        /** It would need links or last times that the cluster lacks, and removes nothing. */
+        /** The retraction would need links or last sightings that the cluster lacks, and so removes nothing. */
         FAILED
     }
 
@@ -28,7 +28,7 @@ public record Retraction(long number, RetractionId id, Summary summary, Stage st
         return new Retraction(0, id, summary, Stage.WAITING, 0, OptionalLong.empty());
     }
 
-    /** Returns those that start in a batch of input, in order. */
+    /** Returns the retractions whose first rows are in a batch of input, in order. */
     public static List<Retraction> waitingIn(Rows input, long windowMillis) {
         return IntStream.range(0, input.hasBytes() ? input.size() : 0)
                 .filter(row -> RowType.of(input, row) == RowType.RETRACTION)

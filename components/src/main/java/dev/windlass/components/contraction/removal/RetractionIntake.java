@@ -32,15 +32,24 @@ import java.util.stream.IntStream;
  * superstep. It waits for the next if the store has not been started, or if the entry's messages may be those of later windows.
  */
 public final class RetractionIntake {
-    /** A partition's address, an {@code until} and a lane. With bytes, it is also a row of {@link SeenScan#RULES}. */
+    /**
+     * Tells a partition to set a fence. A row has an address there, the {@code until} and the lane. If it has bytes, it is also a
+     * row for {@link SeenScan#RULES}.
+     */
     private static final Channel FENCES =
             Channel.byAddress("retraction-fences", 3).asTrailing();
-    /** {@link RetractionRows} by their first id, with the {@code until} and the lane in two further fields. */
+    /**
+     * Takes each named account or pair to the owner of its first id, as {@link RetractionRows} with two further fields: the
+     * {@code until} and the lane.
+     */
     private static final Channel NAMES =
             Channel.byKey("retracted-names", LinkRows.WIDTH + 2).asTrailing();
 
     private static final Aggregate BATCHES = Aggregate.sum("batches-of-input");
-    /** It borrows the total of an aggregate that only supersteps use, since all releases that share a loop must declare as many. */
+    /**
+     * Asks the engine for the windows of expiries. It reuses an aggregate that otherwise only supersteps use, since all releases
+     * that share a loop must declare the same number of them.
+     */
     private static final DueWindows EXPIRIES = new DueWindows(BATCHES);
 
     private static final BackedUpInput BACKED_UP =
@@ -53,9 +62,9 @@ public final class RetractionIntake {
     private final Expiry expiry;
     private final long start;
     private final long end;
-    /** Has a row if there is something to take in after the entry. */
+    /** A flag, set by adding a row: there are retractions to take in after the pass's first superstep. */
     private final Rows due;
-    /** Has a row if later windows may share the loop. */
+    /** A flag, set by adding a row: later windows may share this pass. */
     private final Rows mayShare;
     // The messages for later windows that share this loop.
     private final Deferred laterFences;
@@ -90,7 +99,8 @@ public final class RetractionIntake {
                         || expiry.mayBeDue(step, start, end)
                         || step.input().stream()
                                 .anyMatch(batch -> !RetractionRows.among(batch).isEmpty()))) {
-            // Only the next superstep knows whether any partition has input.
+            // Whether an expiry is due may depend on whether any partition has input, which only the next superstep
+            // knows.
             boolean dependsOnInput = expiry.mayBeDue(step, start, end) && !expiry.isDue(step, start, end);
             if (!dependsOnInput
                     && mayShare.isEmpty()
@@ -134,7 +144,7 @@ public final class RetractionIntake {
         return count;
     }
 
-    /** For the entry, with each of those windows. */
+    /** Sends out the retractions of a later window that shares this pass. Call it in the first superstep, for each such window. */
     public void enterLater(Superstep step, LaterWindow later) {
         KeyedRows fenced = new KeyedRows(1);
         for (Rows rows : isOrdered() ? retractionsIn(later.input()) : List.<Rows>of()) {
@@ -143,7 +153,7 @@ public final class RetractionIntake {
         }
     }
 
-    /** Takes in one of those windows, before its links are stored. */
+    /** Stores the retractions of a later window that has shared this pass. Call it before that window's links are stored. */
     public void finishLater(LoopContext later, Finish finish) {
         storeFences(finish, laterFences.take(later.window()));
         storeNames(finish, laterNames.take(later.window()));
@@ -152,7 +162,10 @@ public final class RetractionIntake {
         }
     }
 
-    /** Comes in each superstep after the entry, once the store has been started and before it gets any link. */
+    /**
+     * Stores the fences and names that have arrived. Call it in each superstep but the first, after the link store has been started
+     * and before it gets any link.
+     */
     public void advance(Superstep step) {
         if (step.number() == 1 && !mayShare.isEmpty()) {
             laterFences.addAll(step.inbox(FENCES));
@@ -168,7 +181,7 @@ public final class RetractionIntake {
         }
     }
 
-    /** Comes after any {@link Retractions#apply} of the pass. */
+    /** Stores the last messages and updates the log. Call it after any {@link Retractions#apply} of the pass. */
     public void finish(Finish finish) {
         store(finish);
         if (isOrdered()) {
@@ -182,7 +195,7 @@ public final class RetractionIntake {
         storeNames(phase, gather(phase, NAMES));
     }
 
-    /** It has an effect only just after the entry. */
+    /** Tells the {@link Expiry} if any partition has input. That is known only in the call just after the pass's first superstep. */
     private void noteInput(LoopPhase phase) {
         if (phase.aggregated(BATCHES) > 0) {
             expiry.noteInput(phase, start, end);
@@ -266,7 +279,10 @@ public final class RetractionIntake {
         send(step, rows, fenced, row -> log(step, rows, row));
     }
 
-    /** Only a restored retraction or an expiry can fail in the {@code log}, which gets every row, and the rows of those come together. */
+    /**
+     * Logs the rows of some retractions, and sends out their fences and names. It skips a retraction for which {@code log} returns
+     * false. Only a restored one or an expiry can fail so, and their rows are consecutive.
+     */
     private void send(Superstep step, Rows rows, KeyedRows fenced, IntPredicate log) {
         boolean counts = true;
         Rows name = new Rows(NAMES.width());
@@ -292,7 +308,7 @@ public final class RetractionIntake {
         return (rows.get(row, 0) / context.windowMillis() + 1) * context.windowMillis();
     }
 
-    /** Logs a row. For a retraction's first, it tells whether that can be carried out. */
+    /** Adds a row to the log. For a retraction's first row, it tells whether that retraction can be carried out. */
     private boolean log(LoopPhase phase, Rows rows, int row) {
         RetractionLog log = new RetractionLog(phase, start);
         if (RowType.of(rows, row) != RowType.RETRACTION) {
@@ -356,7 +372,7 @@ public final class RetractionIntake {
         List<Rows> byLane = List.of(new Rows(LinkRows.WIDTH), new Rows(LinkRows.WIDTH));
         int previous = -1;
         for (int row : RowOrder.by(names, UNTIL, RetractionRows.SRC)) {
-            // A hub that is named again and again is listed once.
+            // Skip repeats, so that a hub that is retracted again and again has its links listed only once.
             if (previous >= 0 && Cutter.areEqual(names, row, previous)) {
                 continue;
             }

@@ -35,7 +35,7 @@ import java.util.stream.IntStream;
 record RetractionLog(LoopPhase phase, long time) {
     static final SetsSpec SETS = new SetsSpec("retractions-v1");
 
-    // They are published only once there has been a retraction.
+    // These totals are published only once there has been a retraction.
     static final Aggregate LAST_INPUT_WINDOW = Aggregate.max("retracted-in");
     static final Aggregate LAST_APPLIED_WINDOW = Aggregate.max("applied-in");
     static final Aggregate LAST_APPLIED = Aggregate.sum("applied-then");
@@ -45,7 +45,7 @@ record RetractionLog(LoopPhase phase, long time) {
     private static final long COUNTS = 1;
     private static final long APPLIED = COUNTS + Sets.LANES;
     private static final long IDS = APPLIED + Sets.LANES;
-    /** Is after every window, and stands for any. */
+    /** A number that is greater than every window's, and that stands for "any window" in a search. */
     static final long ANY_WINDOW = 1L << 62;
 
     private static final long SERIALS = IDS + ANY_WINDOW;
@@ -88,7 +88,10 @@ record RetractionLog(LoopPhase phase, long time) {
         }
     }
 
-    /** Notes what the latest entry names. Its request expires, and a sender of old links must still be able to tell. */
+    /**
+     * Records an account or a pair that the latest entry names. The request itself expires, and a sender of old links must still be
+     * able to find out.
+     */
     void addName(RetractedNames.Name name) {
         byte[] isAccount = {(byte) (name.isAccount() ? 1 : 0)};
         phase.sets(SETS).add(NAMES + Progress.ENTRIES.get(phase, 0), name.digest(), time, time, isAccount, 0, 1);
@@ -111,19 +114,19 @@ record RetractionLog(LoopPhase phase, long time) {
         Progress.ENTRIES.set(phase, 1, window + 1);
     }
 
-    /** Notes that no link lies from one time up to another. */
+    /** Records that the cluster has no links with times from {@code from} up to {@code to}. */
     void noteQuiet(long from, long to) {
         put(QUIET, to, from);
     }
 
-    /** Returns the first time, from the given one on, that is not known to be without links. */
+    /** Returns the first time, from the given one on, that may have links. It skips a stretch that {@link #noteQuiet} has recorded. */
     long afterQuiet(long from) {
         Rows next = phase.sets(SETS).read(new SetsView.Position(QUIET, from, new byte[0]), QUIET, 1);
         boolean isQuiet = !next.isEmpty() && ByteBuffer.wrap(next.copyBytes(0)).getLong() <= from;
         return isQuiet ? next.get(0, SetsView.VALUE) : from;
     }
 
-    /** Notes what the pass has applied, and publishes the totals. */
+    /** Records which retractions this pass has applied, and publishes the totals. */
     void finish(Finish finish, long window) {
         if (Progress.ENTRIES.get(phase, 0) == 0) {
             return;
@@ -156,7 +159,7 @@ record RetractionLog(LoopPhase phase, long time) {
         phase.sets(SETS).add(key, value, time, time, bytes, 0, bytes.length);
     }
 
-    /** Returns the window that applied an entry. */
+    /** Returns the window in which a lane's retractions with a given {@code until} took effect, if they have. */
     static OptionalLong windowOf(SetsView log, Lane lane, long until) {
         return firstFrom(log, APPLIED + lane.number, until);
     }
@@ -168,7 +171,7 @@ record RetractionLog(LoopPhase phase, long time) {
                 .findFirst();
     }
 
-    /** Finds the retraction that a client has made under a serial, in any window. */
+    /** Finds a retraction by the serial number that it got from its request, in any window. */
     static Optional<Entry> findBySerial(SetsView log, TableView progress, long serial) {
         boolean isListed = Progress.SERIALS_LISTED.get(progress, 0) == Progress.ENTRIES.get(progress, 0);
         long unlistedBefore = isListed ? Progress.SERIALS_LISTED.get(progress, 1) : ANY_WINDOW;
@@ -177,7 +180,7 @@ record RetractionLog(LoopPhase phase, long time) {
                 .map(found -> through(log, found.getLong(), 1).getFirst());
     }
 
-    /** Returns 0 if it is not known. */
+    /** Returns the fingerprint of the request with a serial number, or 0 if it is not known. */
     static long fingerprintOf(SetsView log, long serial) {
         return listed(log, serial).map(found -> found.getLong(Long.BYTES)).orElse(0L);
     }
@@ -206,7 +209,7 @@ record RetractionLog(LoopPhase phase, long time) {
                 .findFirst();
     }
 
-    /** Returns the entry of a number and some before it, the latest first. There is at least one if the log has any such. */
+    /** Returns up to {@code limit} entries, from the one with {@code number} backwards. It returns at least one if the log has any such. */
     static List<Entry> through(SetsView log, long number, int limit) {
         int most = limit + (1 << PIECE_BITS);
         Rows pieces = log.read(new SetsView.Position(ENTRIES, -number << PIECE_BITS, new byte[0]), ENTRIES, most);
@@ -230,7 +233,7 @@ record RetractionLog(LoopPhase phase, long time) {
                 : OptionalLong.of(ByteBuffer.wrap(first.copyBytes(0)).getLong());
     }
 
-    /** Numbers count from 1, in the order in which retractions were accepted. */
+    /** One logged retraction. Numbers count from 1, in the order in which retractions were accepted. */
     record Entry(long number, RetractionId id, long until, Summary summary, boolean failed) {
         byte[] encode() {
             byte[] rest = summary.encode();

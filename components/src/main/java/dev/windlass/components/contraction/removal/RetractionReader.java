@@ -32,17 +32,20 @@ import java.util.stream.IntStream;
 
 /** Reads what one published window knows of retractions. */
 public record RetractionReader(PublishedWindow window) {
-    // Both answer with a row of the fields below for each, whose bytes are its entry in the log.
-    /** From a window, or {@link RetractionLog#ANY_WINDOW}, and a serial. */
+    // FIND and LIST answer with one row for each retraction. It has the fields below, and the log's entry as its bytes.
+    /** Finds one retraction. The request has its window, or {@link RetractionLog#ANY_WINDOW}, and its serial number. */
     private static final Query FIND = new Query("retraction", Routing.BY_ADDRESS, RetractionReader::answerFind);
-    /** From a number and a limit. */
+    /** Lists retractions backwards. The request has the number of the latest one wanted, and a limit. */
     private static final Query LIST =
             new Query("retractions-through", Routing.BY_ADDRESS, RetractionReader::answerList);
 
-    /** From 0 for the first row of each, or from 1 and a place for a page of all rows. */
+    /**
+     * Reads the retractions that a backup has brought along. The request has 0 for the first row of each, or 1 and an offset for a
+     * page of all their rows.
+     */
     private static final Query RESTORED =
             new Query("restored-retractions", Routing.BY_ADDRESS, RetractionReader::answerRestored);
-    /** From a serial. */
+    /** Returns the fingerprint of a retraction's request. The request has its serial number. */
     private static final Query FINGERPRINT =
             new Query("restored-fingerprint", Routing.BY_ADDRESS, RetractionReader::answerFingerprint);
     /**
@@ -74,7 +77,7 @@ public record RetractionReader(PublishedWindow window) {
         flow.declare(FIND, LIST, RESTORED, FINGERPRINT, NAMES, STORE);
     }
 
-    /** Returns how many took effect in this window. */
+    /** Returns how many retractions took effect in this window. */
     public long appliedHere() {
         return window.total(RetractionLog.LAST_APPLIED_WINDOW) == window.window()
                 ? window.total(RetractionLog.LAST_APPLIED)
@@ -85,12 +88,12 @@ public record RetractionReader(PublishedWindow window) {
         return window.total(RetractionLog.ALL_APPLIED);
     }
 
-    /** Finds one of this window or an earlier one. */
+    /** Finds a retraction that was made in this window or an earlier one. */
     public Optional<Retraction> find(RetractionId id) {
         return parse(ask(FIND, id.window(), id.serial())).stream().findFirst();
     }
 
-    /** Finds the one that was made under a serial, among those up to this window and those that a backup has brought along. */
+    /** Finds a retraction by its serial number, among those up to this window and those that a backup has brought along. */
     public Optional<Retraction> findBySerial(long serial, long windowMillis) {
         return find(new RetractionId(RetractionLog.ANY_WINDOW, serial))
                 .or(() -> restored(windowMillis).stream()
@@ -98,12 +101,12 @@ public record RetractionReader(PublishedWindow window) {
                         .findFirst());
     }
 
-    /** Returns the one of a number and at most so many in all before it, the latest first. It is empty only if there are none. */
+    /** Returns up to {@code limit} retractions, from the one with {@code number} backwards. The list is empty only if there are none. */
     public List<Retraction> through(long number, int limit) {
         return parse(ask(LIST, number, limit));
     }
 
-    /** Returns those that a backup has brought along for later windows, in order. */
+    /** Returns the retractions that a backup has brought along for later windows, in order. */
     public List<Retraction> restored(long windowMillis) {
         return Retraction.waitingIn(ask(RESTORED, 0, 0), windowMillis);
     }
@@ -160,13 +163,13 @@ public record RetractionReader(PublishedWindow window) {
         } while (page.size() == RetractionLog.IDS_PER_READ && number <= lastNumber);
     }
 
-    /** Tells whether the cluster took links before it had a store, which is the same in all its windows. */
+    /** Tells whether the cluster took links before it had a link store. The answer is the same in all its windows. */
     public boolean lacksLinks() {
         Rows store = ask(STORE, 0, 0);
         return store.get(0, 0) == 1 ? window.total(LabelQueries.ACCOUNTS) > 0 : store.get(0, 1) == 0;
     }
 
-    /** Returns how many of those up to this window that have {@code seen} have not taken effect. */
+    /** Returns how many retractions of a range of time, made up to this window, have not taken effect yet. */
     public long pendingWithSeen() {
         return ask(STORE, 0, 0).get(0, 2);
     }
@@ -241,7 +244,7 @@ public record RetractionReader(PublishedWindow window) {
         return prepared.includes(lane, until) ? Register.PREPARED_MILLIONTHS.get(state) / MILLIONTHS_PER_PERCENT : 0;
     }
 
-    /** One partition stands for all. */
+    /** Estimates the progress of a scan from its cursor's position. This one partition stands for all. */
     private static long percentAt(Cursor cursor, PartitionView state) {
         long key = cursor.get(state.table(Cursor.TABLE)).key();
         int accounts = state.table(Forest.ACCOUNTS).size();

@@ -35,7 +35,10 @@ public final class RetractionRows {
         accounts++;
     }
 
-    /** Gives the accounts so far the second key 1 in place of 0. Only the fingerprint heeds it, so a request that also denies is another one. */
+    /**
+     * Marks the accounts added so far as also being denied, in their unused second key. Only the fingerprint reads that, so a
+     * request with {@code deny} differs from one without.
+     */
     public void markAsDenied() {
         for (int row = 0; row < names.size(); row++) {
             if (RowType.of(names, row) == RowType.RETRACTED_ACCOUNT) {
@@ -44,7 +47,7 @@ public final class RetractionRows {
         }
     }
 
-    /** A null kind stands for all. One that no link can have is an {@link IllegalArgumentException}. */
+    /** Adds a pair to retract. A null kind stands for all kinds. A kind that no link can have is an {@link IllegalArgumentException}. */
     public void addPair(AccountId src, AccountId dst, @Nullable String kind) {
         add(kind == null ? RowType.RETRACTED_PAIR : RowType.RETRACTED_LINK, src, dst, kind == null ? "" : kind);
     }
@@ -61,7 +64,7 @@ public final class RetractionRows {
         return new Summary(accounts, names.size() - accounts, seen, reason, Summary.Origin.REQUEST);
     }
 
-    /** Returns all rows, which have the given time. */
+    /** Returns the retraction as rows of input, all with the given time: one with its summary, and then one for each account and pair. */
     public Rows toRows(long time, long serial, Summary summary) {
         Rows rows = new Rows(LinkRows.WIDTH, 1 + names.size());
         byte[] bytes = summary.encode();
@@ -89,7 +92,10 @@ public final class RetractionRows {
         return found;
     }
 
-    /** Returns a hash of all but the times and the fingerprint. Stored verdicts depend on it. */
+    /**
+     * Returns a hash of a retraction's rows, without their times and the fingerprint itself. Stored verdicts depend on it, so it
+     * must not change.
+     */
     public static long fingerprintOf(Rows rows) {
         long hash = Keys.hash(rows.bytes(), 0, rows.bytesOffset(rows.size()));
         for (int row = 0; row < rows.size(); row++) {
@@ -102,7 +108,7 @@ public final class RetractionRows {
         return Summary.decode(ByteBuffer.wrap(rows.copyBytes(row)).position(RowType.HEADER_BYTES));
     }
 
-    /** {@code field} is 1 for the account or the {@code src}, and 2 for the {@code dst}. */
+    /** Returns one of a row's ids. {@code field} is 1 for the account or the {@code src}, and 2 for the {@code dst}. */
     public static AccountId account(RowView rows, int row, int field) {
         Rows one = new Rows(1);
         one.add(rows.get(row, field));

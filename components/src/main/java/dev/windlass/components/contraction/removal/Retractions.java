@@ -49,7 +49,7 @@ public final class Retractions {
         return Progress.APPLIED.cut(state.table(Progress.TABLE));
     }
 
-    /** Makes marked retractions take effect in this window. Every partition must do so in the same pass. */
+    /** Makes retractions whose tombstones are written take effect in this window. Every partition must do so in the same pass. */
     public static void apply(LoopPhase phase, Cut cut) {
         for (Lane lane : Lane.values()) {
             Progress.APPLIED.set(phase, lane.number, cut.until(lane));

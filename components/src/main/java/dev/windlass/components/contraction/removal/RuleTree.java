@@ -14,10 +14,10 @@ final class RuleTree {
     private final List<Rule> rules;
     private final List<RuleTree> branches = new ArrayList<>();
 
-    /** The rules whose ranges lie within no other's. Both their starts and their ends rise. */
+    /** The rules whose ranges of time lie within no other rule's. They are sorted, so both their starts and their ends rise. */
     private final List<Rule> widest = new ArrayList<>(1);
 
-    /** The rules are in the order of their fences. */
+    /** Builds a tree over some rules, which must be sorted by fence. */
     RuleTree(List<Rule> rules) {
         this.rules = rules;
         int each = Math.max(RULES_PER_LEAF, Math.ceilDiv(rules.size(), RULES_PER_LEAF));

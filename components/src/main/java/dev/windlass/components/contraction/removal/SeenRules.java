@@ -62,7 +62,7 @@ final class SeenRules {
                 new RuleTree(rules.stream().filter(rule -> rule.seen.others()).toList());
     }
 
-    /** Returns the time by which rows of the past are in order, where a removal comes before sightings of the same time. */
+    /** Returns the time by which the rows of a link's past are ordered. A removal comes before sightings of the same time. */
     static long timeOf(Rows past, int row) {
         return past.get(row, isRemoval(past, row) ? LAST_TIME : FIRST_TIME);
     }
@@ -78,7 +78,7 @@ final class SeenRules {
         return false;
     }
 
-    /** Hands over each fence at which a link goes, given all of its past. */
+    /** Reports each fence at which a rule removes a link. The given rows must be the link's whole past. */
     void forEachCut(Rows past, int from, int to, Cuts cuts) {
         long first = SetsView.REMOVED;
         long last = 0;

@@ -38,16 +38,22 @@ import java.util.stream.IntStream;
  * entry has the rest, and its owner decides. The neighbour's owner finds the link by itself, unless some of its end is kept here.
  */
 final class SeenScan {
-    /** The first of the {@link RetractionRows} of each such retraction, with its {@code until} and without its reason. Every partition has them all. */
+    /**
+     * The rules to scan for: the first row of each retraction of a range of time, with its {@code until} and without its reason.
+     * Every partition has them all.
+     */
     static final ArchiveSpec RULES = new ArchiveSpec("seen-rules-v1", LinkRows.WIDTH);
 
-    /** A neighbour, an account, and the times of a row of the account's past, with the kind. */
+    /**
+     * Sends an account's sightings of a link to the neighbour's owner, which has the rest. A row has the neighbour, the account, the
+     * first and last time, and the kind.
+     */
     private static final Channel PARTS = Channel.byAddress("seen-parts", SetsView.WIDTH);
 
-    /** Those that 0.5.0 stored have their reasons. */
+    /** How many rules are read at once. It is small, since those that release 0.5.0 stored include their long reasons. */
     private static final int RULES_PER_READ = 256;
 
-    /** Looking an entry up among many rules costs as much as reading this many. */
+    /** Checking one entry against many rules costs at most as much as reading this many entries. */
     private static final int MOST_WEIGHT = 4;
 
     /** The search for due links passes this many entries in the time in which a read gets one. */
@@ -96,7 +102,10 @@ final class SeenScan {
         weight = Math.min(MOST_WEIGHT, 1 + due.size() / RuleTree.RULES_PER_LEAF);
     }
 
-    /** Returns the last fence of the scan that has the first. Names end a scan, since what later fences match depends on them. */
+    /**
+     * Returns the last fence that shares a scan with {@code first}. A retraction that also names accounts or pairs ends the scan,
+     * since what later fences match depends on those.
+     */
     static long lastFence(LoopPhase phase, long first, long latestDue) {
         List<SeenRules.Rule> due = rulesOf(phase, first, latestDue);
         return due.stream()
@@ -125,7 +134,7 @@ final class SeenScan {
         flow.declare(RULES, PARTS);
     }
 
-    /** Gets ready for the next scan, once all partitions have ended one. */
+    /** Prepares for the next scan. Call it once all partitions have ended the present one. */
     static void reset(LoopPhase phase, long firstFence, long until) {
         DueLinks.of(phase, rulesOf(phase, firstFence, until)).ifPresent(due -> due.noteCut(phase));
         Cursor.SEEN.set(phase, LinkStore.FIRST_LINK);
@@ -267,7 +276,7 @@ final class SeenScan {
         return values;
     }
 
-    /** Returns the mark that a place lies behind, or -1. */
+    /** Returns the mark that covers a position, if the account has one for that neighbour's partition, or else -1. */
     private long markBefore(Position place) {
         long mark = LinkStore.markOf(LinkStore.partitionIn(place.value()));
         Rows first = links.read(new Position(place.key(), mark, new byte[0]), place.key(), 1);
@@ -324,7 +333,10 @@ final class SeenScan {
         return new Pair(LinkStore.keyOf(link.other, cutter.partition), LinkStore.valueOf(link.own));
     }
 
-    /** The parts are in order, and each is of another pair. */
+    /**
+     * Judges the links whose other sightings have arrived from other partitions. {@code asked} has one part for each pair, in the
+     * store's order.
+     */
     private void decide(List<Rows> asked) {
         Rows ranges = new Rows(SetsView.WIDTH);
         for (Rows part : asked) {

@@ -55,12 +55,12 @@ public record Summary(int accounts, int links, @Nullable Seen seen, String reaso
         return new Summary(accounts, links, seen, "", origin);
     }
 
-    /** Returns the number of its {@link RetractionRows}. */
+    /** Returns how many {@link RetractionRows} the retraction has: one, and one more for each account and pair. */
     int rows() {
         return 1 + accounts + links;
     }
 
-    /** The layout is part of the stored formats. */
+    /** Encodes the summary. The layout is part of the stored formats. */
     public byte[] encode() {
         byte[] text = reason.getBytes(UTF_8);
         int kinds = seen == null ? 0 : seen.kinds().size();
@@ -76,7 +76,7 @@ public record Summary(int accounts, int links, @Nullable Seen seen, String reaso
         return Arrays.copyOf(bytes, out.put(text).position());
     }
 
-    /** Reads all that is left of a buffer. */
+    /** Decodes a summary from all the remaining bytes of a buffer. */
     public static Summary decode(ByteBuffer in) {
         int accounts = in.getInt();
         int links = in.getInt();

@@ -29,14 +29,20 @@ import org.jspecify.annotations.Nullable;
  * pass going while the loop is half way through a change of carried state.
  */
 public final class Background {
-    /** A pass with links has about this many anyway. Any may last as long, so a cluster that is behind starves nothing. */
+    /**
+     * A pass with links has about this many supersteps anyway. Any pass may last that long, so background work advances even in a
+     * cluster that is behind.
+     */
     private static final int LEAST_SUPERSTEPS = 6;
 
     // The fields of a name of loop state.
     private static final int WIDTH = 1;
     private static final int IS_KEYED = 2;
 
-    /** Has a twin of each channel and aggregate that its loops use, so that they do not mix with others. */
+    /**
+     * Has a separate copy of each channel and aggregate that its background loops use, so that their messages do not mix with those
+     * of other loops.
+     */
     public static final class Track {
         private final String name;
         private final Map<Channel, Channel> channels = new LinkedHashMap<>();
@@ -77,7 +83,7 @@ public final class Background {
         IS_UNDER_WAY,
         FIRST_WINDOW,
         SUPERSTEP,
-        /** The messages and aggregates for its next superstep are in its state. */
+        /** The loop is suspended, and the messages and aggregates for its next superstep are kept in its state. */
         IS_SUSPENDED
     }
 
@@ -106,13 +112,16 @@ public final class Background {
         clock = new Variables<>(context, "clock");
     }
 
-    /** Tells whether work that could wait may ask for another superstep. Half of the limit on those is left for the work that cannot. */
+    /**
+     * Tells whether work that could wait may ask for another superstep. Half of the limit on supersteps is left for the work that
+     * cannot wait.
+     */
     public static boolean hasTime(Superstep step) {
         return (step.number() + 1 < LEAST_SUPERSTEPS || step.headroom().spareSupersteps() > 0)
                 && step.number() < step.headroom().supersteps();
     }
 
-    /** Returns the context for the loop, whose window is that of its entry. */
+    /** Returns the context for the background loop. Its window is the one in which that loop began. */
     public LoopContext context() {
         return context;
     }
@@ -141,7 +150,10 @@ public final class Background {
         listNames();
     }
 
-    /** Comes in place of {@link #advance}, in all partitions or none. It keeps the loop's messages for its next superstep. */
+    /**
+     * Skips one superstep of the loop, and keeps its messages for the next. Call it in place of {@link #advance}, in all partitions
+     * or in none.
+     */
     public void pause(LoopPhase phase) {
         if (!isUnderWay() || clock.is(Clock.IS_SUSPENDED)) {
             return;
@@ -168,7 +180,10 @@ public final class Background {
         names.clear();
     }
 
-    /** Returns a ticket for the next pass, which is the same in all partitions, or 0 if no loop is under way. */
+    /**
+     * Suspends the loop at the end of a pass. Returns a ticket with which the next pass resumes it, which is the same in all
+     * partitions, or 0 if no loop is under way.
+     */
     public long suspend(Finish finish) {
         Map<Track, Suspended> shelf = finish.memo(Shelf.class, Shelf::new).loops;
         shelf.remove(track);
@@ -185,7 +200,7 @@ public final class Background {
         return ticket;
     }
 
-    /** Tells whether this partition still had the loop. If any has not, all must {@link #end} it. */
+    /** Resumes a suspended loop, and tells whether this partition still had it. If any partition has lost it, all must {@link #end} it. */
     public boolean resume(Superstep entry, long ticket) {
         Suspended suspended = entry.memo(Shelf.class, Shelf::new).loops.remove(track);
         if (suspended == null || suspended.ticket != ticket) {

@@ -20,7 +20,7 @@ import dev.windlass.api.TableView;
 import java.util.List;
 import java.util.function.Supplier;
 
-/** Hands every call on to a superstep or a finish, and may be used only as whichever that is. */
+/** Forwards every call to a superstep or a finish. Only the methods of whichever it wraps may be called. */
 public abstract class ForwardingPhase implements Superstep, Finish {
     private final LoopPhase phase;
 

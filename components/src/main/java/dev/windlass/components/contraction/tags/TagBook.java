@@ -28,13 +28,16 @@ import java.util.function.Function;
  * </pre>
  */
 public final class TagBook {
-    /** A tag's name and its number, which is its bit. Every partition has them all. */
+    /** Each tag's name and its number, which is the position of its bit. Every partition has them all. */
     static final TableSpec NAMES = new TableSpec("tag-names", 2).startingEmpty();
 
-    /** A tag's number with the bytes of a prefix that gives it. Every partition has them all. */
+    /** The prefixes of ids that give a tag: the tag's number, with the prefix as the bytes. Every partition has them all. */
     static final TableSpec PREFIXES = new TableSpec("tag-prefixes", 1).startingEmpty();
 
-    /** An id, the tags that were last added to it, and those that were last removed, which a prefix then does not give. */
+    /**
+     * The changes of tags by hand: an id, the bits of the tags added to it, and those of the tags removed, which a prefix then does
+     * not give.
+     */
     public static final TableSpec MARKS = new TableSpec("tag-marks", 3).startingEmpty();
 
     public static final TableSpec BELOW = Forest.TAG_COUNTS;
@@ -54,7 +57,7 @@ public final class TagBook {
         }
     };
 
-    /** In place of the number of a tag that has never been used. */
+    /** Stands in place of the number of a tag that has never been used. */
     public static final int UNKNOWN = -1;
 
     public static final int COUNT = 1;
@@ -140,7 +143,7 @@ public final class TagBook {
         return (tags >>> tag & 1) != 0;
     }
 
-    /** Joins a slot or an address with a tag's number. */
+    /** Packs a slot or an address, and a tag's number, into the key of a count. */
     static long countKey(long place, int tag) {
         return place << TAG_BITS | tag;
     }
@@ -158,7 +161,7 @@ public final class TagBook {
         return names.size();
     }
 
-    /** Returns one of the names, which are in no particular order. */
+    /** Returns the tag's name in a row of {@link #NAMES}. The rows are in no particular order. */
     public String nameInRow(int row) {
         return new String(names.copyBytes(row), US_ASCII);
     }
@@ -169,12 +172,12 @@ public final class TagBook {
         return row == KeyedRows.ABSENT ? UNKNOWN : (int) names.get(row, NUMBER);
     }
 
-    /** Tells whether ids may have a tag without a row of {@link #MARKS}. */
+    /** Tells whether a prefix gives a tag, so that ids may have it without a row of {@link #MARKS}. */
     public boolean hasPrefix(int tag) {
         return Arrays.stream(prefixTags).anyMatch(tags -> has(tags, tag));
     }
 
-    /** A node that its account has left has none. */
+    /** Returns the own tags of a node's account, as bits. A node that its account has left has none. */
     public long ownOfSlot(int slot) {
         return Nodes.isEmpty(accounts, slot) ? 0 : own(accounts.get(slot, 0), accounts.copyBytes(slot));
     }

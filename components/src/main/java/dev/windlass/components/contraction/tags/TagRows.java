@@ -17,7 +17,7 @@ import java.util.regex.Pattern;
  * tag's name, that name, and the account's text.
  */
 public final class TagRows {
-    /** An account's tags are the bits of one number. */
+    /** The most tags in a cluster, since an account's tags are the bits of one long. */
     public static final int MAX_TAGS = Long.SIZE;
 
     /** The field with the time at which a change of a tag counts, or 0 if it counts as soon as possible. */
@@ -29,7 +29,7 @@ public final class TagRows {
 
     private TagRows() {}
 
-    /** Returns a name that is valid, and throws {@link IllegalArgumentException} for any other. */
+    /** Returns a tag's name if it is valid, and otherwise throws {@link IllegalArgumentException}. */
     public static String checkName(String name) {
         if (!NAME.matcher(name).matches()) {
             throw new IllegalArgumentException("a tag's name has 1 to 64 ASCII letters, digits, - and _");
@@ -65,7 +65,7 @@ public final class TagRows {
         return AccountId.read(one, insertAccount(rows, row, one), 0);
     }
 
-    /** Returns the slot that a row's account has among others, or gets. */
+    /** Adds a row's account to {@code accounts} unless it is there, and returns its slot. */
     static int insertAccount(RowView rows, int row, KeyedRows accounts) {
         int start = nameOffset(rows, row) + rows.bytes()[nameOffset(rows, row) - 1];
         return accounts.insert(
