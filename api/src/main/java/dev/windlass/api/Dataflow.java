@@ -84,7 +84,8 @@ public final class Dataflow {
      */
     public <T> Stream<T> source(Class<T> type) {
         Schema<T> schema = Schema.of(type);
-        // A cluster refuses a job with other tables. So this empty one keeps logged input from being misread.
+        // This empty table's name records the input's layout. A cluster refuses a job with other tables, so logged
+        // input is never read with another layout.
         declare(new TableSpec("input.v1" + schema.layout(), 1));
         return source(new SourceFormat<>(schema));
     }
@@ -121,7 +122,10 @@ public final class Dataflow {
         return new JobPlan(input, stages.stream().map(Supplier::get).toList(), List.copyOf(declarations.values()));
     }
 
-    /** A value may be any text. It is only a list if it seems to set another of the job's parameters, which is then missing. */
+    /**
+     * Refuses a value that looks like several parameters in one, such as {@code a=1,b=2}. A value may be any text, so it is refused
+     * only if it seems to set another of the job's parameters, and that one is missing.
+     */
     private void requireNoList(String name) {
         for (String other : askedFor) {
             Pattern setsOther = Pattern.compile("[,;\\s]" + Pattern.quote(other) + "\\s*=");

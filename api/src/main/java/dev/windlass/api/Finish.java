@@ -2,10 +2,13 @@ package dev.windlass.api;
 
 /** One partition's last turn in a loop. Only {@linkplain Channel#trailing trailing} messages are left, and none can be sent. */
 public interface Finish extends LoopPhase {
-    /** The total behind {@link #wakeAt}. */
+    /** The aggregate through which {@link #wakeAt} reports its window. */
     Aggregate WAKE = Aggregate.min("wake-window");
 
-    /** While a job publishes this above 0, it has much work in its {@linkplain #memo memos}, and partitions move only if they must. */
+    /**
+     * While a job publishes a value above 0 here, its {@linkplain #memo memos} hold much work that a move would lose, so partitions
+     * move only if they must.
+     */
     Aggregate WORK_AT_STAKE = Aggregate.sum("work-at-stake");
 
     /**
@@ -20,13 +23,13 @@ public interface Finish extends LoopPhase {
      */
     Aggregate RESERVED_MEMORY = Aggregate.max("reserved-memory");
 
-    /** The same for each copy on the disks. */
+    /** Like {@link #RESERVED_MEMORY}, for bytes of disk. They are reserved for each copy of the partition. */
     Aggregate RESERVED_DISK = Aggregate.max("reserved-disk");
 
-    /** The total behind {@link #awaitClose}. */
+    /** The aggregate through which {@link #awaitClose} works. A job that calls that method must declare it. */
     Aggregate AWAITING_CLOSE = Aggregate.sum("awaiting-close");
 
-    /** The total behind {@link #passBeforeInput}. */
+    /** The aggregate through which {@link #passBeforeInput} works. A job that calls that method must declare it. */
     Aggregate BEFORE_INPUT = Aggregate.min("before-input-window");
 
     /** Passes rows to the stream that follows the loop. They must not be changed afterwards. */

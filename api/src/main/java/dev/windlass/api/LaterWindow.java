@@ -20,6 +20,6 @@ import java.util.List;
  * @param hasLastInput whether this partition has no further input for the window
  */
 public record LaterWindow(long window, List<Rows> input, boolean hasLastInput) {
-    /** The aggregate behind {@link Superstep#shareWith}. */
+    /** The aggregate through which {@link Superstep#shareWith} reports its number. */
     public static final Aggregate SHARING = Aggregate.min("sharing-windows");
 }

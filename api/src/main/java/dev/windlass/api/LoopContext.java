@@ -16,7 +16,7 @@ public interface LoopContext {
 
     long window();
 
-    /** Window W holds the times from W times this length on. */
+    /** Returns the length of a window. Window W starts at W times this length. */
     long windowMillis();
 
     /** Counts the passes of an {@linkplain Stream.Windowed#iterateIncrementally incremental} loop in its window, from 0. */

@@ -9,7 +9,7 @@ import java.util.concurrent.CompletableFuture;
  * every partition asked has answered, and throws an unchecked exception if one cannot.
  */
 public interface PublishedWindow {
-    /** In place of an address, ends {@link #follow}. */
+    /** The address that ends {@link #follow}: the row goes to no further partition. */
     long END = -1;
 
     long window();
@@ -54,14 +54,14 @@ public interface PublishedWindow {
     }
 
     /**
-     * Like {@link #follow}, but in a cluster it returns at once. The future may complete on one of the network's threads, so what
-     * depends on it must not wait.
+     * Like {@link #follow}, but in a cluster it returns at once. The future may complete on a network thread, so code that depends
+     * on it must not block.
      */
     default CompletableFuture<Rows> followAsync(Query query, Rows start) {
         return CompletableFuture.completedFuture(follow(query, start));
     }
 
-    /** Like {@link #followAsync}, for 1 to 1,024 rows, which share their messages. Returns their ends in the same order. */
+    /** Like {@link #followAsync}, for 1 to 1,024 start rows, which share their messages. Returns the final rows in the same order. */
     default CompletableFuture<List<Rows>> followEach(Query query, List<Rows> starts) {
         return CompletableFuture.completedFuture(
                 starts.stream().map(start -> follow(query, start)).toList());

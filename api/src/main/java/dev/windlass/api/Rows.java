@@ -17,7 +17,7 @@ public final class Rows implements RowView {
     /** Larger arrays grow by a quarter instead of doubling, because they are what fills a node's memory. */
     private static final int DOUBLING_LIMIT = 1 << 17;
 
-    /** Takes the place of the width at the start of {@link PackedRows}. */
+    /** The marker that {@link PackedRows} start with, where unpacked rows have their width. */
     private static final int PACKED = 0;
 
     private static final long[] NO_FIELDS = {};
@@ -35,7 +35,7 @@ public final class Rows implements RowView {
     private byte[] bytes = NO_BYTES;
     private int byteCount;
 
-    /** Only keeps the compiler from dropping loads. */
+    /** Receives the prefetched values, only so that the compiler does not drop those loads. */
     @SuppressWarnings("unused")
     private int prefetched;
 
@@ -52,7 +52,7 @@ public final class Rows implements RowView {
         fields = HeapGate.copyOf(NO_FIELDS, Math.multiplyExact(width, capacity));
     }
 
-    /** Takes over some arrays, which hold whole rows and no spare room. */
+    /** Uses the given arrays without copying them. They must hold whole rows and no spare room. */
     Rows(int width, long[] fields, int[] ends, byte[] bytes) {
         this(width);
         this.fields = fields;
@@ -269,7 +269,7 @@ public final class Rows implements RowView {
         byteCount = 0;
     }
 
-    /** Replaces these rows with those of another batch of the same width, and empties that. Nothing is copied. */
+    /** Replaces these rows with those of {@code source}, which must have the same width, and empties {@code source}. Nothing is copied. */
     public void takeOver(Rows source) {
         if (source.width != width) {
             throw new IllegalArgumentException("Rows of " + source.width + " fields cannot replace rows of " + width);
@@ -310,7 +310,10 @@ public final class Rows implements RowView {
         return (4L + endCount) * Integer.BYTES + (long) size * width * Long.BYTES + byteCount;
     }
 
-    /** Returns the memory that the rows hold, spare room included, given what an array of so many bytes takes. */
+    /**
+     * Returns the heap that the rows hold, spare room included. {@code sizeOfArray} gives the heap that an array of so many bytes
+     * takes.
+     */
     public long heapBytes(LongUnaryOperator sizeOfArray) {
         return sizeOfArray.applyAsLong((long) fields.length * Long.BYTES)
                 + sizeOfArray.applyAsLong((long) ends.length * Integer.BYTES)
@@ -351,7 +354,7 @@ public final class Rows implements RowView {
         return pack(/* tightly= */ false);
     }
 
-    /** Like {@link #packed}, but it also halves UUIDs. That is for rows which are read whole. */
+    /** Like {@link #packed}, but also stores UUIDs in half the space. Use it for rows that are read whole. */
     public ByteBuffer packedTightly() {
         return pack(/* tightly= */ true);
     }

@@ -33,7 +33,7 @@ public interface Sets extends SetsView {
     /** Adds a value without bytes. */
     void add(long key, long value, long time);
 
-    /** Adds a value that was seen from one time to another, which may be the same. */
+    /** Adds a value to a key's set, as seen from {@code firstTime} to {@code lastTime}, which may be equal. */
     void add(long key, long value, long firstTime, long lastTime, byte[] bytes, int offset, int length);
 
     /** Sets a fence, unless the lane has it. The time is positive, and not before that of any earlier fence. */
@@ -74,19 +74,21 @@ public interface Sets extends SetsView {
     SetsView past(long before, long... removalsThrough);
 
     /**
-     * Looks for the values that come due from one time up to, but not including, another. It goes on from a position, towards the end of
-     * {@code lastKey}'s set, until it has found about {@code limit} or has looked at about {@code mostEntries}.
+     * Finds the values that become due, by {@code ages}, from {@code fromTime} up to but not including {@code toTime}. It scans from
+     * a position towards the end of {@code lastKey}'s set, until it has found about {@code limit} values or has looked at about
+     * {@code mostEntries}.
      *
-     * <p>The store remembers when each block that it has looked at next has anything due, in the heap only. So a search that has the same
-     * ages as the last, and begins at the time at which that ended, reads only the blocks that have something for it, or that are new.
+     * <p>For each block that it has read, the store remembers in the heap when the next value there is due. So a search with the
+     * same ages as the last one, which begins at that one's {@code toTime}, reads only the blocks that have a due value or are new.
      */
     Due findDue(Ages ages, long fromTime, long toTime, Position from, long lastKey, int limit, int mostEntries);
 
     /**
-     * What a search has found.
+     * What {@link #findDue} has found.
      *
-     * @param places distinct keys and values, in order. Some may have been added again since, or removed.
-     * @param entriesRead how many it has looked at
+     * @param places the distinct keys and values, in order. Some may have been added again since, or removed, so the caller must
+     *     check them.
+     * @param entriesRead how many entries the search has looked at
      * @param next where to go on, or null if nothing is left
      */
     record Due(Rows places, long entriesRead, @Nullable Position next) {}

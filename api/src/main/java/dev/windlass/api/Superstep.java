@@ -41,7 +41,10 @@ public interface Superstep extends LoopPhase {
     /** Returns the next windows that may share this loop, which are the same in all partitions. A restored loop has none. */
     List<LaterWindow> laterWindows();
 
-    /** Says that the loop can finish so many of those, should it end with this superstep. The lowest of all partitions counts. */
+    /**
+     * Declares that the loop can also finish so many of the {@link #laterWindows}, should it end with this superstep. The lowest
+     * number of all partitions counts.
+     */
     default void shareWith(int windows) {
         contribute(LaterWindow.SHARING, windows);
     }

@@ -104,7 +104,8 @@ final class LocalCommand implements Callable<Integer> {
                 "--clock=" + load.clock.ofCluster());
         start.addAll(load.binding().options());
         if (load.usesWriters()) {
-            // The waits for plain senders would hide a broken promise to writers.
+            // Turn off the waits for senders that are not registered, since those waits would hide a broken promise to
+            // registered writers.
             start.add("--max-retry-wait=0s");
         }
         try (var cluster = LocalCluster.keptIn(directory, start)) {

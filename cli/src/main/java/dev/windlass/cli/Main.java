@@ -120,7 +120,7 @@ public final class Main {
 
     /** Runs a command, and returns its exit code. Building the parsers of all the others would outlast a read. */
     public static int execute(String... arguments) {
-        // The JVM puts this for bytes that it cannot decode, so the command would act on another id.
+        // The JVM puts U+FFFD for bytes that it cannot decode, so the command would act on a different id.
         for (String argument : arguments) {
             if (argument.contains("\ufffd")) {
                 System.err.println("windlass: an argument is not text in the locale's encoding, "
@@ -186,7 +186,7 @@ public final class Main {
                 ? requireNonNullElse(unchecked.getCause(), failure)
                 : failure;
         String message = switch (cause) {
-            // These have only the file's name for a message.
+            // These exceptions have only the file's name as their message.
             case AccessDeniedException e -> e.getFile() + ": permission denied";
             case NoSuchFileException e -> e.getFile() + ": no such file or directory";
             case NotDirectoryException e -> e.getFile() + ": not a directory";

@@ -20,7 +20,7 @@ public final class Rehearsal {
     private static final String SUMMARY = """
             {"window": 0, "start": 0, "end": 1, "links": 1, "accounts": 2, "components": 1, "supersteps": 1}""";
 
-    /** The client skips the fields that a call does not have. */
+    /** One reply that serves for every kind of read, since the client skips the fields that a call does not have. */
     private static final String ANY_READ = """
             {"results": [{"account": "1", "label": "1", "size": 2, "tags": {"a": 1}}], "tags": ["a"],
              "label": "1", "size": 2, "members": ["1", "2"], "next": null,

@@ -15,7 +15,7 @@ import picocli.CommandLine.ParseResult;
  * dash.
  */
 final class UnknownOptions {
-    /** Word processors turn hyphens into other dashes. */
+    /** Matches an argument that looks like an option, with any kind of dash, since word processors turn hyphens into other dashes. */
     private static final Pattern LIKE_AN_OPTION = Pattern.compile("(?s)[\\p{Pd}\u2212]+\\p{L}.*|--\\S.*");
 
     private UnknownOptions() {}

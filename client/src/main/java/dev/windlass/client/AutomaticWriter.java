@@ -18,7 +18,10 @@ import org.jspecify.annotations.Nullable;
  * cluster from the {@link ReplayProgress} until the program has caught up.
  */
 final class AutomaticWriter implements AutoCloseable, Transport.Watcher {
-    /** A client may be cut off for this long, and one that dies holds windows up for as long. */
+    /**
+     * The writer's time-out. A client may be cut off for this long without losing its links, and one that dies holds windows up for
+     * as long.
+     */
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
     /** How long a queue is followed that gains nothing. A program that gives its calls up sooner has the same queue. */
@@ -26,15 +29,15 @@ final class AutomaticWriter implements AutoCloseable, Transport.Watcher {
 
     private static final long SIGN_OF_LIFE_MILLIS = 1_000;
 
-    /** A new coordinator has to hear the mark again, so it is repeated until its windows have closed. */
+    /** How often a mark is repeated until its windows have closed, since a new coordinator has to hear it again. */
     private static final long REPEAT_MILLIS = 200;
 
-    /** How often it looks, while a window is due and waits for this writer. */
+    /** How often the writer checks whether its mark can advance, while a due window waits for it. */
     private static final long LOOK_MILLIS = 3;
 
     /**
-     * After this long without a batch the writer ends, so that a program that is left lying about can die at no cost. One that the program has
-     * {@linkplain #register asked for} stays, or no window would wait for its next batch.
+     * After this long without a batch the writer ends, so that an idle program holds no window up if it dies. A writer that the
+     * program has {@linkplain #register asked for} stays, or no window would wait for its next batch.
      */
     static final Duration IDLE_LIMIT = Duration.ofMinutes(5);
 
@@ -114,7 +117,7 @@ final class AutomaticWriter implements AutoCloseable, Transport.Watcher {
                 Verdict verdict = null;
                 try {
                     progress.send(entry, times);
-                    // It does not wait for the registration, during which its window could close.
+                    // The batch does not wait for the writer's registration, since its window could close meanwhile.
                     verdict = transport.json(batch.withHeader(Call.WRITER, writer.name), Verdict.class);
                     return verdict;
                 } catch (WindlassException e) {
@@ -190,12 +193,12 @@ final class AutomaticWriter implements AutoCloseable, Transport.Watcher {
         return writer;
     }
 
-    /** A writer that knows one node would lapse with it. */
+    /** Learns the cluster's other nodes. A writer that knew only one node would lapse when that node fails. */
     private void learnNodes() {
         try {
             learnNodes.run();
         } catch (WindlassException _) {
-            // The batches report what is wrong with the cluster.
+            // Ignored: the program's batches will report what is wrong with the cluster.
         }
     }
 
@@ -214,7 +217,7 @@ final class AutomaticWriter implements AutoCloseable, Transport.Watcher {
         return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
     }
 
-    /** One name's life. The next has another name, so that no call of this one can end it. */
+    /** One registration of the writer, under a random name. The next gets another name, so that no late call of this one can end it. */
     private final class Registration implements Transport.Attempts {
         final String name = "java-" + UUID.randomUUID();
         final Thread keeper = Thread.ofVirtual().name("windlass-writer").unstarted(Transport.inBackground(this::keep));
@@ -245,7 +248,10 @@ final class AutomaticWriter implements AutoCloseable, Transport.Watcher {
             }
         }
 
-        /** A call that is under way is left to finish, or it could register the writer after its end. */
+        /**
+         * Stops the thread that renews the writer. A running call is left to finish, or it could register the writer again after its
+         * end.
+         */
         void stop() {
             stopped.countDown();
             boolean interrupted = Thread.interrupted();
@@ -272,7 +278,7 @@ final class AutomaticWriter implements AutoCloseable, Transport.Watcher {
                     transport.lastWord(Writers.endCall(name));
                 }
             } catch (InterruptedException | WindlassException _) {
-                // It lapses.
+                // Ignored: the writer will lapse by its time-out.
             }
         }
 
@@ -343,7 +349,7 @@ final class AutomaticWriter implements AutoCloseable, Transport.Watcher {
                 return;
             }
             hasWarned = true;
-            // Whatever the listener does, the marks go on.
+            // On its own thread, so that marks keep being sent whatever the listener does.
             Thread.startVirtualThread(() -> options.onWriterFailure().accept(warning));
         }
 
@@ -360,7 +366,10 @@ final class AutomaticWriter implements AutoCloseable, Transport.Watcher {
                     : Writers.markCall(name, mark, TIMEOUT, /* sole= */ false);
         }
 
-        /** The cluster read its clock between the call and the reply. An estimate that fits there stays, so a slow reply spoils nothing. */
+        /**
+         * Estimates the offset of the cluster's clock, which was read between the call and the reply. An earlier estimate that fits
+         * that span is kept, so a slow reply does not spoil it.
+         */
         private long offsetAfter(Writers.Receipt receipt) {
             Progress.Timing known = progress.timing();
             long estimate = known == null ? System.currentTimeMillis() - millis() : known.offset();

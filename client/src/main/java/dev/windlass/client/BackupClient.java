@@ -70,7 +70,7 @@ public final class BackupClient {
         return transport.json(call.taking(CALL_TIME), Wanted.class).position();
     }
 
-    /** Hands over a page, and returns what its partition has {@link #wanted} since. */
+    /** Uploads one page of a backup, and returns the position that its partition has {@link #wanted} since. */
     public long load(long backup, byte[] page) {
         return transport
                 .json(post("/v1/restore/pages", backup, "application/octet-stream", page), Wanted.class)

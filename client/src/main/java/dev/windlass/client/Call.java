@@ -62,7 +62,7 @@ record Call(String method, String target, Map<String, String> headers, byte @Nul
             return this;
         }
         if (!US_ASCII.newEncoder().canEncode(value.toString())) {
-            // Java would send question marks, and so turn two keys into one.
+            // Java would send question marks for other characters, and so turn two different keys into one.
             throw new IllegalArgumentException("The " + name + " may have only ASCII characters");
         }
         Map<String, String> more = new HashMap<>(headers);
@@ -102,7 +102,7 @@ record Call(String method, String target, Map<String, String> headers, byte @Nul
         return hold.isZero() && (isUrgent() || method.equals("GET") || isLookup());
     }
 
-    /** A payment waits for a lookup, so one never waits for a node's pause. */
+    /** Tells whether this is a plain lookup. A payment may be waiting for it, so it never waits out a node's pause. */
     boolean isLookup() {
         return hold.isZero() && target.startsWith("/v1/lookup");
     }
@@ -122,7 +122,8 @@ record Call(String method, String target, Map<String, String> headers, byte @Nul
 
     /** Returns the call as one of its attempts, so that an earlier one cannot take effect after it. A batch's key does that already. */
     Call asAttempt(UUID id, int number) {
-        // A mark never moves back, and the header would cost each one a visit to the voters.
+        // Marks need no attempt header: a mark never moves back, and the header would cost each one a request to the
+        // voters.
         boolean isMark = method.equals("POST") && target.startsWith(WRITERS);
         return method.equals("GET") || isBatch() || isMark ? this : withHeader("Windlass-Attempt", id + "/" + number);
     }
@@ -134,7 +135,7 @@ record Call(String method, String target, Map<String, String> headers, byte @Nul
     /** Escapes text for a path segment or a query. Points too, or the id ".." would name the parent. */
     static String escape(String text) {
         if (!UTF_8.newEncoder().canEncode(text)) {
-            // It would become a question mark, and so name something else.
+            // Half a surrogate pair would be sent as a question mark, and so name something else.
             throw new IllegalArgumentException(
                     "An id or a name has half a surrogate pair, and so is not valid Unicode");
         }

@@ -11,10 +11,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The nodes that a client knows, and which to ask next. Safe for use by many threads. */
 final class Nodes {
-    /** A node to ask, once a wait is over. */
+    /** A node to ask, and how long to wait first. */
     record Choice(Node node, Duration delay) {}
 
-    /** Its fields belong to the {@link Nodes}. */
+    /** One node's address and health. Its fields are guarded by the lock of {@link Nodes}. */
     static final class Node {
         final URI url;
         private long notBeforeNanos = System.nanoTime();
@@ -41,8 +41,8 @@ final class Nodes {
     }
 
     /**
-     * Adds the cluster's other nodes and forgets those that have left it, if it knows itself by a URL that this client knows.
-     * Otherwise a proxy or a tunnel is in between, and the cluster's own addresses may lead somewhere else from here.
+     * Adds the cluster's other nodes and forgets those that have left, but only if {@code urls} includes one that this client knows.
+     * Otherwise a proxy or a tunnel is in between, and the cluster's own addresses may lead elsewhere from here.
      */
     synchronized void learn(List<String> urls) {
         List<String> known = nodes.stream().map(node -> node.url.toString()).toList();

@@ -42,7 +42,7 @@ public final class Retractions {
         return submit(removal, UUID.randomUUID().toString());
     }
 
-    /** A repeat with the same idempotency key gets the same id, and removes nothing more. */
+    /** Submits a retraction. A repeat with the same idempotency key gets the same id, and removes nothing more. */
     public Retraction submit(Removal removal, String key) {
         return transport.json(
                 Call.postJson("/v1/retractions", removal.fields()).withHeader("Idempotency-Key", key),

@@ -72,7 +72,7 @@ public final class Tag {
                 .withHeader("Windlass-Memo", turn.memo());
     }
 
-    /** Returns the turn that such a key holds. All tags share their keys, which are apart from those of links. */
+    /** Returns the turn that an idempotency key of tag changes holds. All tags share one set of keys, separate from the keys of links. */
     public Turn turnOf(String key) {
         return transport.json(Call.get("/v1/keys/" + Call.escape(key)).with("of", "tags"), Turn.class);
     }

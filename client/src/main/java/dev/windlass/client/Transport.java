@@ -35,12 +35,18 @@ final class Transport implements AutoCloseable {
     private static final int OTHER_CLUSTER = 412;
     private static final int OVERLOADED = 429;
 
-    /** 408 ends a body that came too slowly. 502 and 504 come from a proxy whose node is gone. */
+    /**
+     * The statuses after which a call is retried. 408 means that the body came too slowly. 502 and 504 come from a proxy whose node
+     * is gone.
+     */
     private static final Set<Integer> ASK_AGAIN = Set.of(408, OVERLOADED, 502, 503, 504);
 
     private static final Set<Integer> FROM_PROXY = Set.of(502, 504);
 
-    /** A token may have ended since an earlier attempt, and another node may have had more memory. */
+    /**
+     * Refusals that say nothing about earlier attempts of the call: a token may have expired since, and another node may have had
+     * more memory.
+     */
     private static final Set<Integer> OF_ONE_ATTEMPT = Set.of(UNKNOWN_TOKEN, 403, 413);
 
     private static final int MAX_TIMEOUT_DOUBLINGS = 3;
@@ -51,7 +57,7 @@ final class Transport implements AutoCloseable {
 
     private static final ScopedValue<Boolean> IN_BACKGROUND = ScopedValue.newInstance();
 
-    /** Takes what it needs from a successful reply's body, and closes it or hands it on. */
+    /** Reads a successful reply's body, and either closes it or passes it on. */
     private interface BodyReader<T> {
         T read(HttpResponse<InputStream> response) throws IOException;
     }
@@ -176,8 +182,10 @@ final class Transport implements AutoCloseable {
         return exchange(() -> call, response -> response);
     }
 
-    /** Like {@link #stream}, for a body that gives way to windows. It may pause while its node answers other calls, and
-     * throws unless it is whole. */
+    /**
+     * Like {@link #stream}, for an export, which the node may pause in favour of windows. The stream waits as long as the node
+     * answers other calls, and throws if the body ends early.
+     */
     InputStream export(Call call) {
         EndMark mark = EndMark.random();
         return exchange(
@@ -228,7 +236,8 @@ final class Transport implements AutoCloseable {
         long start = System.nanoTime();
         int timeouts = 0;
         UUID id = UUID.randomUUID();
-        // Only an attempt that no node has answered can still be waiting somewhere.
+        // The number rises only after an attempt that no node has answered, since only such an attempt can still be
+        // waiting somewhere.
         int attempt = 1;
         long backoffMillis = FIRST_BACKOFF_MILLIS;
         String refusal = null;
@@ -272,11 +281,13 @@ final class Transport implements AutoCloseable {
                     return reader.read(response);
                 }
                 if (call.isLookup()) {
-                    // Every node may refuse these accounts, and answer for all others. The second attempt tells.
+                    // The refusal may be about these accounts and not about this node. So the node is avoided only if
+                    // the second attempt succeeds elsewhere.
                     onSuccess = refusal == null ? () -> nodes.leaveAlone(node, retryAfter) : () -> {};
                 } else if (response.statusCode() != OVERLOADED
                         || !call.headers().containsKey("Windlass-Holding")) {
-                    // Room goes by windows, so the batches that hold an earlier one must not share this one's pause.
+                    // The cluster grants room window by window, so batches that hold an earlier window open must not be
+                    // paused along with this one.
                     nodes.leaveAlone(node, retryAfter);
                 }
                 failure = detail(response.statusCode(), body);
@@ -290,7 +301,8 @@ final class Transport implements AutoCloseable {
                     if (response.statusCode() != UNKNOWN_TOKEN) {
                         throw refused;
                     }
-                    // A secured stranger looks at the token before it looks at the cluster.
+                    // A node of another cluster that has security on refuses the token before it checks the cluster's
+                    // id.
                     passOver(node, strangers, refused);
                 }
                 mayBeStored |= response.statusCode() / 100 == 5;
@@ -298,13 +310,14 @@ final class Transport implements AutoCloseable {
                 attempt += FROM_PROXY.contains(response.statusCode()) ? 1 : 0;
                 if (response.statusCode() == OVERLOADED) {
                     wasOverloaded = true;
-                    // Overload is the whole cluster's, so another node would only be more of it.
+                    // Overload affects the whole cluster, so trying another node at once would only add to it.
                     pause = longer(pause, retryAfter);
                 }
             } catch (IOException e) {
                 distrustIn(e, node.url).ifPresent(distrust -> passOver(node, strangers, distrust));
                 failure = e instanceof ConnectException ? "cannot connect" : String.valueOf(e.getMessage());
-                // A node that answers other calls is as good as any, while all wait for one that has stopped.
+                // A time-out is not held against a node that answers other calls: all nodes may be waiting for one that
+                // has stopped.
                 if (!(e instanceof HttpTimeoutException && call.isHasty() && pulse.isAlive(node.url))) {
                     failed.noteFailure(node.url, e);
                 }
@@ -333,7 +346,10 @@ final class Transport implements AutoCloseable {
         }
     }
 
-    /** The address of a node that has left may have gone to another cluster, as for a drill. */
+    /**
+     * Stops using a node that seems to belong to another cluster, or throws {@code otherwise} if none is left. The address of a node
+     * that has left may have been reused, as for a drill.
+     */
     private void passOver(Nodes.Node node, Set<Nodes.Node> strangers, WindlassException otherwise) {
         strangers.add(node);
         if (!nodes.canDoWithout(strangers)) {

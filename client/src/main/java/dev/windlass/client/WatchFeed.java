@@ -29,7 +29,10 @@ public final class WatchFeed implements AutoCloseable {
     /** The watched accounts whose label or size changed in a window. */
     public record Changes(long window, List<Change> changes) implements Event {}
 
-    /** An account that is new in the window has no previous label, and the previous size 0. One that is gone has no label, and the size 0. */
+    /**
+     * One watched account's change. An account that is new in the window has no previous label, and the previous size 0. One that is
+     * gone has no label, and the size 0.
+     */
     public record Change(
             String account,
             @Nullable String label,

@@ -17,7 +17,7 @@ public final class Watchlist {
     /** A node sends something this often on a stream that has nothing to report. */
     private static final Duration KEEP_ALIVE = Duration.ofSeconds(5);
 
-    /** A list that was made without a token has no {@code owner}. */
+    /** A watchlist's name and size. One that was made without a token has no {@code owner}. */
     public record Summary(String name, int size, @Nullable String owner) {
         public Summary(String name, int size) {
             this(name, size, null);

@@ -40,15 +40,18 @@ import java.util.stream.Stream;
  * Close the client, or windows wait 30 seconds for it.
  */
 public final class WindlassClient implements AutoCloseable {
-    /** A node limits how long it holds a request, and a dead one is noticed only when the hold is over. */
+    /** The longest that one request asks a node to wait. A node limits that time, and a dead node is noticed only when it is over. */
     private static final Duration MAX_HOLD = Duration.ofSeconds(10);
 
     private static final int NOT_FOUND = 404;
 
-    /** So many fit one request, whatever their ids. */
+    /** So many lookups in the past fit one request, whatever their ids. */
     private static final int PAST_LOOKUPS_AT_ONCE = 20_000;
 
-    /** Each window of a request takes a few rounds of questions, and its old values come from disks. */
+    /**
+     * The time allowed for one request of lookups in the past. Each window in it takes a few rounds of questions, and its old values
+     * are read from disk.
+     */
     private static final Duration PAST_LOOKUPS_TIME = Duration.ofMinutes(1);
 
     /** The most queries, and the most accounts to find, in one call of {@link #nearEach}. Both are half of what a node accepts. */
@@ -114,7 +117,7 @@ public final class WindlassClient implements AutoCloseable {
     }
 
     /**
-     * Has calls refused with a 412 from now on, unless the cluster has this {@link Status#clusterId}. Without this call, the
+     * From now on, calls are refused with a 412 unless the cluster has this {@link Status#clusterId}. Without this method, the
      * client keeps to the cluster that answers it first.
      */
     public void stayWith(String clusterId) {

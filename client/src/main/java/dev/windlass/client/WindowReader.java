@@ -24,10 +24,10 @@ import org.jspecify.annotations.Nullable;
 public final class WindowReader {
     private static final int MAX_LOOKUP = 100_000;
 
-    /** A search may read millions of links. */
+    /** The extra time allowed for a search's reply, since a search may read millions of links. */
     private static final Duration SEARCH_TIME = Duration.ofSeconds(10);
 
-    /** A preview reads all links of the accounts that it names. */
+    /** The extra time allowed for a preview's reply, since a preview reads all links of the accounts that it names. */
     private static final Duration PREVIEW_TIME = Duration.ofMinutes(2);
 
     private static final long SLOW_COUNT_LINKS_PER_SECOND = 500_000;
@@ -77,7 +77,7 @@ public final class WindowReader {
             long time,
             @Nullable Long lastTime,
             Boolean binds) {
-        /** A node leaves {@code binds} out where it is true. */
+        /** A node omits {@code binds} from its JSON if it is true, so null becomes true. */
         public DistinctLink {
             binds = Objects.requireNonNullElse(binds, true);
         }
@@ -98,12 +98,13 @@ public final class WindowReader {
     }
 
     /**
-     * The links that joined, and that lead from one account to another. The two were apart until the newest.
+     * A path between two accounts, made of the links that first joined their rings. The two were not connected until the newest of
+     * those.
      *
-     * @param links null if the path found has over 10,000
-     * @param earliest whether each link is known to be the earliest that joined its two sides, as it is unless a release
-     *     before 0.3.0 published its window
-     * @param unseen the ends that do not exist in the window, and so are connected to nothing
+     * @param links null if the path found has over 10,000 links
+     * @param earliest whether each link is known to be the earliest that joined its two sides, as it is unless a release before
+     *     0.3.0 published its window
+     * @param unseen those of the two accounts that do not exist in the window, and so are connected to nothing
      */
     public record Path(boolean connected, @Nullable List<Link> links, boolean earliest, List<String> unseen) {
         public Path {
@@ -130,10 +131,10 @@ public final class WindowReader {
     }
 
     /**
-     * How a component came to be.
+     * How a component came to be. Wherever components merged, it follows the largest of them back.
      *
-     * @param formedWindow when the first account of its main forerunner appeared, or null for a component of one,
-     *     and where retractions have left that unknown
+     * @param formedWindow when the first account of that line appeared, or null for a component of one, and where retractions have
+     *     left that unknown
      * @param merges by the time of their links, newest first
      * @param more whether older merges were left out
      * @param earliest as for a {@link Path}
@@ -184,7 +185,7 @@ public final class WindowReader {
         SPLITS,
         /** {@code src,dst,time,kind} for each of this window's accepted links. */
         LINKS,
-        /** {@code account,window} for each account that is full. */
+        /** A row {@code account,window} for each account that has exceeded its cap, with the window in which it did. */
         FULL_ACCOUNTS
     }
 
@@ -284,7 +285,10 @@ public final class WindowReader {
         return read(Call.get("/v1/path").with("from", from).with("to", to), Path.class);
     }
 
-    /** Searches by the kinds and the degree of {@code search}, whose hops and limit play no part. The two ends may have any degree. */
+    /**
+     * Finds a path with the fewest links. It uses the kinds and the maximum degree of {@code search}, but not its hops or limit. The
+     * path's two ends may have any degree.
+     */
     public ShortestPath shortestPath(String from, String to, Search search) {
         Call call = Call.get("/v1/path").with("from", from).with("to", to).with("shortest", true);
         return read(search.following(call).taking(SEARCH_TIME), ShortestPath.class);
@@ -314,7 +318,7 @@ public final class WindowReader {
         return rows(Export.LABELS).map(row -> new Label(row.getField(0), row.getField(1)));
     }
 
-    /** Streams the accounts that are full, in any order. A cluster without caps has none. */
+    /** Streams the accounts that have exceeded their caps, in any order. A cluster without caps has none. */
     public Stream<FullAccount> fullAccounts() {
         return rows(Export.FULL_ACCOUNTS).map(row -> new FullAccount(row.getField(0), Long.parseLong(row.getField(1))));
     }
@@ -376,7 +380,10 @@ public final class WindowReader {
                 Call.get("/v1/labels").with("window", summary.window()).with("format", "parquet"));
     }
 
-    /** Returns one share of the table {@code links}, {@code accounts} or {@code tags} of {@code windlass export}, as a Parquet file. It needs the role admin. */
+    /**
+     * Returns share number {@code part} of {@code parts} of a table of {@code windlass export}, as a Parquet file. The tables are
+     * {@code links}, {@code accounts} and {@code tags}. It needs the role admin.
+     */
     public InputStream tableOfExport(String table, int part, int parts) {
         return transport.export(Call.get("/v1/export")
                 .with("window", summary.window())
@@ -385,7 +392,7 @@ public final class WindowReader {
                 .with("of", parts));
     }
 
-    /** Not every id can be part of a path. */
+    /** Names the account in the query, since not every id can be part of a URL's path. */
     private static Call aboutComponent(String id, String what) {
         return Call.get("/v1/components/" + what).with("account", id);
     }

@@ -48,7 +48,7 @@ public final class Writers {
         return transport.json(markCall(name, time, timeout, /* sole= */ false), Receipt.class);
     }
 
-    /** Does the same for a writer that does not lapse until another sender's batch has been accepted since its last call. */
+    /** Sends a mark for a writer that does not lapse until another sender's batch has been accepted since its last call. */
     public Receipt markAsSole(String name, long time, Duration timeout) {
         return transport.json(markCall(name, time, timeout, /* sole= */ true), Receipt.class);
     }

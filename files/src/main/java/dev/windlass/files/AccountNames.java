@@ -23,12 +23,15 @@ final class AccountNames {
     private static final Pattern OF_ACCOUNTS =
             Pattern.compile(".*(" + PARTIES + "|" + THINGS + "|iban|addr|buyer|seller).*|(.* )?ip( .*)?");
 
-    /** The last word of a name under which something about a link stands, and never one of its ends. */
+    /**
+     * Matches the name of a column that describes a link, such as its amount, and so is never one of its ends. It goes by the name's
+     * last word.
+     */
     private static final Pattern ATTRIBUTE = Pattern.compile(".*(amount|balance|currency|country|status|memo|comment)s?"
             + "|(.* )?(amt|value|price|sum|total|fee|count|qty|quantity|score|rating|probability|ccy|channel|category"
             + "|type|flag|note|description|port|duration|age|dob|date|time|timestamp|ts|at|zone|timezone)s?");
 
-    /** The name of a row's own number. */
+    /** Matches the name of a column that holds a row's own id or number. */
     private static final Pattern OF_ROWS = Pattern.compile(
             "(txn?|trans|transaction|payment|transfer|event|row|record|edge|link|unnamed|index( level)?|ref|reference)? ?"
                     + "(id|no|number|key|hash|ref|[0-9])?");
@@ -42,7 +45,10 @@ final class AccountNames {
                     + "|dest|dst|target|receiver|recipient|payee|beneficiary|creditor|seller|counterparty");
     private static final Pattern SHORT_SIDE = Pattern.compile("from|to|left|right|start|end|other|[abijlruvxy012]");
 
-    /** Something within which an id is unique, and outside which it may not be. */
+    /**
+     * Matches the name of a column that says where an id is from, such as a tenant. An id is unique within such a scope, but maybe
+     * not outside it.
+     */
     private static final Pattern SCOPE = Pattern.compile("((data ?set|data|source|origin|system|table|file|db|database"
             + "|schema|namespace|tenant|bank|branch|sort|routing|issuer|provider|chain|type|kind|class) ?)+"
             + "(id|name|code|no|number)?");

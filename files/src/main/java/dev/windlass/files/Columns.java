@@ -68,7 +68,7 @@ final class Columns {
     static Columns ofTime(Layout layout, List<String> own) {
         Columns columns = new Columns(layout, Timing.OPTIONAL);
         columns.takeOnly(Role.TIME, Role.columnsNamed(Role.TIME.word(), layout.names()));
-        // A job that has such a column decides for itself what it means.
+        // If the job has a column of its own with such a name, the job decides what it means.
         columns.takeOnly(
                 Role.OP,
                 Role.OP.columnsIn(layout.names()).stream()
@@ -92,7 +92,7 @@ final class Columns {
         } else {
             given.forEach(account -> columns.list("--account", account, layout));
         }
-        // A column of that name may also be a balance, and one in cents can even pass for Unix times.
+        // A column named "before" may also be a balance, and a balance in cents can even pass for a Unix time.
         List<Integer> before = Role.columnsNamed("before", names);
         columns.takeOnly(Role.TIME, before.stream().filter(columns::holdsDates).toList());
         if (before.stream().anyMatch(columns::holdsUnixTimes)) {
@@ -149,7 +149,8 @@ final class Columns {
             new AccountColumns(this, layout, timing).choose();
         }
         if (names.isEmpty()) {
-            // Under an unknown name, by contrast, a large number is as likely a card or an amount as a time.
+            // Only without a header are large numbers taken for times. Under an unknown name, one is as likely a card
+            // or an amount.
             takeOnly(Role.TIME, free(this::holdsUnixTimes));
             boolean thirdIsTime = options.timeScale != null && of(Role.TIME) == NONE && available == THIRD + 1;
             takeOnly(Role.WEIGHT, free(column -> column == THIRD && !thirdIsTime));
@@ -256,7 +257,10 @@ final class Columns {
         return Role.plain(nameOf(column)).matches(".*(dob|birth|born|expir|until|opened|signup|since).*");
     }
 
-    /** An option about times must not be ignored. */
+    /**
+     * Fails if no time column was found although one is required, or although an option about times was given, which must not be
+     * ignored.
+     */
     private void requireTime() {
         boolean meant = options.time == null
                 && (options.timeScale != null || options.dateOrder != null || of(Role.TIME_OF_DAY) != NONE);

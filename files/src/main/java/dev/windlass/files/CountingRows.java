@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Stops a file whose first or last link counts the others, as {@code 5000 3000} or {@code TRAILER,3000} does. */
 final class CountingRows {
-    /** Among fewer links, one that names their number is chance. */
+    /** A row is taken for a count of the links only among at least so many. Among fewer, a match is chance. */
     private static final int LEAST_LINKS = 3;
 
     /** A footer may count the header and itself. */
@@ -30,7 +30,7 @@ final class CountingRows {
                 .toList();
     }
 
-    /** Takes a row whose id in a column is no integer, on any thread. */
+    /** Notes a row whose id in a column is not an integer. Any thread may call this. */
     void see(Row row, int column) {
         if (numbered.contains(column) && !row.hasDigit(column)) {
             synchronized (this) {

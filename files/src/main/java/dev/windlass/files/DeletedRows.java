@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
 
 /** Refuses the rows that any of a file's columns marks as {@linkplain Deletions deletions}. */
 final class DeletedRows {
-    /** What a column is taken for if its first rows have no numbers but 0 and 1. Later rows may prove that wrong. */
+    /** How a column is read if its first rows have no numbers but 0 and 1. Later rows may prove that wrong. */
     private static final List<Mark> WORDS_OR_FLAGS = List.of(Mark.OPERATION, Mark.FLAG);
 
     private static final Set<String> FLAG_NUMBERS = Set.of("0", "1", "0.0", "1.0");
@@ -39,7 +39,10 @@ final class DeletedRows {
         }
     }
 
-    /** For a column whose name does not tell. A 1 is a deletion beside 0, but an insertion beside -1. A dash is a deletion beside a plus, and otherwise no value. */
+    /**
+     * Decides from its values how a column marks deletions, if its name does not tell. A 1 is a deletion beside 0, but an insertion
+     * beside -1. A dash is a deletion beside a plus, and otherwise no value.
+     */
     private List<Mark> marksByValues(Sample body, int column) {
         if (body.rows().stream().anyMatch(row -> row.cell(column).strip().equals("+"))) {
             return List.of(Mark.OPERATION);

@@ -18,7 +18,7 @@ import picocli.CommandLine.Option;
 
 /** What a user may say about a file. Whatever is left out must be plain from the file itself. */
 public final class FileOptions {
-    /** In place of a column: the file has none. */
+    /** The value of a column option which says that the file has no such column. */
     static final String NO_COLUMN = "none";
 
     @Option(names = "--src", paramLabel = "C", description = "The column of one account: a name, or a number from 1.")

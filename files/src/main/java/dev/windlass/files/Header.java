@@ -185,7 +185,10 @@ record Header(FileOptions options, List<String> required, Set<List<String>> know
         return new CommandFailure(row.describe() + " could be a header or a link. Add --header or --no-header");
     }
 
-    /** A data frame with no names writes 0,1,2. That shows above a column with no other small number. */
+    /**
+     * Tells whether the first row is a header of column numbers, as a data frame without names writes: 0,1,2. That shows above a
+     * column with no other small number.
+     */
     private static boolean numbersTheColumns(Line first, Sample below) {
         return IntStream.range(0, first.width()).allMatch(at -> first.cell(at).equals(Integer.toString(at)))
                 && IntStream.range(0, first.width())
@@ -194,7 +197,10 @@ record Header(FileOptions options, List<String> required, Set<List<String>> know
                                 && values.stream().noneMatch(value -> value.matches("-?[0-9]{1,3}([.,][0-9]+)?")));
     }
 
-    /** As in {@code HEADER,20240131}. In a wider table such a row is refused for its length or its time. */
+    /**
+     * Tells whether the first row is the only one with a word, as in {@code HEADER,20240131}. In a wider table such a row is refused
+     * for its length or its time.
+     */
     private static boolean isTheOnlyWordy(Line first, Sample below) {
         return below.rows().size() >= CONVINCING_ROWS
                 && below.usualWidth() == 2

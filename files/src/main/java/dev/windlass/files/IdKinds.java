@@ -147,7 +147,10 @@ final class IdKinds {
                 typesOf(column, twin.orElse(Columns.NONE), part, taken, columns));
     }
 
-    /** Giving both columns says so, unless their names say otherwise and may have been given only to choose them. */
+    /**
+     * Tells whether the user has said that both ends are one kind of account. Naming both columns says so, unless the columns' names
+     * suggest two kinds and may have been given only to choose the columns.
+     */
     private boolean saysOneKind(Kind src, Kind dst, Columns columns) {
         if (options.src == null || options.dst == null) {
             return false;
@@ -161,7 +164,10 @@ final class IdKinds {
         return Stream.of(options.src, options.dst).allMatch(column -> column != null && Sample.isNumber(column));
     }
 
-    /** A table that links things of any type, or the records of several datasets, says in more columns what each id is. */
+    /**
+     * Returns the columns that say what an end's id is. A table that links things of any type, or the records of several datasets,
+     * has such columns.
+     */
     private List<TypeColumn> typesOf(int end, int otherEnd, Part part, Sample body, Columns columns) {
         if (statedPrefix(part, columns.nameOf(end), end).isPresent()) {
             return List.of();
@@ -201,7 +207,10 @@ final class IdKinds {
         return about;
     }
 
-    /** Under any name, a pair of columns that each repeat a word of their own says that the ends are from two places. */
+    /**
+     * Tells whether two columns each repeat one word, and not the same one. Whatever their names, that says that the ends are from
+     * two places.
+     */
     private static boolean setApart(String topic, int column, int twin, Sample body) {
         return !AccountNames.isOfAnAttribute(topic)
                 && body.rows().size() >= CONVINCING_ROWS
@@ -247,7 +256,7 @@ final class IdKinds {
         }
     }
 
-    /** A column's name is compared as for the other options. */
+    /** Returns the keys of the id prefix option that name this column. Names are compared as for the other options. */
     private Stream<String> keysFor(String start, String name) {
         return options.idPrefixes.keySet().stream()
                 .filter(key -> key.equalsIgnoreCase(start + name)
@@ -256,7 +265,7 @@ final class IdKinds {
                                 && Role.plain(key.substring(start.length())).equals(Role.plain(name))));
     }
 
-    /** What is said of one file's column wins over what is said of all files'. */
+    /** Returns the prefix that the user gave for a column. One given for a single file's column wins over one given for all files. */
     private Optional<String> statedPrefix(Part part, String name, int column) {
         Stream<String> files = Stream.of(part.file(), part.folder())
                 .filter(Objects::nonNull)

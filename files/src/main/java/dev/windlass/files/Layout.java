@@ -41,7 +41,7 @@ record Layout(
     private static final int TOP_LINES = 100;
     private static final String JSON_LINES = "JSON lines";
 
-    /** How Pajek, VNA, GDF, GML, DOT, DL and XML files start, and those with a section of vertices. */
+    /** Matches the start of a Pajek, VNA, GDF, GML, DOT, DL or XML file, or of one with a section of vertices. */
     private static final String GRAPH_FILE = "(?i)(\\*(vertices|network|node)\\s|nodedef>|creator \"|dl n ?=|<\\?xml).*"
             + "|(strict |di)*graph( .*)? ?[\\[{]|\\[?(nodes|vertices)[\\]:]?";
 
@@ -130,7 +130,7 @@ record Layout(
             throw new CommandFailure("no line near the start is a valid JSON object such as {\"src\": 1, \"dst\": 2}");
         }
         List<String> names = new ArrayList<>(rows.names());
-        // These are optional, so they may first appear after the sample.
+        // Add the optional columns, since they may first appear after the sampled rows.
         Stream<String> optional = Stream.of(options.kind, options.weight)
                 .filter(key -> key != null && !key.equals(FileOptions.NO_COLUMN) && Role.isAnyCalled(key));
         Stream.concat(optional, options.optionalColumns().keySet().stream().filter(key -> !Sample.isNumber(key)))
@@ -184,7 +184,10 @@ record Layout(
                 options);
     }
 
-    /** Between spaces a date and its time of day are read as one value, though the header may have a name for each. */
+    /**
+     * Returns the header's names with one name for each date and its time of day. In a file separated by spaces those two are read
+     * as one value, though the header may name each.
+     */
     private static List<String> withOneNameForEachTime(Line header, Sample body) {
         List<String> names = new ArrayList<>(header.cells());
         int length = body.usualLength();
@@ -199,7 +202,7 @@ record Layout(
         return names;
     }
 
-    /** Graph collections put the header in the last comment above the links. */
+    /** Returns the column names from the last comment above the links, where graph collections put the header. */
     private static List<String> namesInComment(Sample sample, Separator separator, Header finder) {
         List<String> cells = sample.comments().isEmpty()
                 ? List.of()

@@ -190,7 +190,8 @@ final class LinkReader {
         dst.requireOneType(row);
         remember(row, src, LinkEnd.SRC, out);
         remember(row, dst, LinkEnd.DST, out);
-        // Only now, so that a prefix cannot hide an empty id or a placeholder.
+        // Prefixes are added only after the ids have been checked, so that a prefix cannot hide an empty id or a
+        // placeholder.
         if (!src.prefix().isEmpty() || !dst.prefix().isEmpty()) {
             out.truncate(link);
             int from = row.addExtra(src.prefix().getBytes(UTF_8), src.column());

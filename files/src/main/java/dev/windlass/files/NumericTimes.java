@@ -22,7 +22,7 @@ final class NumericTimes {
     private final TimeScale scale;
     private final ZoneId zone;
 
-    /** Whether the scale came from the numbers' size, so that a number of another size is a mistake. */
+    /** Whether the unit was guessed from the numbers' size, in which case a number of another size is a mistake. */
     private final boolean sized;
 
     NumericTimes(TimeScale scale, boolean sized, ZoneId zone) {
@@ -71,7 +71,8 @@ final class NumericTimes {
             if (scale != TimeScale.EXCEL) {
                 return millis.setScale(0, RoundingMode.FLOOR).longValueExact();
             }
-            // A fraction of a day is not exact, so noon could be written as a moment before it.
+            // Round to the nearest millisecond: a fraction of a day is not exact, so noon could be written as a moment
+            // before it.
             Duration elapsed =
                     Duration.ofMillis(millis.setScale(0, RoundingMode.HALF_UP).longValueExact());
             return EXCEL_START.plus(elapsed).atZone(zone).toInstant().toEpochMilli();

@@ -61,7 +61,10 @@ final class ParquetTable implements Table {
         layout = Layout.ofNamed("Parquet", names, sample, nested, untyped, part, options);
     }
 
-    /** A column that is not read may hold anything. If one that cannot be sampled is read, its fault shows then. */
+    /**
+     * Returns a sample of a column's values. Failures are ignored, since a column that is never read may hold anything. If it is
+     * read later, its fault shows then.
+     */
     private List<String> firstValues(int column) {
         List<String> values = new ArrayList<>();
         if (file.isBulky(column)) {

@@ -35,7 +35,10 @@ public record RecordFile(
         return Objects.requireNonNullElse(window, DEFAULT_WINDOW);
     }
 
-    /** Hands over the number and the batches of each window that has records. The tally gets every other row. */
+    /**
+     * Passes the number and the batches of each window that has records to {@code consumer}. Rows that do not become records go to
+     * the tally.
+     */
     public void forEachWindow(BiConsumer<Long, List<Rows>> consumer) {
         forEachWindowOf(_ -> consumer);
     }

@@ -62,7 +62,8 @@ record Sample(
                 }
             }
         } catch (CommandFailure brokenQuote) {
-            // Usually the wrong separator, or the sample's own end. Reading the file meets a real one again.
+            // This usually means the wrong separator, or that the sample ends inside quotes. A quote that is really
+            // broken is met again when the file is read.
             return new Sample(rows, comments, brokenQuote, List.of());
         }
         return new Sample(rows, comments, null, List.of());
@@ -125,7 +126,7 @@ record Sample(
     boolean mostly(int column, Predicate<String> test) {
         List<String> values = values(column);
         int needed = values.size() / 2 + 1;
-        // It stops once the answer is certain. With a thousand small files, this is most of the work.
+        // The loop stops once the answer is certain, since with a thousand small files this is most of the work.
         for (int left = values.size(); needed > 0 && needed <= left; left--) {
             needed -= test.test(values.get(left - 1)) ? 1 : 0;
         }

@@ -37,7 +37,7 @@ final class Section {
 
     record Refusal(long line, String detail) {}
 
-    /** The lines from the row at which the reading stopped. Its quote may only go on in the next section. */
+    /** The lines from the row at which reading stopped. Its open quote may simply continue in the next section. */
     record Unfinished(Lines lines, CommandFailure failure) {}
 
     final Rows records;

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * so those with no header wait until all headers are known.
  */
 final class Tables {
-    /** A file whose first rows are all refused, each for another value, is being read wrongly. */
+    /** If so many first rows are all refused, each for a different value, the file is being read wrongly. */
     private static final int HOPELESS_ROWS = 100;
 
     /** @param pipe the table if it cannot be opened again */
@@ -195,7 +195,10 @@ final class Tables {
         }
     }
 
-    /** With no values to go by, a part's columns may be unclear. That matters only if a row does come. */
+    /**
+     * Returns a reader for a file without rows. With no values to go by, its columns may be unclear, which is reported only if a row
+     * does come.
+     */
     private static Section.Reader ofEmptyPart(Supplier<Section.Reader> reader) {
         try {
             return reader.get();
@@ -214,7 +217,7 @@ final class Tables {
         }
     }
 
-    /** Cutting a file leaves the header in the first part alone. */
+    /** Refuses a file without a header that seems to be a later part of a split file, whose header is in the first part alone. */
     private void refuseIfAPart(Layout layout, Section.Reader reader) {
         FileOptions options = header.options();
         headed.forEach((names, other) -> {

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * read again from the start of that row.
  */
 final class TextTable implements Table {
-    /** More would wait for the one thread that unpacks and decodes. */
+    /** The most threads that parse. More would only wait for the one thread that unpacks and decodes. */
     private static final int THREADS = Math.min(8, Runtime.getRuntime().availableProcessors());
 
     static final int AHEAD = 2 * THREADS;
@@ -63,7 +63,7 @@ final class TextTable implements Table {
             Layout alone = Layout.detect(start, part, finder);
             layout = alone.names().isEmpty() ? null : alone;
         } catch (CommandFailure unclear) {
-            // Another file's header may settle it. If none does, it is thrown again.
+            // Another file's header may settle the layout. If none does, the failure is thrown again later.
             layout = null;
         }
         return layout != null;

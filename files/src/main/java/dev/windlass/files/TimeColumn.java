@@ -47,7 +47,7 @@ final class TimeColumn {
     /** The columns of accounts whose ids mostly have digits. */
     private final List<Integer> numberedIds;
 
-    /** A smaller number gives the same result in every unit, so it needs none. */
+    /** A number below this gives the same result in every unit of time, so its unit need not be known. */
     private final double harmlessBelow;
 
     /** @param sameUntil the time before which all times give the command the same result */
@@ -97,7 +97,8 @@ final class TimeColumn {
         String asDates = "dates, %s unless they say otherwise".formatted(zone.equals(ZoneOffset.UTC) ? "UTC" : zone);
         holdsNumbers = numeric;
         String form = numeric ? scale.map(unit -> unit.words).orElse("numbers of no known unit") : asDates;
-        // Failing at every row would cost many times more than reading it.
+        // A column of unimportant times that cannot be parsed is ignored, since failing at every row would cost many
+        // times more than reading it.
         ignored = column == Columns.NONE
                 || (!important && !numeric && !numbersAreDates && !layout.body().mostly(column, dates::canParse));
         description = ignored ? "no time" : columns.describe(Role.TIME) + " as " + form;

@@ -22,11 +22,11 @@ final class TimeParts {
 
     private static final Pattern CLOCK_DIGITS = Pattern.compile("([01][0-9]|2[0-3])([0-5][0-9])*");
 
-    /** 15:30:45,000, 3:30 p.m., 15:30 Uhr and a data frame's 0 days 15:30:45 */
+    /** Matches times of day such as 15:30:45,000, 3:30 p.m., 15:30 Uhr, and a data frame's 0 days 15:30:45. */
     private static final Pattern CLOCK_WITH_EXTRAS =
             Pattern.compile("(0 days )?[0-2]?[0-9](:[0-5][0-9]){1,2}([.,:][0-9]+)?( ?[\\p{L}. ]{1,5})?");
 
-    /** 15-30-45, 153045.0 from a data frame, and 153045000 */
+    /** Matches times of day such as 15-30-45, 153045.0 from a data frame, and 153045000. */
     private static final Pattern RESPELLED_DIGITS =
             Pattern.compile("([0-9]{2})-([0-9]{2})-([0-9]{2})|([0-9]{1,6})\\.0|([0-9]{6})[0-9]{3}");
 
@@ -90,7 +90,10 @@ final class TimeParts {
         return lacksClock || Row.isExtra(time) ? columns.freeWithFolders(test) : columns.free(test);
     }
 
-    /** No option names these, so choosing the time's columns must not drop them. */
+    /**
+     * Refuses a file that has further parts of the time in other columns, such as AM and PM. No option names those, so they would be
+     * dropped silently.
+     */
     private void refuseLooseParts() {
         int timeOfDay = columns.of(Role.TIME_OF_DAY);
         boolean halfDays = timeOfDay == Columns.NONE
@@ -159,7 +162,7 @@ final class TimeParts {
         columns.take(Role.TIME_OF_DAY, clocks.getFirst());
     }
 
-    /** Midnight is at one hour of UTC in winter and at another in summer. */
+    /** Tells whether the times fall on at most two times of day, as local midnights do in UTC: one in winter and one in summer. */
     private boolean startsDaysAlike() {
         return body.values(time).stream().map(Dates::clockOf).distinct().count() <= 2;
     }
@@ -192,7 +195,10 @@ final class TimeParts {
                         || NAME_OF_OTHER_NUMBERS.matcher(plain).matches());
     }
 
-    /** Such numbers lie mostly in the waking hours, none is past the day's end, and many end as no clock does. */
+    /**
+     * Tells whether a column holds seconds since midnight. Such numbers lie mostly in the waking hours, none is past the day's end,
+     * and many have last digits that no clock shows.
+     */
     private boolean holdsSecondsOfTheDay(int column) {
         List<String> values = body.values(column);
         return values.stream().allMatch(value -> value.matches("[0-9]{1,5}") && Integer.parseInt(value) < DAY_SECONDS)
@@ -206,7 +212,10 @@ final class TimeParts {
                         >= CONVINCING_ENDINGS;
     }
 
-    /** 153045, 1530 and 15.30 could be any numbers, unless many keep within a clock's limits or one has its zero. */
+    /**
+     * Tells whether a column holds times of day without colons. 153045, 1530 and 15.30 could be any numbers, unless many keep within
+     * a clock's limits or one has a leading zero.
+     */
     private boolean holdsBareClocks(int column) {
         List<String> all = body.values(column);
         List<String> values = all.stream()
@@ -235,7 +244,10 @@ final class TimeParts {
                 && (padded || endings >= CONVINCING_ENDINGS);
     }
 
-    /** A duration looks the same, so the column must be named as the date's time, or follow the date with no other name. */
+    /**
+     * Tells whether a column of clock times is the date's time of day. A duration looks the same, so the column must be named as the
+     * date's time, or follow the date with no other name.
+     */
     private boolean belongsToTheDate(int column) {
         String name = Role.plain(columns.nameOf(column));
         boolean named = Role.TIME.isCalled(name)
@@ -251,7 +263,7 @@ final class TimeParts {
                 + " or add --time-of-day none");
     }
 
-    /** A column that has only a part of the time gives way to one that may have more. */
+    /** Refuses a time column that has only the day or only the time of day, if another column may have more. */
     private void refuseOtherTimes() {
         boolean onlyDays = body.mostly(time, Dates::looksLikeWholeDay) && columns.of(Role.TIME_OF_DAY) == Columns.NONE;
         boolean noDays = body.mostly(time, TimeParts::lacksItsDay);

@@ -21,12 +21,15 @@ public enum TimeScale {
     /** Days since 30 December 1899, as spreadsheets count them. */
     EXCEL("spreadsheet days", "86400000", "excel");
 
-    /** From 1980 to 2100. A number that is a time in these years on one scale is far outside them on every other. */
+    /** The range of recent times, from 1980 to 2100. A number that falls in these years in one unit is far outside them in every other. */
     private static final double FIRST_MILLIS = 315_532_800_000.0;
 
     private static final double LAST_MILLIS = 4_102_444_800_000.0;
 
-    /** In September 2001. Counts from 2000, from 2001 and from the year 1 all give earlier dates as Unix times. */
+    /**
+     * The earliest likely time, in September 2001. Counts from 2000, from 2001 and from the year 1 all give earlier dates when read
+     * as Unix times.
+     */
     private static final double FIRST_LIKELY_MILLIS = 1e12;
 
     private static final Duration LIKELY_AHEAD = Duration.ofDays(365);

@@ -40,8 +40,8 @@ public final class Clients {
 
     /** Overwrites the settings that the promises depend on. */
     public static Consumer<byte[], byte[]> consumer(Map<String, Object> config, IsolationLevel isolation) {
-        // Under the newer protocol, a member that has been put out commits as no member at all. Kafka takes that while
-        // the group is empty, so a source that wakes from a pause could move the offsets back.
+        // Use the classic group protocol. Under the newer one, an evicted member commits as no member at all. Kafka
+        // accepts that while the group is empty, so a source that wakes from a pause could move the offsets back.
         config.put(ConsumerConfig.GROUP_PROTOCOL_CONFIG, GroupProtocol.CLASSIC.name());
         config.remove(ConsumerConfig.GROUP_REMOTE_ASSIGNOR_CONFIG);
         config.put(ConsumerConfig.METADATA_MAX_AGE_CONFIG, METADATA_AGE_MILLIS);
@@ -64,7 +64,7 @@ public final class Clients {
     public static Consumer<byte[], byte[]> loneConsumer(
             Map<String, Object> kafka, String idSuffix, IsolationLevel isolation) {
         Map<String, Object> config = new HashMap<>(kafka);
-        // A fetch that waits at the log's end holds up the next question.
+        // Keep fetches short, since one that waits at the log's end holds up the consumer's next request.
         config.put(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, 10);
         config.keySet().removeIf(name -> name.startsWith("group."));
         config.computeIfPresent(ConsumerConfig.CLIENT_ID_CONFIG, (_, id) -> id + idSuffix);
@@ -79,7 +79,7 @@ public final class Clients {
         try {
             return constructor.get();
         } catch (KafkaException e) {
-            // Only its words tell this from a setting that is wrong for good.
+            // Only the message tells an unresolved name from a setting that is wrong for good.
             if (e.getCause() instanceof ConfigException cause
                     && String.valueOf(cause.getMessage()).startsWith("No resolvable bootstrap urls")) {
                 throw new Unresolved(String.valueOf(config.get("bootstrap.servers")));

@@ -10,12 +10,12 @@ public final class LogText {
 
     private LogText() {}
 
-    /** Returns what messages about the same cause have in common. */
+    /** Returns a message without its numbers, so that messages about the same cause compare equal. */
     public static String withoutNumbers(String message) {
         return NUMBER.matcher(oneLine(message)).replaceAll("");
     }
 
-    /** A message that quotes a record must not be able to forge a line of the log. */
+    /** Shortens a message to one line. A message that quotes a record must not be able to forge a line of the log. */
     public static String oneLine(String message) {
         return CONTROL.matcher(message.substring(0, Math.min(message.length(), MAX_CHARS)))
                 .replaceAll(" ");

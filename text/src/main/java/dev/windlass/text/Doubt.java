@@ -16,14 +16,17 @@ public enum Doubt {
     INVISIBLE("holds an invisible character or a comment"),
     REFORMATTED("is a number that a spreadsheet or data frame has reformatted");
 
-    /** In threes, or as in India. */
+    /** Matches digits grouped in threes, or in the Indian way, as in 12,34,567. */
     private static final String GROUPED = "[1-9][0-9]{0,2}((,[0-9]{2})*,[0-9]{3}|([,.'\u2019\\h][0-9]{3})+)";
 
     private static final String WITH_EXPONENT = "[0-9]([.,][0-9]+)?[eE]\\+[0-9]+|[0-9]\\.[0-9]+[eE][0-9]+";
     private static final Pattern NUMBER = Pattern.compile("-?(\\p{Sc}\\h?)?(" + GROUPED
             + "([.,]0+)?|[0-9]+[.,]0+)(\\h?\\p{Sc})?|-?(" + WITH_EXPONENT + ")|[\uff10-\uff19]+");
 
-    /** No colon shows that the words are a prefix, so short numbers pass: Web_2.0 is a name. */
+    /**
+     * Matches words followed by a number that a spreadsheet may have reformatted. Without a colon the words may not be a prefix, so
+     * short numbers pass: Web_2.0 is a name.
+     */
     private static final Pattern NUMBER_AFTER_WORDS =
             Pattern.compile("\\p{L}[-_#|\\p{L}]*([0-9]{3,}\\.0|" + WITH_EXPONENT + ")");
 

@@ -37,7 +37,7 @@ final class Cells<S> {
         void set(int slot, int field, long value);
     }
 
-    /** Keyed rows, be they loop state or a table. {@code slotOf} adds the key if the rows can be written. */
+    /** Keyed rows, which are either loop state or a table. {@code slotOf} adds a missing key if the rows can be written. */
     record Area(RowView rows, LongToIntFunction slotOf, Setter setter) {
         /** Leaves an equal value alone, since a table logs every row that is written. */
         void update(int slot, int field, long value) {
@@ -72,7 +72,7 @@ final class Cells<S> {
         }
     }
 
-    /** A slot may be negative, or have no row. */
+    /** Tells whether a slot has a value. The slot may be negative, or beyond the last row. */
     boolean has(int slot) {
         return slot >= 0 && slot < values.rows().size() && values.rows().get(slot, STAMP) == stamp;
     }

@@ -93,7 +93,7 @@ public final class KeyedLoop<K, V> {
         return addMessages(type, null);
     }
 
-    /** Adds a kind of message, of which those for one key are folded by an associative and commutative operator. */
+    /** Adds a kind of message. Messages to the same key are folded with {@code combiner}, which must be associative and commutative. */
     public <M> Messages<K, M> messages(Class<M> type, BinaryOperator<M> combiner) {
         return addMessages(type, combiner);
     }
@@ -117,12 +117,18 @@ public final class KeyedLoop<K, V> {
         return state;
     }
 
-    /** Adds a total, given its value if no key contributes, and an associative and commutative operator that folds two of that value into the same. */
+    /**
+     * Adds a total over all keys. {@code identity} is its value if no key contributes. {@code fold} must be associative and
+     * commutative, and must give {@code identity} for two of those.
+     */
     public Total.OfLong longTotal(long identity, LongBinaryOperator fold) {
         return addTotal(new Total.OfLong(blueprint, new Aggregate(flow.nextName("total"), identity, fold)));
     }
 
-    /** Adds a total, given its value if no key contributes, and an associative and commutative operator that folds two of that value into the same. */
+    /**
+     * Adds a total over all keys. {@code identity} is its value if no key contributes. {@code fold} must be associative and
+     * commutative, and must give {@code identity} for two of those.
+     */
     public Total.OfDouble doubleTotal(double identity, DoubleBinaryOperator fold) {
         LongBinaryOperator onBits =
                 (left, right) -> doubleToLongBits(fold.applyAsDouble(longBitsToDouble(left), longBitsToDouble(right)));
@@ -138,7 +144,7 @@ public final class KeyedLoop<K, V> {
         return doubleTotal(0, Double::sum);
     }
 
-    /** Has these keys enter the loop even when they have no input. */
+    /** Makes these keys take part in the loop even when they have no input. */
     public KeyedLoop<K, V> include(Collection<? extends K> keys) {
         blueprint.included.addAll(keys);
         return this;
@@ -154,7 +160,7 @@ public final class KeyedLoop<K, V> {
         return this;
     }
 
-    /** Has every key step in every round, and ends the loop after so many steps. The last one's messages are dropped. */
+    /** Makes every key step in every round, and ends the loop after {@code count} steps. The last step's messages are dropped. */
     public KeyedLoop<K, V> rounds(int count) {
         if (count < 0) {
             throw new IllegalArgumentException("A loop cannot have " + count + " rounds");

@@ -114,7 +114,10 @@ public final class Store<K, V> {
         flow.declare(table, chunks, lookup, scan);
     }
 
-    /** If so, that loop needs nothing from the table, and can leave writing it to the finish. */
+    /**
+     * Tells whether the table starts each window empty and only one loop uses it. That loop then reads nothing from it, and can put
+     * off writing it until its finish.
+     */
     boolean startsEmptyForItsOneUser(Dataflow flow) {
         return !isCarried && !flow.isShared(table);
     }

@@ -17,10 +17,10 @@ import java.util.function.UnaryOperator;
  */
 public record BackedUpInput(ArchiveSpec archive, UnaryOperator<Rows> select, Aggregate lastWindow)
         implements Declaration.Unstable {
-    /** The value of {@link Finish#WAKE} behind {@link #needAnotherPass}. */
+    /** The value of {@link Finish#WAKE} by which {@link #needAnotherPass} reports. */
     public static final long UNFINISHED = Long.MIN_VALUE + 1;
 
-    /** Keeps a cluster from publishing the window before a further pass, since it has more of those rows than fit one. */
+    /** Keeps a cluster from publishing the window before a further pass, because the window has more backed-up rows than fit one pass. */
     public void needAnotherPass(Finish finish) {
         finish.wakeAt(UNFINISHED);
     }

@@ -11,7 +11,7 @@ import java.util.function.Function;
  * @param coverOf returns what the rows of one such request cover
  */
 public record CoveringInput(Function<Rows, Cover> coverOf) implements Declaration.Unstable {
-    /** Several threads may use it at once. */
+    /** Tells which records are covered. Several threads may use it at once. */
     @FunctionalInterface
     public interface Cover {
         boolean includes(Rows records, int row);

@@ -28,7 +28,8 @@ public record Witness(ClusterClient cluster, Plan plan, int exportEvery) {
     /** Files a window's counts and a sample of its accounts, which costs the cluster little. */
     public void sample(Plan.Window window, String source, Audit audit) throws InterruptedException {
         audit.add(new Claim.Counts(source, window.number(), cluster.awaitWindow(window.number())));
-        // Half are named by this window's links. The others are of any age, and some are yet to be seen.
+        // Half of the accounts are named by this window's links. The others are of any age, and some have not been seen
+        // yet.
         List<String> accounts = new ArrayList<>();
         for (int i = 0; i < SAMPLED_PAIRS; i++) {
             long bits = Scramble.draw(window.number() ^ source.hashCode(), i);
@@ -42,7 +43,7 @@ public record Witness(ClusterClient cluster, Plan plan, int exportEvery) {
         }
     }
 
-    /** Files a sample of a window and, if it is one of those chosen, all its labels. */
+    /** Records a sample of a window's results for the audit and, if the window is one of those chosen for export, all its labels. */
     public void examine(Plan.Window window, String source, Audit audit) throws InterruptedException {
         sample(window, source, audit);
         if (exported().contains(window)) {

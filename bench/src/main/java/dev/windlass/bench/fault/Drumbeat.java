@@ -21,7 +21,7 @@ public record Drumbeat(LocalCluster local, Duration every, Duration length) {
 
     private static final int STRIKES_PER_COORDINATOR = 3;
 
-    /** The time to learn who coordinates. */
+    /** How long before a fault the benchmark asks which node is the coordinator. */
     private static final Duration AIM = Duration.ofMillis(300);
 
     /** What is done to the victims. */
@@ -49,7 +49,7 @@ public record Drumbeat(LocalCluster local, Duration every, Duration length) {
             throws InterruptedException {
         SplittableRandom random = new SplittableRandom(fromMs);
         int strikes = 0;
-        // Earlier windows must not pay for the first strike.
+        // The first fault comes a little late, so that it does not delay the windows before the measured ones.
         long firstMs = fromMs + every.toMillis() / 4;
         for (long beatMs = firstMs; kind != Kind.NONE && beatMs < untilMs; beatMs += every.toMillis()) {
             long strikeMs = beatMs

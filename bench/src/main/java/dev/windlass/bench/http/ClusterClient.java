@@ -24,7 +24,7 @@ import tools.jackson.databind.json.JsonMapper;
 public record ClusterClient(Nodes nodes) implements WriterCalls {
     private static final JsonMapper JSON = JsonMapper.shared();
     private static final Duration TIMEOUT = Nodes.TIMEOUT;
-    /** Short, because a wait on a paused node is time in which the client does not see the window. */
+    /** How long one request waits for a window. It is short, because while the client waits on a paused node it does not see the window. */
     private static final Duration WINDOW_WAIT = Duration.ofSeconds(1);
 
     /** Waits until the cluster accepts links, with every node up, and tells whether it has published a window. */

@@ -24,7 +24,7 @@ public final class LookupLoad implements Asker {
     /** How one rate went. {@code refusals} counts the tries that were repeated, and {@code unsent} the lookups that found no connection in time. */
     public record Outcome(Latencies latencies, long refusals, long unsent) {}
 
-    /** {@code accounts} gives the accounts for each lookup's number. It and {@code answers} are called by one thread at a time. */
+    /** {@code accounts} gives the accounts to look up for each lookup's number. Both functions are called by one thread at a time. */
     public LookupLoad(LongFunction<List<String>> accounts, Consumer<Lookup> answers) {
         this.accounts = accounts;
         this.answers = answers;

@@ -162,7 +162,10 @@ public final class LookupsBenchmark {
                 .toList();
     }
 
-    /** Half are any of the preload. The others are ends of the links of this window or the last, so some are very busy and some unseen. */
+    /**
+     * Picks an account. Half are any account of the preload. The others are ends of this or the last window's links, so some are
+     * very busy and some not yet seen.
+     */
     private String account(long number) {
         long bits = Scramble.draw(preloaded, number);
         if (number % 2 == 0) {

@@ -31,14 +31,14 @@ public record Target(List<URI> urls, List<Long> pids, List<Path> dataDirectories
                 .sum();
     }
 
-    /** Returns how much of the page cache the same nodes have mapped, which the kernel can take back. */
+    /** Returns how much of the page cache the nodes' processes have mapped. The kernel can take that memory back. */
     long mappedBytes() {
         return pids.stream()
                 .mapToLong(pid -> 1024 * procValue(pid, "status", "RssFile:"))
                 .sum();
     }
 
-    /** Returns how much the same nodes have written that is bound for a disk, even if it is deleted before it gets there. */
+    /** Returns how many bytes the nodes' processes have written to files, including those deleted before they reached the disk. */
     long writtenBytes() {
         return pids.stream()
                 .mapToLong(pid -> procValue(pid, "io", "write_bytes:"))
@@ -64,7 +64,10 @@ public record Target(List<URI> urls, List<Long> pids, List<Path> dataDirectories
         return process.info().totalCpuDuration().orElse(Duration.ZERO);
     }
 
-    /** To {@link File} one that has just been deleted is empty, where {@code Files.walk} would throw. */
+    /**
+     * Returns the size of a file or folder. It uses {@link File}, which treats a file that has just been deleted as empty, where
+     * {@code Files.walk} would throw.
+     */
     private static long sizeOf(File file) {
         File[] children = file.listFiles();
         return children == null

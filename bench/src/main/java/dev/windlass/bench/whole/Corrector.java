@@ -169,7 +169,10 @@ final class Corrector {
                 .toList();
     }
 
-    /** A key names the bytes of its body, and the order of {@link Map#of} differs between processes. */
+    /**
+     * Returns a link's ends in a sorted map. An idempotency key must always come with the same body, and the order of {@link Map#of}
+     * differs between processes.
+     */
     private Map<String, String> ends(long src, long dst) {
         return new TreeMap<>(Map.of("src", spell(src), "dst", spell(dst)));
     }

@@ -22,7 +22,7 @@ record Feed(WindlassClient client, Schedule schedule, long firstWindow, Share sh
     /** Bounds the client's memory in an outage. A batch that waits for room is still timed from when it was due. */
     private static final int IN_FLIGHT = 256;
 
-    /** A late link would leave the graph unknown, so this writer must not lapse. */
+    /** The writer's time-out is long: if it lapsed, links could be late, and the expected graph would be unknown. */
     private static final Duration WRITER_TIMEOUT = Duration.ofMinutes(5);
 
     /** A batch that has its verdict. Its moments are those of {@link System#nanoTime}. */

@@ -19,7 +19,7 @@ import java.util.Objects;
  * @param ofGiant the numbers of the giant's links that are sent
  */
 record Links(Schedule schedule, long window, Range cycles, Range ties, Range ofGiant, long count) {
-    /** A prime above any window's links, so that multiplying by it shuffles them. */
+    /** A prime greater than any window's number of links, so that multiplying an index by it shuffles the links. */
     private static final long STRIDE = 2_654_435_761L;
 
     record Range(long from, long until) {
@@ -96,7 +96,7 @@ record Links(Schedule schedule, long window, Range cycles, Range ties, Range ofG
         return triples;
     }
 
-    /** Half of all payments are by any accounts, and half mostly by the newest. */
+    /** Picks a block of accounts: any block for half of the payments, and mostly one of the newest for the other half. */
     static long activeBlock(long bits, long blocks) {
         return (bits & 1) == 0 ? below(bits, blocks) : blocks - 1 - Graph.skewed(draw(bits, 0), blocks);
     }

@@ -41,7 +41,7 @@ public record Preloader(WindlassClient client, ClusterClient cluster, Schedule s
             }
         }
         client.writers().end(WRITER + share.index());
-        // Going live expires the window that the others may still be waiting for.
+        // Wait for the other senders: going live expires the window that they may still be waiting for.
         while (sharesFrom(0) > 0) {
             Thread.sleep(POLL);
         }

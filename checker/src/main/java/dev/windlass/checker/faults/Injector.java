@@ -37,7 +37,7 @@ public final class Injector {
         DAMAGE
     }
 
-    /** A slowed node is stopped for less than any silence that counts as a failure, again and again. */
+    /** How long a slowed node is stopped each time, again and again. It is less than any silence that counts as a failure. */
     private static final long SLOW_STOP_MS = 450;
 
     private static final long SLOW_RUN_MS = 50;
@@ -77,7 +77,7 @@ public final class Injector {
         return cluster.members();
     }
 
-    /** Half the time the coordinator, if a node names one. */
+    /** Picks the node for a fault: half the time the coordinator, if a node names one, and otherwise any. */
     int victim() throws InterruptedException {
         List<Integer> all = allNodes();
         int drawn = all.get(random.nextInt(all.size()));
@@ -270,7 +270,7 @@ public final class Injector {
         start(victims);
     }
 
-    /** The same under a running node, which is paused only so that no file goes away while it is being damaged. */
+    /** Damages the copies of state under a running node, which is paused only so that no file goes away while it is being damaged. */
     void damageCopiesInUse(int node) throws IOException, InterruptedException {
         restartCrashed(allNodes(), List.of());
         note("damage-copies-in-use", List.of(node));
@@ -299,7 +299,10 @@ public final class Injector {
         awaitFullyReplicated(List.of());
     }
 
-    /** A node with a damaged file may stop loudly, once. It then gets an empty disk, as it would from an operator. */
+    /**
+     * Waits until all data is fully replicated. A node with a damaged file may stop with an error once. It then gets an empty disk,
+     * as it would from an operator.
+     */
     private void awaitFullyReplicated(List<Integer> damaged)
             throws IOException, InterruptedException, StalledException {
         var mayStop = new ArrayList<>(damaged);
@@ -354,7 +357,7 @@ public final class Injector {
         return new StalledException();
     }
 
-    /** Every node must say so, since one alone may not have noticed the last fault yet. */
+    /** Tells whether every node reports full replication. One node alone may not have noticed the last fault yet. */
     private boolean isFullyReplicated() throws InterruptedException {
         for (int node : allNodes()) {
             if (status(node)

@@ -23,7 +23,7 @@ record KafkaFaults(Injector faults, LocalKafka.Parts kafka) {
             switch (round % 5) {
                 case 0 -> restart("kill-source-and-sink", pair);
                 case 1 -> {
-                    // Until the source's partitions have gone to the other.
+                    // The pause lasts until the source's partitions have moved to the other source.
                     faults.note("pause-source-and-sink", pair);
                     faults.freeze(pair, draws.nextLong(12_000, 20_000));
                 }

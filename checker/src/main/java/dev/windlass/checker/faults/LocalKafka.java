@@ -15,7 +15,7 @@ import org.apache.kafka.common.Uuid;
 public final class LocalKafka {
     private static final int SOURCES = 2;
 
-    /** The numbers among the cluster's processes, and the sources' topic. */
+    /** The process numbers of the broker, the sources and the sink, and the sources' topic. */
     public record Parts(int broker, List<Integer> sources, int sink, Topic topic) {}
 
     private final LocalCluster cluster;

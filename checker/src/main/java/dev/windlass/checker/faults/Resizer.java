@@ -131,7 +131,7 @@ final class Resizer {
         }
     }
 
-    /** A node that has left must stop by itself, also if it only learns so on waking or when it is started again. */
+    /** Checks that a node which has left the cluster stops by itself, even if it only learns so when it wakes or is started again. */
     private void seeOff(int node, Leaver leaver) throws IOException, InterruptedException, StalledException {
         if (leaver == Leaver.DESTROYED) {
             return;
@@ -171,7 +171,7 @@ final class Resizer {
         return node;
     }
 
-    /** Either while the newcomer starts, or just after the cluster has made it a member. */
+    /** Injects a fault either while the newcomer starts, or just after the cluster has made it a member. */
     private void strikeAsItJoins(String step, int newcomer) throws IOException, InterruptedException, StalledException {
         if (random.nextInt(3) == 0) {
             Thread.sleep(random.nextLong(5000));

@@ -37,7 +37,7 @@ public enum Scenario {
     IN_GRACE,
     /** A whole zone is killed or paused, until the others have published without it. One node may come back with an empty disk. */
     ZONES,
-    /** The same for any two nodes. */
+    /** Like {@link #ZONES}, but for any two nodes. */
     PAIRS,
     KILL_EVERY_WINDOW,
     PAUSE_EVERY_WINDOW,
@@ -170,7 +170,8 @@ public enum Scenario {
             resizer.replaceVoter(leavers.get(turn++ % leavers.size()));
             between.get(random.nextInt(between.size())).run();
             resizer.retire(added.getLast(), leavers.get(turn++ % leavers.size()));
-            // If the step left an entry with too few copies, this may take the last of them.
+            // If the step left an entry with too few copies, this wipe may destroy the last one, which the check would
+            // then find.
             faults.harm(Disk.WIPE, false);
             resizer.restartInTurn();
             resizer.retire(added.get(added.size() - 2), leavers.get(turn++ % leavers.size()));
@@ -247,7 +248,7 @@ public enum Scenario {
         return steps;
     }
 
-    /** The gaps are short enough that many faults strike during the recovery from the last. */
+    /** Runs the steps in shuffled rounds. The gaps are short enough that many faults strike during the recovery from the previous one. */
     private static void inRounds(List<Step> steps, SplittableRandom random, long endMs)
             throws IOException, InterruptedException, StalledException {
         for (int i = 0; Clock.nowMs() < endMs; i = (i + 1) % steps.size()) {

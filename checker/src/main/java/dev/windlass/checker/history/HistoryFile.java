@@ -16,7 +16,7 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** A history on disk: a line with the version, then JSON lines with the run and each event. */
 public final class HistoryFile implements Closeable {
-    /** The version also covers how batches expand to links. */
+    /** The format's name and version. The version also changes with the way in which batches expand to links. */
     private static final String FORMAT = "windlass-history 6";
 
     /**
@@ -56,7 +56,7 @@ public final class HistoryFile implements Closeable {
         }
     }
 
-    /** Safe to call from any thread. */
+    /** Appends an event. Any thread may call this. */
     public void add(Event event) {
         try {
             writeLine(JsonMapper.shared().writeValueAsString(event));

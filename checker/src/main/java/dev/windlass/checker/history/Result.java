@@ -7,10 +7,10 @@ import org.jspecify.annotations.Nullable;
 /** What a read returned. Accounts and labels are the checker's account numbers. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "is")
 public sealed interface Result {
-    /** A 404 for the window. */
+    /** The reply was a 404 for the window. */
     record NotPublished() implements Result {}
 
-    /** A 410. */
+    /** The reply was a 410: the window is no longer kept. */
     record Gone() implements Result {}
 
     /** A 404 that names a window: at least one of the accounts had not been seen by then. */

@@ -19,7 +19,7 @@ final class EventStreams {
 
     private EventStreams() {}
 
-    /** Hands over each whole block that has an id, until the stream breaks. */
+    /** Passes each complete event that has an id to the listener, until the stream breaks. */
     static void follow(Nodes nodes, int node, String path, long lastId, Listener listener) throws InterruptedException {
         // Send the cluster's id too, since a reader that resumes without it is told of a gap.
         Optional<String> cluster = nodes.clusterId(node);

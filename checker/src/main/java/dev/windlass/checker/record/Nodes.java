@@ -61,7 +61,7 @@ public final class Nodes implements AutoCloseable {
             return new Request(path, builder.copy().header(header, value), slow);
         }
 
-        /** An export may think for longer than other calls. */
+        /** Returns this request with a longer time-out, since an export may be silent for longer than other calls. */
         Request patiently() {
             return new Request(path, builder, true);
         }
@@ -97,7 +97,7 @@ public final class Nodes implements AutoCloseable {
         this.history = history;
     }
 
-    /** How many nodes it has met, with those that are only expected and those that have left. */
+    /** Returns how many nodes the checker knows, including those that are only expected and those that have left. */
     int count() {
         return urls.size();
     }
@@ -168,7 +168,7 @@ public final class Nodes implements AutoCloseable {
         return failed.standingOf(urls.get(node)) == FailedNodes.Standing.SILENT;
     }
 
-    /** One try. When there is no answer it pauses briefly, so that callers may simply loop. */
+    /** Makes one attempt at a request. When there is no answer it pauses briefly, so that callers may simply loop. */
     <T> Optional<T> ask(int node, Request request, Parser<T> parser) throws InterruptedException {
         long startUs = Clock.nowUs();
         try {

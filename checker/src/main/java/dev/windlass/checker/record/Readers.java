@@ -102,7 +102,7 @@ final class Readers {
             long next = latest.get() + 1;
             if (reads.read(node, ReadKind.WINDOW, next)) {
                 latest.accumulateAndGet(next, Math::max);
-                // Just now another node is most likely to be behind.
+                // Ask another node at once, since this is when it is most likely to be behind.
                 reads.read(nodes.any(), ReadKind.WINDOW, null);
             }
         });

@@ -163,7 +163,10 @@ final class Reads {
         return json(request, json -> Replies.labelled(asked, List.of(json)), asked);
     }
 
-    /** Half of the time they are as few as a payment's, which take a way of their own. */
+    /**
+     * Picks accounts for a lookup. Half of the time there are at most 16, as for a payment, which the server handles by a separate
+     * path.
+     */
     private int[] someAccounts() {
         return IntStream.generate(this::anyAccount)
                 .limit(random.nextInt(1, random.nextBoolean() ? 17 : 200))
@@ -213,7 +216,7 @@ final class Reads {
                         asked, json.required("results").valueStream().toList()));
     }
 
-    /** Half the time in parts, each from any node, which together must be the whole. */
+    /** Asks for all labels. Half the time it asks in parts, each from any node, which together must be the whole. */
     private Question labels(String at) {
         int parts = random.nextBoolean() ? 1 : random.nextInt(2, 6);
         return export("/v1/labels?" + (parts == 1 ? "" : "part=0&of=" + parts + "&") + at, reply -> {
@@ -423,7 +426,7 @@ final class Reads {
         });
     }
 
-    /** Later pages come from other nodes and name no window of their own unless the first did: the cursor must. */
+    /** Reads the following pages from other nodes. They name no window unless the first request did, so the cursor must carry it. */
     private List<JsonNode> pages(String path, Reply first) throws IOException, InterruptedException {
         List<JsonNode> pages = new ArrayList<>(List.of(first.json()));
         while (!pages.getLast().required("next").isNull() && pages.size() < MAX_PAGES) {

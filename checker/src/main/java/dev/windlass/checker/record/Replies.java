@@ -249,7 +249,7 @@ final class Replies {
                         Accounts.number(row.get(0)), Accounts.number(row.get(1)), Long.parseLong(row.get(2))));
     }
 
-    /** Returns the rows of merges, or with the header of splits those, whose sizes are 0. */
+    /** Parses an export of merges or, given the header of splits, one of splits. The sizes of splits are 0. */
     static Result.Labelled rows(Reply reply, String... header) throws IOException {
         var accounts = new IntArrayList();
         var labels = new IntArrayList();

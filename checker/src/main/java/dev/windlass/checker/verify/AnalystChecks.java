@@ -159,7 +159,7 @@ final class AnalystChecks {
         claimsByWindow.computeIfAbsent(window, _ -> new ArrayList<>()).add(claim);
     }
 
-    /** An account that is yet to be seen counts as a ring of its own. */
+    /** Returns an account's label. An account that has not been seen yet counts as a ring of its own. */
     private int labelOrSelf(int account) {
         return truth.isSeen(account) ? truth.label(account) : account;
     }

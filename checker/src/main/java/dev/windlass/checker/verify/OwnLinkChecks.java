@@ -22,7 +22,7 @@ final class OwnLinkChecks {
         this.violations = violations;
     }
 
-    /** Comes before the replay. */
+    /** Starts tracking an account's links. Call it before the replay. */
     void follow(int account) {
         sightings.put(account, new HashMap<>());
     }

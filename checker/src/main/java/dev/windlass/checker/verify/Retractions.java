@@ -138,7 +138,10 @@ final class Retractions {
         return windows.values().stream().filter(each -> each <= window).count();
     }
 
-    /** Comes before a window's links, and after them with the next window. */
+    /**
+     * Matches the retractions that end by a window's start against the links so far. It is called before a window's links, and after
+     * them with the next window.
+     */
     void matchBefore(long window) {
         for (; next < all.size() && all.get(next).untilMs() <= window * windowMs; next++) {
             match(all.get(next));
@@ -153,7 +156,7 @@ final class Retractions {
         }
     }
 
-    /** Hands over the links that a window has, and the accounts that exist even if none of those names them. */
+    /** Passes on the links that are left in a window, and the accounts that exist even if none of those links names them. */
     void replay(long window, Ledger.LinkConsumer left, IntConsumer existing) {
         IntOpenHashSet needingLink = forgottenBy(window);
         all.stream().filter(each -> windowOf(each) <= window).forEach(each -> needingLink.addAll(each.accounts()));

@@ -29,7 +29,7 @@ final class TagChecks {
         this.unapplied = new ArrayDeque<>(history.all(Event.TagChanged.class));
     }
 
-    /** Takes reads in the order of their windows, once the truth has reached each. */
+    /** Checks a read of tags. Reads must come in the order of their windows, each once the reference has reached its window. */
     void check(Event.Read read, long window, Result.Tagged got) {
         applyUpTo(window);
         Map<Integer, Set<Integer>> byLabel =

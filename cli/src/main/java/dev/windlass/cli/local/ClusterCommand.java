@@ -37,7 +37,7 @@ import picocli.CommandLine.Option;
         sortOptions = false)
 @SuppressWarnings("NullAway.Init") // Picocli fills in the required option.
 public final class ClusterCommand implements Callable<Integer> {
-    /** Every voter, and enough to keep working through any one failure. */
+    /** Five nodes are all voters, and enough to keep working through any one failure. */
     private static final int DEFAULT_NODES = 5;
 
     @Option(names = "--data", required = true, paramLabel = "DIR", description = "Holds the nodes' data and logs.")
@@ -123,7 +123,7 @@ public final class ClusterCommand implements Callable<Integer> {
             for (SettingsCopy copy : copies) {
                 copy.noteNewRun();
             }
-            // Only now that the settings are stored, or it would defend the last run's values against newer ones.
+            // Written only after the settings are stored, or the last run's values would win over newer ones.
             directory.writePendingOptions(pending);
             System.err.printf(
                     "windlass: %s %d node(s), listed in %s. Ctrl-C stops them.%n",

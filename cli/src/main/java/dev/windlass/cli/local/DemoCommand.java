@@ -56,7 +56,7 @@ public final class DemoCommand implements Callable<Integer> {
             throw new CommandFailure("--windows must be at least 1");
         }
         ClusterDirectory directory = new ClusterDirectory(Files.createTempDirectory("windlass-demo-"));
-        // Its only sender is a named writer, so the cluster need not guess.
+        // The demo's only sender is a named writer, so the cluster need not wait for retries.
         Settings settings = Settings.of(NODES, WINDOW, Duration.ZERO, jobWithCaps())
                 .waitingForRetries(Duration.ZERO)
                 .keeping(HISTORY.dividedBy(WINDOW));

@@ -19,7 +19,7 @@ final class DemoTraffic {
     /** The demo's cap on IP addresses. No household has more than five members, and the proxy's address exceeds it within seconds. */
     static final String CAPS = "ip:=5";
 
-    /** The same customers come back, so the demo can run for days in little memory. */
+    /** The number of customers is fixed, so the demo can run for days in little memory. */
     private static final int CUSTOMERS = 120_000;
 
     private static final int HOUSEHOLD_SIZE = 3;
@@ -63,7 +63,7 @@ final class DemoTraffic {
         };
     }
 
-    /** From the range that RFC 2544 keeps for tests. */
+    /** Returns an IP address from the range that RFC 2544 reserves for tests. */
     private static String addressOf(int household) {
         return "ip:198.18." + household / 256 + "." + household % 256;
     }

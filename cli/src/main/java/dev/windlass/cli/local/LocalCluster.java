@@ -69,7 +69,7 @@ final class LocalCluster {
         zones = count;
     }
 
-    /** Has the nodes given these options even where they have their defaults. Call it before {@link #start}. */
+    /** Sets options that are passed to the nodes even if they have their default values. Call it before {@link #start}. */
     synchronized void setNamedOptions(Set<String> named) {
         namedOptions = named;
     }
@@ -88,7 +88,7 @@ final class LocalCluster {
         if (stopped) {
             return;
         }
-        // A supervisor that was killed has left its nodes behind.
+        // A supervisor that was killed may have left its nodes running.
         killNodes();
         Files.deleteIfExists(directory.listing());
         nodes = nodes.refreshed();
@@ -235,7 +235,8 @@ final class LocalCluster {
         for (Node node : missing) {
             NodeProcess process = NodeProcess.start(command(node), directory.log(node.name()));
             started.put(node, process);
-            // A start that fails names one node's reason, and not the same again for each of the others.
+            // Ends are reported only once the start is over, so that a failed start names one node's reason and not the
+            // same for every node.
             var _ = process.end().runAfterBoth(startIsOver, () -> reportEnd(node, process));
         }
         return !missing.isEmpty();

@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
 
 /** Where the nodes of a local cluster listen, and whether they can. */
 public final class LoopbackPorts {
-    /** Below the range from which systems give ports to outgoing connections. */
+    /** The lowest port to try. It is below the range from which systems give ports to outgoing connections. */
     private static final int MIN_PORT = 20_000;
 
     private static final int MAX_PORT = 27_000;

@@ -42,7 +42,7 @@ final class NodeJvm {
         this(null, List.of());
     }
 
-    /** Without {@code memoryBytes}, the nodes share the machine's. */
+    /** If {@code memoryBytes} is null, the nodes share the machine's memory. */
     NodeJvm(@Nullable Long memoryBytes, List<String> nodeOptions) {
         this.memoryBytes = memoryBytes;
         this.nodeOptions = List.copyOf(nodeOptions);
@@ -92,7 +92,7 @@ final class NodeJvm {
         return MemoryBudget.machineBytes() / localNodes;
     }
 
-    /** Absolute, so that the command works from any directory. */
+    /** Returns the class path with absolute entries, so that the command works from any directory. */
     private static String classPath() {
         return Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator, -1))
                 .map(entry -> Path.of(entry).toAbsolutePath().toString())

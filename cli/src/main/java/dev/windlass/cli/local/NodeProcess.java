@@ -23,10 +23,10 @@ import java.util.regex.Pattern;
  * @param logStart where this process's part of the log begins
  */
 record NodeProcess(Process process, CompletableFuture<?> end, List<String> command, Path log, long logStart) {
-    /** A process with a lower status has ended by its own choice, and has logged why. */
+    /** Exit statuses from this one on mean a signal. A process with a lower status has ended by its own choice, and has logged why. */
     private static final int FIRST_SIGNAL_STATUS = 128;
 
-    /** How a node says why it stops. Its other threads may log more before it is gone. */
+    /** Matches the log line in which a node says why it stops. It need not be the last line, since other threads may log more. */
     private static final Pattern FAREWELL = Pattern.compile("(?:^windlass| Stopping this node): (.*)");
 
     static NodeProcess start(List<String> command, Path log) throws IOException {

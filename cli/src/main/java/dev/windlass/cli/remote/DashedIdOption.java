@@ -12,7 +12,7 @@ import picocli.CommandLine.Model.CommandSpec;
  * mark. An option names this class as both its preprocessor and its converter.
  */
 public final class DashedIdOption implements IParameterPreprocessor, ITypeConverter<String> {
-    /** No argument of a process can hold it. */
+    /** A marker that no real argument can contain, since process arguments cannot hold a NUL. */
     private static final String MARK = "\0";
 
     @Override

@@ -22,23 +22,23 @@ import picocli.CommandLine.Mixin;
  * cluster has is meant, however it looks, so every stored id can be named.
  */
 public final class IdArguments {
-    /** What is left of a list that was split in the wrong places, or not at all. */
+    /** Matches an id that looks like the remains of a list that was split in the wrong places, or not at all. */
     private static final Pattern BADLY_SPLIT = Pattern.compile("[\r\n,;]|^\\h|\\h$|^\".*\"$");
 
     @Mixin
     private LiteralIds literal = new LiteralIds();
 
-    /** For accounts that are to get something, such as a tag. */
+    /** Checks the ids of accounts that are to get something, such as a tag. */
     public void requireAccounts(List<String> ids, WindlassClient client) {
         require(ids, /* takesPlaceholders= */ false, client, List::of);
     }
 
-    /** For accounts that are read, retracted or denied, as a placeholder may well be. */
+    /** Checks the ids of accounts that are read, retracted or denied. Placeholders pass, since those may well be meant. */
     public void requireUndamaged(List<String> ids, WindlassClient client) {
         requireUndamaged(ids, client, List::of);
     }
 
-    /** Also takes those that are on a list. */
+    /** Like the method above, but ids that are in {@code listed} pass too. */
     public void requireUndamaged(List<String> ids, WindlassClient client, Supplier<List<String>> listed) {
         require(ids, /* takesPlaceholders= */ true, client, listed);
     }

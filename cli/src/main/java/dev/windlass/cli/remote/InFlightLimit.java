@@ -8,7 +8,7 @@ import java.util.function.Supplier;
  * silent and start again. The number doubles with each round of quick verdicts, and falls with each slow one.
  */
 public final class InFlightLimit {
-    /** Half the time after which a client gives up on a silent request. */
+    /** A call counts as quick below this time, which is half the time after which a client gives up on a silent request. */
     private static final Duration QUICK = Duration.ofSeconds(2);
 
     private final int most;
@@ -23,7 +23,7 @@ public final class InFlightLimit {
         return allowed;
     }
 
-    /** Makes a call once it fits beside those that are under way, or there are none, and notes its time. */
+    /** Makes a call once its size fits beside the calls under way, or there are none, and notes how long it took. */
     public <T> T call(int size, Supplier<T> call) {
         int allowedAtStart = awaitTurn(size);
         long startNanos = System.nanoTime();

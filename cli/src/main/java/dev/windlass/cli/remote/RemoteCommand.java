@@ -21,7 +21,7 @@ import picocli.CommandLine.Spec;
 @SuppressWarnings("NullAway.Init")
 public // picocli sets the fields.
 abstract class RemoteCommand implements Callable<Integer> {
-    /** Someone is waiting at a terminal, and a cluster that is silent for this long has more likely a wrong URL. */
+    /** The patience of interactive commands. Someone is waiting at a terminal, and a silence this long more likely means a wrong URL. */
     private static final Duration SHORT_PATIENCE = Duration.ofSeconds(15);
 
     private static final long RETRY_NOTICE_NANOS = Duration.ofSeconds(3).toNanos();

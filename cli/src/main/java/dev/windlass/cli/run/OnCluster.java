@@ -30,7 +30,7 @@ final class OnCluster implements Runner {
     OnCluster(InputColumns input, TemporaryCluster cluster) {
         this.cluster = cluster;
         this.client = new WindlassClient(cluster.urls(), ClientOptions.defaults());
-        // Once the job has failed, the nodes fill up and push back for ever.
+        // Each retry checks for a failed job, since the nodes would then fill up and refuse input for ever.
         this.sender =
                 new WindlassClient(cluster.urls(), ClientOptions.defaults().withOnRetry(_ -> requireNoFailure()));
         this.status = client.recentStatus();

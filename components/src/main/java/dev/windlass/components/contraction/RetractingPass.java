@@ -35,15 +35,16 @@ import org.jspecify.annotations.Nullable;
  * A pass in a cluster that has had retractions. Up to four things share its supersteps:
  *
  * <ul>
- *   <li>{@link Marking} writes the tombstones of retractions whose window has ended.
+ *   <li>{@link Marking} writes tombstones into the link store, for the retractions whose window has ended.
  *   <li>A {@link RepairPlan} takes their links out of the live forest.
  *   <li>The {@link PassPlan} joins the pass's own links.
  *   <li>A {@link RebuildPlan} works on the second forest.
  * </ul>
  *
- * <p>The second and the last are in the {@link Background}, and make the pass longer only by what it has to spare. The exception is a <em>hold</em>: a
- * repair can change the forest only before a window's links, so the window's first pass keeps those waiting for its last few supersteps.
- * For a removal that had to be {@linkplain Preparation prepared} the engine keeps them waiting, until its {@link Move} has ended.
+ * <p>The repair and the rebuild run in the {@link Background}, and make the pass longer only by the time that it has to spare. The
+ * exception is a <em>hold</em>: a repair can change the forest only before a window's links, so the window's first pass keeps those
+ * waiting for the repair's last few supersteps. For a removal that had to be {@linkplain Preparation prepared}, the engine keeps
+ * them waiting until its {@link Move} has ended.
  *
  * <p>Windows come first. Once they are <em>late</em>, no pass holds or begins such work for a while. So a cluster catches up after a failure or a burst
  * before it removes anything, and one that stays late serves all removals of that while with one hold. The supersteps of a preparation are
@@ -52,7 +53,7 @@ import org.jspecify.annotations.Nullable;
  * shares all supersteps, since most of its own are short, and leaves only its reading for those with time to spare.
  */
 final class RetractingPass implements Loop {
-    /** Has the bits below from any partition. */
+    /** The flags below, ORed over all partitions. */
     private static final Aggregate ALARMS = new Aggregate("retraction-alarms", 0, (left, right) -> left | right);
 
     private static final long LOST_REPAIR = 1;
@@ -63,16 +64,25 @@ final class RetractingPass implements Loop {
     private static final long REBUILD_IN_THE_WAY = 32;
     private static final long NO_TIME_TO_PREPARE = 64;
 
-    /** With so many supersteps to spare a whole repair will probably fit, so the pass holds for it, and it shows a window sooner. */
+    /**
+     * With this many supersteps to spare, a whole repair will probably fit. The pass then keeps its links waiting for it, so that
+     * the removal shows a window sooner.
+     */
     private static final int SUPERSTEPS_PER_REPAIR = 32;
 
-    /** How long a hold lasts if recent links have outdated the repair. It doubles whenever that was too short, so no traffic can starve one. */
+    /**
+     * For how many supersteps a window's links wait for a repair that recent links have made outdated. It doubles whenever that was
+     * too short, so no traffic can starve a repair.
+     */
     private static final int FIRST_PATIENCE = 24;
 
-    /** A hold takes about so many. A pass that others wait for is late unless it can spare them. */
+    /**
+     * About how many supersteps a window's links wait for a repair. If later windows are already waiting, a pass counts as late
+     * unless it can spare this many.
+     */
     private static final int SUPERSTEPS_PER_HOLD = 12;
 
-    /** While windows are late, holds are this far apart in the windows' time. */
+    /** While windows are late, their links wait for a repair only once in this many milliseconds of the windows' time. */
     private static final int LATE_PAUSE_MILLIS = 20_000;
 
     /** A cluster has so long to catch up after an urgent preparation, before its move makes a window wait. */
@@ -81,20 +91,23 @@ final class RetractingPass implements Loop {
     /** Without time to spare, a repair shares only so many of a window's passes, since each has to copy its state and perhaps to save it. */
     private static final int BUSY_PASSES = 2;
 
-    /** A repair that is no older loses little if it starts again. */
+    /** A repair that is at most this many windows old loses little if it has to start again, so partitions may be moved during it. */
     private static final int WINDOWS_OF_YOUNG_REPAIR = 3;
 
-    /** A repair is merged into the next only in one of so many windows. Where that turns out too slow for its hold, few removals are the later for it. */
+    /**
+     * A waiting repair is merged with newer retractions only in every fourth window. If the merged repair turns out too slow, few
+     * removals are delayed by that.
+     */
     private static final int WINDOWS_PER_MERGE = 4;
 
     private enum Flag {
         MARKS,
         HOLDS,
-        /** It stays suspended, and costs this pass nothing. */
+        /** The repair stays suspended, and costs this pass nothing. */
         LETS_REPAIR_WAIT,
-        /** Windows are late, so it neither holds nor begins a repair or a round. */
+        /** Windows are late, so this pass keeps no links waiting for a repair, and begins no repair or round of a rebuild. */
         PUTS_WORK_OFF,
-        /** It has no time to spare, and its window has done its share. */
+        /** This pass has no time to spare, and earlier passes of its window have already done their share of the repair. */
         IS_BUSY,
         HAS_BEGUN_LINKS,
         HAS_ENDED_ROUND
@@ -222,7 +235,7 @@ final class RetractingPass implements Loop {
         publish(finish, context.window());
     }
 
-    /** Later windows only bring their input. All other work goes on in the next pass. */
+    /** Finishes a later window that has shared this pass. That only adds its input: all other work goes on in the next pass. */
     @Override
     public void finishLater(LoopContext later, Finish finish) {
         links.finishLater(later, finish);
@@ -235,9 +248,10 @@ final class RetractingPass implements Loop {
         Rebuild.callOff(step);
     }
 
-    /** Asks for the passes that retractions need, and for partitions to stay where they are. */
+    /** Asks the engine for the passes that retractions need, and to leave partitions on their nodes while a long repair is in the heap. */
     private void publish(Finish finish, long window) {
-        // Further nodes bring room only if partitions may move to them.
+        // If the repair lacks room, do not pin the partitions: added nodes bring room only if partitions may move to
+        // them.
         boolean lacksRoom = Register.REPAIR_LACKS_ROOM.get(finish) != 0;
         finish.publish(Rebuild.LACKING_MEMORY, Register.REPAIR_LACKS_MEMORY.get(finish));
         finish.publish(Rebuild.LACKING_DISK, Register.REPAIR_LACKS_DISK.get(finish));
@@ -282,12 +296,18 @@ final class RetractingPass implements Loop {
         return (phase.aggregated(ALARMS) & alarm) != 0;
     }
 
-    /** The other partitions do not know yet, so this one must not act on it. */
+    /**
+     * Tells whether a failure has cost this partition its suspended repair. The other partitions do not know that yet, so it must
+     * not act on it in this superstep.
+     */
     private boolean hasJustLostRepair(Superstep step) {
         return step.number() == 0 && Register.SUSPENDED_REPAIR.get(step) != 0 && !repair.isUnderWay();
     }
 
-    /** Work that waits for a flood gains nothing from a pass that has no more room for that. */
+    /**
+     * Tells whether background work may make the pass longer. It may not if it waits for a flood of heights that has used up this
+     * pass's heap or disk.
+     */
     private boolean hasTime(Superstep step) {
         return Background.hasTime(step) && (step.number() < SUPERSTEPS_PER_HOLD || !heights.needsAnotherPass());
     }
@@ -298,7 +318,10 @@ final class RetractingPass implements Loop {
                         < Math.min(Repair.superstepsOwed(step), step.headroom().supersteps());
     }
 
-    /** After the entry, the partitions' clocks may disagree about that. */
+    /**
+     * Tells whether this partition wants a large removal to pause for lack of time. After the pass's first superstep, partitions may
+     * disagree on that.
+     */
     private boolean lacksTimeToPrepare(Superstep step) {
         return Preparation.isUnderWay(step)
                 && step.headroom().spareSupersteps() == 0
@@ -306,7 +329,10 @@ final class RetractingPass implements Loop {
                 && Repair.superstepsOwed(step) == 0;
     }
 
-    /** It is the same in all partitions. Only a stage that may be suspended can pause. */
+    /**
+     * Tells whether the repair skips this superstep, which all partitions decide alike. It can pause only up to its check, before it
+     * changes the forest.
+     */
     private boolean pausesRepair(Superstep step) {
         Repair.Stage stage = repairStages.current();
         return isRaised(step, NO_TIME_TO_PREPARE)
@@ -314,7 +340,10 @@ final class RetractingPass implements Loop {
                 && (stage == null || (stage.compareTo(Repair.Stage.CHECK) <= 0 && !Preparation.holdsUpOthers(step)));
     }
 
-    /** Tells whether windows are late, and have been so for less than a pause since the last hold. */
+    /**
+     * Records whether windows are late, and tells whether removals should be put off. They are for up to {@link #LATE_PAUSE_MILLIS}
+     * after windows became late, or after the last repair.
+     */
     private boolean noteLateness(Superstep step) {
         Headroom room = step.headroom();
         boolean isLate = room.spareSupersteps() < (room.isBehind() ? SUPERSTEPS_PER_HOLD : 1);
@@ -339,8 +368,9 @@ final class RetractingPass implements Loop {
     }
 
     /**
-     * A window has one hold. If a waiting repair takes that, the retractions that are marked now miss it, and so would those of every later
-     * window. So a short repair is dropped, and one for all of them begins, which finds its ways stored.
+     * Tells whether to drop a short waiting repair, and start one that also covers the retractions being marked now. Only one repair
+     * can take effect in a window, so otherwise those, and all later ones, would be a window late. The new repair reuses the heights
+     * that the old one has stored.
      */
     private boolean shouldMergeRepairs(Superstep step) {
         return flags.is(Flag.HOLDS)
@@ -398,7 +428,10 @@ final class RetractingPass implements Loop {
                 : HeightKeeper.Allowance.NONE;
     }
 
-    /** Only during its repair is it known which links the second forest has. */
+    /**
+     * Returns what the flood of heights may do in a rebuild's forest. It runs only during that forest's repair, since only then is
+     * it known which links the forest has.
+     */
     private HeightKeeper.Allowance secondFlood(Superstep step) {
         RebuildPlan.Stage stage = roundStages.current();
         return stage != null && stage.task() == RebuildPlan.Task.REPAIR
@@ -407,8 +440,9 @@ final class RetractingPass implements Loop {
     }
 
     /**
-     * A flood that no repair waits for gets only the time that repairs and slices leave. It must stand still from a check until that takes
-     * effect. In a window that has closed it gets one small slice, so that it still gets on in a cluster that has no other passes.
+     * Decides whether a forest's flood of heights may run in this superstep. Unless a repair waits for it, it gets only the time
+     * that repairs leave, and must stop from a repair's check until that takes effect. In a closed window it gets one superstep, so
+     * that it advances even in a cluster that has no other passes.
      */
     private HeightKeeper.Allowance flood(Superstep step, Repair work, Repair.@Nullable Stage stage) {
         boolean isWanted = stage != null && work.waitsForHeights();
@@ -458,7 +492,10 @@ final class RetractingPass implements Loop {
         }
     }
 
-    /** No stage in which a repair is suspended is followed at once by a change. So it goes on at the entry, though another partition may have lost it. */
+    /**
+     * Runs or starts the live forest's repair. It resumes even in the first superstep, when another partition may have lost it,
+     * since no suspended stage is followed at once by a change.
+     */
     private void advanceRepair(Superstep step) {
         if (!repair.isUnderWay() && flags.is(Flag.HOLDS) && flags.is(Flag.MARKS) && marking.isBusy(step)) {
             return;
@@ -500,7 +537,10 @@ final class RetractingPass implements Loop {
         }
     }
 
-    /** Never at the entry, where a partition that has lost the repair would not do the same. */
+    /**
+     * Stops keeping the window's links waiting for the repair. It never does so in the first superstep, where a partition that has
+     * lost the repair would decide otherwise.
+     */
     private void release(Superstep step, boolean inVain) {
         if (flags.is(Flag.HOLDS) && step.number() > 0) {
             flags.set(Flag.HOLDS, false);
@@ -509,7 +549,10 @@ final class RetractingPass implements Loop {
         }
     }
 
-    /** A pass ends at most one round, so the next finds all its links in the live forest. One that was suspended waits until all partitions have it. */
+    /**
+     * Runs a round of the rebuild. A pass ends at most one round, so that the next finds all its links in the live forest. A
+     * suspended round resumes only once all partitions are known to have it still.
+     */
     private void advanceRound(Superstep step) {
         boolean isInDoubt = step.number() == 0 && Register.SUSPENDED_BUILD.get(step) != 0;
         boolean mayRun = round.isUnderWay() || !putsRoundOff() || isRaised(step, LARGE_ARREARS);

@@ -28,7 +28,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The cases of caps that have a name. {@link MixedRunTest} mixes them at random. */
+/** Specific cases of caps. {@link MixedRunTest} mixes them at random. */
 class CapsTest {
     private static final AccountId DEVICE = AccountId.parse("device:1");
     private static final AccountId ANN = AccountId.parse("ann");
@@ -61,7 +61,7 @@ class CapsTest {
         }
     }
 
-    /** The smaller effort makes every retraction a rebuild. */
+    /** With an effort of 1, every retraction is applied by a rebuild, and with the larger one by a repair. */
     @ParameterizedTest
     @ValueSource(ints = {1, 100_000})
     void anAccountStartsAfreshOnlyAfterAWindowWithoutIt(int effort) {
@@ -72,7 +72,8 @@ class CapsTest {
             run.retractAccount(DEVICE);
             run.close(1);
             do {
-                // It comes in a later pass than the one in which the retraction takes effect.
+                // The device's new link comes in a later pass of the window than the one in which the retraction takes
+                // effect.
                 run.link(1, 2);
                 meet(run, ANN);
                 run.close(2);
@@ -179,7 +180,7 @@ class CapsTest {
         return IntStream.range(0, Integer.getInteger("seeds", 24));
     }
 
-    /** With a small heap, the edges that have waited for the close take many passes. */
+    /** With a small heap, the edges that were held until the window's close take many passes to join. */
     @ParameterizedTest
     @MethodSource("seeds")
     void historiesShowTheEarliestLinksThatBind(int seed) {
@@ -247,7 +248,7 @@ class CapsTest {
         return new Link(AccountId.of(src), AccountId.of(dst), run.window() * WINDOW_MILLIS + random.nextInt(200), "");
     }
 
-    /** Of Ann, Bob, Cy and the device. */
+    /** Returns the sizes of the rings of Ann, Bob, Cy and the device in a window. */
     private static int[] sizes(RetractingRun run, int window) {
         RingReader reader = Contraction.reader(run.runner.open(window));
         return Arrays.stream(reader.lookup(AccountIds.of(ANN, BOB, CY, DEVICE)).sizes())

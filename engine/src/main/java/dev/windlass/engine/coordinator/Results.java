@@ -41,7 +41,7 @@ record Results(History history, long lastWithInput, Underway underway) {
                 || wantsPassBeforeInput(history.published() + 1);
     }
 
-    /** Tells whether the next pass, if it is over this window, is to get no input. */
+    /** Tells whether the job has asked for its next pass over a window to get no input, and has not used up the passes allowed for that. */
     boolean wantsPassBeforeInput(long window) {
         return latest(Finish.BEFORE_INPUT) <= window && underway.passes().count() < LoopContext.MAX_PASSES_BEFORE_INPUT;
     }

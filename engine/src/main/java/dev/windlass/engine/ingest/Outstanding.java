@@ -39,10 +39,10 @@ public final class Outstanding {
     /** A call or a batch that has waited this long has been delayed. What a node has seen stays in its reports for as long. */
     public static final long DELAY_MILLIS = 1_000;
 
-    /** Stands for the window of a batch that nobody has read. */
+    /** The window number used for a batch that has not been parsed yet, and so may have records for any window. */
     public static final long ANY_WINDOW = 0;
 
-    /** A shorter call is latency, which the grace is for. */
+    /** A call that takes less than this is ordinary latency, which the grace period covers. */
     private static final long HICCUP_MILLIS = 200;
 
     /** So few records hardly move a batch's median. */
@@ -69,7 +69,10 @@ public final class Outstanding {
     /** Until when each window waits for a retry that no key's owner holds it for. The nodes are then asked anew. */
     private final NavigableMap<Long, Long> awaited = new TreeMap<>();
 
-    /** Until when this node speaks for the batches that it has turned away unread since each moment. By then their owners do. */
+    /**
+     * For the batches that this node refused without parsing them, by the moment of the first refusal: until when this node reports
+     * them as pending. After that, their partitions' owners report them.
+     */
     private final Map<Refusals.Since, Long> handedOn = new LinkedHashMap<>();
 
     private final long startedAt;
@@ -78,7 +81,10 @@ public final class Outstanding {
     private long afterCloseBytes;
     private long heldUpUntil = Long.MIN_VALUE;
 
-    /** A client's call in progress. Any thread may create one. Until its batch is read, that may be for any window. */
+    /**
+     * A client's call in progress. Any thread may create one. Until its batch is parsed, the call counts as having records for any
+     * window.
+     */
     static final class Call {
         private Refusals.Since since = new Refusals.Since(0, 0);
         private boolean hasBegun;
@@ -88,12 +94,12 @@ public final class Outstanding {
         private long listedUntil = Long.MAX_VALUE;
         private @Nullable BatchAge age;
 
-        /** Whether it has nothing for an open window. */
+        /** Whether the batch has no record for an open window. */
         private boolean isLate;
 
         private boolean isReported;
 
-        /** Whether a registered writer has sent it, whose mark covers its queue. */
+        /** Whether a registered writer sent the batch. The writer's mark then keeps windows open for whatever it has queued. */
         boolean hasMark;
     }
 
@@ -133,7 +139,8 @@ public final class Outstanding {
     Optional<Beginning> endArrival(Call call) {
         call.hasBegun = true;
         if (call.readAt == NOT_READ) {
-            // The coordinator asks only a moment after a window has fallen due.
+            // The coordinator asks for reports only a moment after a window has fallen due, so a call that spans that
+            // moment counts as reported.
             call.isReported |= call.firstNotDue < dueBelow();
             if (call.isReported) {
                 call.listedUntil = now() + RETRY_MILLIS;
@@ -192,7 +199,8 @@ public final class Outstanding {
                     queuedAge(call.age).ifPresent(age -> noteAge(age, /* mayBeOverdue= */ false));
                 }
             }
-            // An owner reports its own refusals, since it will see their retries. The call covers the time until then.
+            // A partition's owner reports its own refusals, since it will see their retries. This call stays listed
+            // until that report can have arrived.
             if (reason == EngineException.Reason.OVERLOADED) {
                 call.listedUntil = now() + 2 * Directive.roundMillis(node.lineup());
                 call.firstWindow = refusedFor;
@@ -343,7 +351,7 @@ public final class Outstanding {
                 ports.closed());
     }
 
-    /** A batch that nobody has read may be for any window. */
+    /** Lists the batches in progress that windows should wait for. A batch that has not been parsed yet may be for any window. */
     private List<Report.Pending> pending() {
         long dueBelow = dueBelow();
         long term = node.view().term();
@@ -402,7 +410,8 @@ public final class Outstanding {
      */
     private Optional<BatchAge> queuedAge(@Nullable BatchAge age) {
         long firstOpen = node.view().progress().firstOpen();
-        // Its latest record may be one that is rejected as future, so only the median tells its age.
+        // The batch's latest record may be one that is rejected for being in the future, so only the median time tells
+        // the batch's age.
         return Optional.ofNullable(age)
                 .map(BatchAge::medianTime)
                 .filter(time -> isOnWallClock() && node.settings().windowOf(time) >= firstOpen)

@@ -11,10 +11,13 @@ import java.util.Arrays;
 public record PassSize(long bytes, long weight, long leastRecords) {
     public static final PassSize ALL = new PassSize(Long.MAX_VALUE, 0);
 
-    /** A pass of components takes about 15 times its input in the heap, and the next is prepared meanwhile. */
+    /** A pass of the components job takes about 15 times its input's size in the heap, and the next pass is prepared at the same time. */
     private static final int HEAP_PER_INPUT_BYTE = 64;
 
-    /** The further bytes of a record, such as the text of its ids, are only carried along. So each takes a third as much of the heap. */
+    /**
+     * Only so many bytes of a record count in full toward the size of a pass. Further bytes, such as the text of ids, are only
+     * carried along, and each takes a third as much heap.
+     */
     private static final int COSTLY_RECORD_BYTES = 24;
 
     private static final int FURTHER_BYTES_PER_COSTLY_ONE = 3;

@@ -95,7 +95,7 @@ public final class LocalRunner implements AutoCloseable {
         return runInPasses(window, List.of(batches));
     }
 
-    /** Like {@link #run}, with one pass of an incremental job for each list of batches. Returns the last one's cost. */
+    /** Like {@link #run}, with one pass of an incremental job for each list of batches. Returns the cost of the last pass. */
     public WindowRun runInPasses(long window, List<List<Rows>> passes) {
         return runInPasses(window, passes, _ -> false);
     }
@@ -321,7 +321,10 @@ public final class LocalRunner implements AutoCloseable {
         return new WindowRun(supersteps, messages, work);
     }
 
-    /** A cluster lets in only the input that will fit. Here nobody could add memory, so the window fails. */
+    /**
+     * Allocates memory for state, or fails the window at the limit. A cluster would hold input back until it fits, but in a local
+     * run nobody could add memory.
+     */
     private MemorySegment allocate(long bytes, long alignment) {
         if (allocatedBytes.addAndGet(bytes) > options.pageBytes()) {
             throw EngineException.jobFailed(

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Its methods run the job's code, so they are for compute threads. Once one has thrown, all later ones do.
  */
 public final class PartitionLoop {
-    /** What a loop adds to sets waits in this part of its spare heap to be sorted. */
+    /** Entries that a loop adds to sets may fill a third of its spare heap before they are sorted. */
     private static final int SPARE_PER_UNSORTED_BYTE = 3;
 
     private final Catalog catalog;
@@ -58,7 +58,10 @@ public final class PartitionLoop {
         this.run = newRun(0);
     }
 
-    /** Prepares those batches that are new. The list is the pass's input so far, in the order of the log. */
+    /**
+     * Has the job prepare the batches that it has not seen yet. {@code input} is the pass's whole input so far, in the order of the
+     * log.
+     */
     public synchronized void prepare(List<Rows> input) {
         runJob("while preparing its input", () -> {
             for (; preparedBatches < input.size(); preparedBatches++) {
@@ -69,8 +72,8 @@ public final class PartitionLoop {
     }
 
     /**
-     * Like {@link #prepare}, while no pass watches the heap. Once the job makes more than so many bytes of the input, all of that is
-     * dropped and left to the pass.
+     * Like {@link #prepare}, before the pass has begun and so without its checks of the heap. If the job makes more than
+     * {@code maxBytes} of the input, the prepared data is dropped and the pass prepares it again.
      */
     public synchronized void prepareAhead(List<Rows> input, long maxBytes, MemoryAccount memory) {
         var gate = new LimitedGate(maxBytes);
@@ -141,11 +144,11 @@ public final class PartitionLoop {
         count(turn);
     }
 
-    /** Returns the outcome of this pass, and then those of so many later windows. */
+    /** Finishes the pass. Returns its outcome, followed by the outcomes of the {@code sharing} later windows that share its loop. */
     synchronized List<Outcome> finish(CarriedState state, Position position, List<Mail.Parcel> inbox, int sharing) {
         finishStage(state, position, inbox);
         Loop shared = sharing == 0 ? null : run.loop();
-        // The loop's state makes room for its changes.
+        // Dropping the loop's state frees heap for collecting the changes.
         run = newRun(stage);
         List<Outcome> outcomes = new ArrayList<>(List.of(outcome(state)));
         for (int index = 0; index < sharing; index++) {
@@ -231,7 +234,7 @@ public final class PartitionLoop {
         return records;
     }
 
-    /** Ends a restore with those records, which a cut does not hold. */
+    /** Ends a restore by handing the loop its input records, which a cut (a saved loop state) does not include. */
     public synchronized void restoreLoggedInput(List<Rows> input) {
         records = input.stream().mapToLong(Rows::size).sum();
         if (stage == 0) {
@@ -286,7 +289,8 @@ public final class PartitionLoop {
             return;
         }
         synchronized (state) {
-            // The pass begins at the first use of the state, since earlier windows may have had it until then.
+            // The state enters this pass only at its first use, since earlier windows may have been using it until
+            // then.
             state.enter(window, pass);
             runJob(when, () -> call.accept(run.loop()));
         }

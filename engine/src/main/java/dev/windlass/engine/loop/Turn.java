@@ -166,7 +166,7 @@ abstract sealed class Turn implements LoopPhase {
         };
     }
 
-    /** A turn in a superstep. */
+    /** What the job sees of one partition during one superstep. */
     static final class Stepping extends Turn implements Superstep {
         private static final Logger LOG = LoggerFactory.getLogger(Job.class);
 
@@ -251,7 +251,7 @@ abstract sealed class Turn implements LoopPhase {
         }
     }
 
-    /** The turn at a loop's finish. */
+    /** What the job sees of one partition when a loop finishes. */
     static sealed class Finishing extends Turn implements Finish {
 
         private final List<Rows> emitted = new ArrayList<>();
@@ -276,7 +276,10 @@ abstract sealed class Turn implements LoopPhase {
         }
     }
 
-    /** The turn at the finish of a later window. A small one leaves most partitions alone, whose state then need not enter it. */
+    /**
+     * What the job sees when it finishes a later window that shares the loop. A small window leaves most partitions untouched, so a
+     * state enters the window only when it is used.
+     */
     static final class FinishingLater extends Finishing {
         private final long window;
         private boolean hasEntered;

@@ -31,7 +31,10 @@ public final class WindowLoop {
     private Position position;
     private Mailbox inbox;
 
-    /** The messages that all nodes sent in the last superstep, and at first this node's input. */
+    /**
+     * An estimate of the next superstep's work: the messages that all nodes sent in the last superstep, or at first this node's
+     * input records.
+     */
     private long rowsAhead;
 
     /**
@@ -223,7 +226,10 @@ public final class WindowLoop {
         return catalog.job().stages().get(stage).stateUse();
     }
 
-    /** The last flush runs the job's combiners outside any partition's turn. */
+    /**
+     * Sends what a thread has still buffered. That runs the job's combiners outside any partition's call, so their failures are
+     * caught here.
+     */
     private LoopTally finishLane(Lane lane) {
         return JobCode.call(
                 () -> "Window " + window + " failed to send in superstep " + position.barriers(), lane::finish);

@@ -105,7 +105,10 @@ public final class Node implements Engine {
         return backups;
     }
 
-    /** Has the coming end of a node's process recorded as planned. If that fails within the limit, it counts as a crash. */
+    /**
+     * Tells the coordinator that a node's process is about to stop on purpose. If that fails within {@code limit}, the stop counts
+     * as a crash.
+     */
     public void announceStop(int node, Duration limit) {
         fibers.enter(() -> {
             try {
@@ -116,7 +119,10 @@ public final class Node implements Engine {
         });
     }
 
-    /** Comes before a planned end of the process, so that reads need not wait for a failover. Each of its two steps gives up after the limit. */
+    /**
+     * Hands this node's partitions to other nodes before a planned stop, so that reads need not wait for a failover. Announcing the
+     * stop and handing over each give up after {@code limit}.
+     */
     public void handOver(Duration limit) {
         announceStop(context.id(), limit);
         fibers.enter(() -> {
@@ -354,7 +360,8 @@ public final class Node implements Engine {
             if (!context.view().wasAtWork(context.id())) {
                 return false;
             }
-            // Every read begins with this, and a node that is cut off hears no bad news of itself.
+            // The check asks for the latest window, as every read does. A node that is cut off would not learn of that
+            // from any status.
             CompletableFuture<Long> latest = reads.latestWindow();
             return fibers.awaitDone(latest, HEALTH_PATIENCE_MILLIS) && !latest.isCompletedExceptionally();
         });
@@ -390,7 +397,10 @@ public final class Node implements Engine {
         });
     }
 
-    /** A status shows a window like any other read, and a coordinator that has just been replaced may name an earlier one. */
+    /**
+     * Confirms the window in a status as for any other read, since a coordinator that has just been replaced may name an earlier
+     * window than readers have seen.
+     */
     private ClusterStatus confirmed(ClusterStatus told) {
         if (told.coordinator() == null) {
             return told;

@@ -26,7 +26,10 @@ public record Batch(
         SpareTime spareTime,
         int halvings,
         boolean beforeInput) {
-    /** The other passes that a window may have are kept for the input that is waiting when it closes. */
+    /**
+     * The most passes that a window may have while it is open. The remaining eighth of the limit is kept for the input that is
+     * waiting when it closes.
+     */
     public static final int MAX_EARLY_PASSES = LoopContext.MAX_PASSES - LoopContext.MAX_PASSES / 8;
 
     /** Tells whether the control record holds this batch's results, which it takes in one write. */

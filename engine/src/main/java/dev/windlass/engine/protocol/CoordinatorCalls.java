@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 public final class CoordinatorCalls {
     private CoordinatorCalls() {}
 
-    /** Answered from a record that is sure to be current, which takes up to half a second. */
+    /** Asks for the progress from a control record that is sure to be current. That takes up to half a second. */
     public record ReadProgress() implements Request<Progress> {}
 
     public record ReadFollowers() implements Request<Followers> {}
@@ -24,10 +24,10 @@ public final class CoordinatorCalls {
     /** A commit, or none. */
     public record MaybeCommit(@Nullable Commit commit, Kept kept) {}
 
-    /** With {@code recent}, the last reports will do. */
+    /** Asks for the cluster's status. With {@code recent}, the coordinator may answer from the nodes' last reports. */
     public record ReadStatus(boolean recent) implements Request<ClusterStatus> {}
 
-    /** Answered once no node accepts input for the windows that end by that time. */
+    /** Asks to close the windows that end by {@code time}. It is answered once no node accepts input for them. */
     public record AdvanceWatermark(long time, boolean isByAdmin) implements Request<Request.Done> {}
 
     public record UseWallClock() implements Request<Request.Done> {}

@@ -23,7 +23,10 @@ public record NodeContext(
         Rpc rpc,
         ClusterView view,
         Router router) {
-    /** All of a node's partitions and standbys may read at once, and each holds several reads, packed and unpacked. */
+    /**
+     * One read from a journal may take this fraction of the heap. All of a node's partitions and standbys may read at once, and each
+     * holds several reads, packed and unpacked.
+     */
     private static final int HEAP_PER_READ_BYTE = 256;
 
     private static final long MIN_READ_BYTES = 256 << 10;

@@ -48,7 +48,7 @@ public record Progress(
         return origin != null && origin.announced() && clock == ClockMode.MANUAL;
     }
 
-    /** Tells whether the cluster has been set aside for that backup. */
+    /** Tells whether the cluster began empty in order to restore the given backup. */
     public boolean comesFrom(long backup) {
         return origin != null && origin.empty() && origin.backup() == backup;
     }

@@ -53,14 +53,20 @@ public record Report(Answer answer, Holdings holdings, Usage usage, Program prog
         return incarnation() == other.incarnation() && holdings.equals(other.holdings) && program.equals(other.program);
     }
 
-    /** A report on its way. It leaves out each part that has not changed since one that the coordinator has {@linkplain Receipt got}. */
+    /**
+     * A report as it is sent. A part is null if it has not changed since a report that the coordinator has
+     * {@linkplain Receipt acknowledged}.
+     */
     public record Update(
             Answer answer,
             @Nullable Holdings holdings,
             @Nullable Usage usage,
             @Nullable Program program) implements Message {
 
-        /** Returns the whole report, unless that takes an earlier one of the same process and {@code last} is none. */
+        /**
+         * Returns the whole report, with the missing parts taken from {@code last}. Returns nothing if parts are missing and
+         * {@code last} is not a report of the same process.
+         */
         public Optional<Report> after(@Nullable Report last) {
             if (holdings != null && usage != null && program != null) {
                 return Optional.of(new Report(answer, holdings, usage, program));
@@ -225,7 +231,7 @@ public record Report(Answer answer, Holdings holdings, Usage usage, Program prog
         }
     }
 
-    /** A node's client port, which refuses connections or else is silent. */
+    /** A node whose client port cannot be reached. {@code refuses} tells whether it refuses connections or just does not answer. */
     public record ClosedPort(int node, boolean refuses) {}
 
     /**
@@ -264,7 +270,7 @@ public record Report(Answer answer, Holdings holdings, Usage usage, Program prog
             int[] damaged,
             @Nullable Batch directed,
             @Nullable Finished finished) {
-        /** A node without partitions has no attempt, and is ready for any plan that gives it none. */
+        /** The report of a node without partitions: it runs no attempt, and is ready for any plan that gives it no partitions. */
         public static final Looping IDLE = new Looping(true, "", false, null, new int[0], null, null);
 
         public long finishedBatch() {

@@ -35,7 +35,7 @@ final class Holders {
         node.fibers().spawn(this::keepFollowersKnown);
     }
 
-    /** Returns the nodes that may have a window of a partition, those first that are likely to answer soonest. */
+    /** Returns the nodes that may have a partition's state as of a window, ordered by how soon they are likely to answer. */
     List<Integer> of(int partition, long window, long epoch) {
         List<Integer> holders = new ArrayList<>(3);
         if (copies.queriesOf(partition, window, epoch).isPresent()) {
@@ -100,7 +100,10 @@ final class Holders {
         return partition < owners.length ? owners[partition] : Followers.NOBODY;
     }
 
-    /** The table must be here before it is needed, since the coordinator may be the node that fails. */
+    /**
+     * Keeps fetching the table of standbys. It must be here before a failure, since the coordinator, which serves it, may be the
+     * node that fails.
+     */
     private void keepFollowersKnown() {
         while (true) {
             int known = view.followers().fingerprint();

@@ -20,17 +20,20 @@ import org.jspecify.annotations.Nullable;
 public final class QueryQueue {
     private static final long LONG_MILLIS = 100;
 
-    /** A query that cannot step aside gives up its work so far after this long, and begins again when it can. */
+    /** A long query that cannot move to the queue for long reads drops its work after this time, and starts again when it can. */
     private static final long PUT_OFF_MILLIS = 500;
 
-    /** Nobody has reserved memory here for the steps of walks, and their origins repeat them. */
+    /**
+     * The most steps of walks that may wait here. No memory is reserved for them, and the node that began a walk repeats a step that
+     * is dropped.
+     */
     private static final int MOST_WAITING_STEPS = 1_024;
 
     private final CarriedState state;
     private final Scheduler scheduler;
     private final Line unanswered = new Line();
 
-    /** These run one at a time too, since each holds heap that no account has. */
+    /** The queue for long queries. They run one at a time too, since each holds heap that no memory account tracks. */
     private final Line aside = new Line();
 
     public QueryQueue(CarriedState state, Scheduler scheduler) {
@@ -85,7 +88,7 @@ public final class QueryQueue {
     }
 
     private final class Line {
-        /** The first has been handed to a thread. */
+        /** The waiting queries. The one at the head has been handed to a thread. */
         private final Queue<Question> questions = new ArrayDeque<>();
 
         synchronized int size() {
@@ -99,7 +102,7 @@ public final class QueryQueue {
             }
         }
 
-        /** Takes over a query that is running already, unless that would have to wait. */
+        /** Takes over a query that is running already, if this queue is empty. Returns whether it did. */
         synchronized boolean adopt(Question running) {
             return questions.isEmpty() && questions.add(running);
         }
@@ -117,7 +120,7 @@ public final class QueryQueue {
         }
     }
 
-    /** Only the thread that runs it changes it. */
+    /** One query and its answer. Only the thread that runs the query changes this object. */
     private final class Question {
         final CompletableFuture<Rows> answer = new CompletableFuture<>();
 

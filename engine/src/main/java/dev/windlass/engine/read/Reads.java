@@ -142,7 +142,7 @@ public final class Reads {
         }
     }
 
-    /** This and the window's methods are for threads that are not fibers. */
+    /** Opens a published window for reading. Call this, and the window's methods, only from threads that are not fibers. */
     public PublishedWindow open(long window) {
         return routed(window, node.fibers().join(readable(window, Kept::firstWindow)));
     }
@@ -162,10 +162,14 @@ public final class Reads {
         return routed(window, epoch, Walks.Patience.IF_SEATED);
     }
 
-    /** The answers count against the call that the calling thread serves, whichever thread asks. */
+    /**
+     * Returns a view of a window whose queries go to the nodes that hold it. The answers' memory is charged to the call that the
+     * current thread serves, whichever thread asks later.
+     */
     private PublishedWindow routed(long window, long epoch, Walks.Patience patience) {
         Optional<CallMemory> caller = CallMemory.current();
-        // The node forgets this commit at the next one, and the read would then have to wait for a coordinator.
+        // Look the commit up now: the node forgets it at the next commit, and the read would then have to wait for a
+        // coordinator.
         Optional<Commit> knownCommit = view.commitOf(window);
         long rank = Ask.rankOf(node.id(), opened.getAndIncrement());
         return new RoutedWindow(window, node.settings().partitions()) {
@@ -236,13 +240,13 @@ public final class Reads {
         };
     }
 
-    /** Hands over a window's input on the calling thread, which is not a fiber. */
+    /** Passes a window's input to {@code consumer} on the calling thread, which must not be a fiber. */
     public void readInput(long window, Consumer<Rows> consumer) {
         long records = node.fibers().enter(() -> knownRecords(window));
         readInput(window, records, () -> requireOwnersReadable(window, Kept::firstInput), consumer);
     }
 
-    /** Like {@link #readInput}, also before the window is published. Its owners refuse one that has expired. */
+    /** Like {@link #readInput}, but also works before the window is published. The partitions' owners refuse a window that has expired. */
     public void readInputSoFar(long window, Consumer<Rows> consumer) {
         readInput(window, 0, () -> {}, consumer);
     }
@@ -279,7 +283,10 @@ public final class Reads {
         }
     }
 
-    /** For what only owners answer. Returns once this node has a plan at least as new as the commit of a window that may be read. */
+    /**
+     * Prepares a read that only partitions' owners can answer: checks that the window is readable, and waits until this node's plan
+     * is at least as new as the window's commit.
+     */
     public void requireOwnersReadable(long window, ToLongFunction<Kept> first) {
         long epoch = node.fibers().await(readable(window, first));
         if (!view.changed().await(() -> view.plan().epoch() >= epoch, TimeLimits.RESEND_MILLIS)) {
@@ -287,7 +294,7 @@ public final class Reads {
         }
     }
 
-    /** This is for threads that are not fibers. */
+    /** Sends requests to the nodes that hold their partitions and returns the answers. Call it only from threads that are not fibers. */
     private List<Rows> askFor(CallMemory memory, Ask ask, Requester requester) {
         AtomicLong taken = new AtomicLong();
         Supplier<List<Rows>> round = () -> {

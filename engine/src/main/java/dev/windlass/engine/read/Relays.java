@@ -22,7 +22,10 @@ public final class Relays {
      */
     private static final int MOST_NODES_WITHOUT = 16;
 
-    /** Long beside a round and the nodes' disagreement about the time, and too short for a queue to grow. */
+    /**
+     * How long one node is its block's relay before the next takes over. That is long compared with a round and with the nodes'
+     * clock differences, and too short for a queue to grow.
+     */
     private static final long TURN_MILLIS = 50;
 
     private final NodeContext node;
@@ -35,7 +38,7 @@ public final class Relays {
         }
     }
 
-    /** A publication that may be shown, and that the relay began to look for after the question had come. */
+    /** A relay's answer: a publication that readers may be shown. The relay began to look for it only after the question had arrived. */
     public record Answer(long round, Publication latest) implements Message {
         @Override
         public boolean isLight() {
@@ -81,7 +84,10 @@ public final class Relays {
         return areUsed() ? blockSize() + node.lineup().voters() : node.lineup().count();
     }
 
-    /** Without a coordinator, nobody knows which nodes are down. */
+    /**
+     * Tells whether questions go through relays: only in a large cluster, and only with a coordinator, without which nobody knows
+     * which nodes are down.
+     */
     boolean areUsed() {
         return node.lineup().count() > MOST_NODES_WITHOUT && node.view().isInContact();
     }

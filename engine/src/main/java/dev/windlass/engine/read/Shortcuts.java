@@ -27,19 +27,22 @@ final class Shortcuts {
      */
     private static final int SIGHTING_SLOTS = 1 << 7;
 
-    /** A shortcut costs a message more than one walk does, so it is not made for a row that merely came twice. */
+    /** A row gets a shortcut once it has been seen so many times. A shortcut costs one message more than a walk, so twice is not enough. */
     private static final int OFTEN = 3;
 
     private static final long COUNT_MASK = 7;
     private static final long FIELD_FACTOR = 0x9E3779B97F4A7C15L;
 
-    /** Past this, all are dropped. Those that matter are soon back. */
+    /** Once the shortcuts take more than this, all are dropped. Those that are used often are soon made again. */
     private static final long MAX_BYTES = 512 << 10;
 
     private final AtomicReferenceArray<@Nullable Shortcut> slots = new AtomicReferenceArray<>(SLOTS);
     private final AtomicLong addedBytes = new AtomicLong();
 
-    /** A row's hash, whose lowest bits count how often it has come, in any window, less the other rows that have come to its slot. */
+    /**
+     * Finds frequent rows. Each slot has a row's hash, whose lowest bits count how often that row was seen, in any window, minus how
+     * often other rows hit the slot.
+     */
     private final long[] sightings = new long[SIGHTING_SLOTS];
 
     private record Shortcut(long hash, long window, String query, Rows row, CompletableFuture<Rows> end) {}
@@ -57,7 +60,7 @@ final class Shortcuts {
         return known != null ? known.end() : make(hash, window, query, rows.copyOf(row), walk);
     }
 
-    /** Like {@link #endOf}, but counts and starts nothing. */
+    /** Like {@link #endOf}, but only looks for an existing shortcut. It neither counts the row as seen nor starts a walk. */
     @Nullable
     CompletableFuture<Rows> begunEndOf(long window, String query, Rows rows, int row) {
         Shortcut known = find(hashOf(rows, row), window, query, rows, row);

@@ -18,10 +18,10 @@ import java.util.function.Supplier;
  */
 record HeldRecord(
         StateRecord outline, long runBytes, boolean lacksRuns, Supplier<StateRecord> whole, MemoryAccount account) {
-    /** Like the heap, it belongs to the process. */
+    /** Lets only one large record be unpacked at a time. It is static because the whole process shares one heap. */
     private static final ReentrantLock LARGE_TURN = new ReentrantLock();
 
-    /** For compute threads. */
+    /** Unpacks a stored record. Call it only on a compute thread. */
     static HeldRecord of(byte[] stored, MemoryAccount account) {
         Supplier<StateRecord> unpack = () -> StateRecord.decode(stored);
         try (Turn turn = new Turn(account)) {
@@ -35,7 +35,7 @@ record HeldRecord(
         }
     }
 
-    /** For compute threads. The consumer must not keep the record. */
+    /** Passes the whole record to {@code consumer}, which must not keep it. Call it only on a compute thread. */
     void read(Consumer<StateRecord> consumer) {
         try (Turn turn = new Turn(account)) {
             consumer.accept(turn.during(whole));
@@ -49,7 +49,7 @@ record HeldRecord(
         return new StateRecord(record.after(), record.pass(), windows, record.taken(), record.bytesBefore());
     }
 
-    /** Only unpacking tells how large a record is, so the turn is taken on the way. */
+    /** Takes {@link #LARGE_TURN} in the middle of unpacking, once the record turns out to be large. Its size is not known beforehand. */
     private static final class Turn implements HeapGate, AutoCloseable {
         private final MemoryAccount account;
         private final Reservation counted;

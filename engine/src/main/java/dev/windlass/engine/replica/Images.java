@@ -26,7 +26,10 @@ final class Images {
     private static final double WHILE_GROWING_FAST = 1;
     private static final double SPARE = 2;
 
-    /** Once input has stopped, as before a planned stop of all nodes, an image stays good for long. */
+    /**
+     * How far behind an image may fall once input has stopped, as before a planned stop of all nodes. It is less, since an image
+     * written then stays current for long.
+     */
     private static final double AT_REST = 0.0625;
 
     /** Replaying a megabyte is quicker than syncing an image, however small that is. */
@@ -49,16 +52,16 @@ final class Images {
     private final Timeout sinceGrowth;
     private long lastSettledBytes;
 
-    /** For how long after its last growth the journal counts as growing fast. */
+    /** For how long after its last growth the journal still counts as growing fast. */
     private long fastMillis;
 
     /** Steady traffic, however slow, soon has no pause of twice this length. */
     private long longestStepMillis = 1_000;
 
-    /** A second image of the same window would be no better than the first. */
+    /** The last window of which an image was attempted. A second image of the same window would be no better than the first. */
     private long lastTried = CarriedState.NO_WINDOW;
 
-    /** The files of runs that have been merged, which stay for as long as the image names them. */
+    /** The bytes in files of runs that have been merged away. Those files must stay for as long as the image refers to them. */
     private volatile long outdatedRunBytes;
 
     Images(NodeContext node, DiskCopy disk, ReplicaSpace space) {
@@ -94,7 +97,7 @@ final class Images {
         return disk.image().exists() && outdatedRunBytes > allowedBytes(1) && space.hasRoomOnDisk();
     }
 
-    /** For compute threads. */
+    /** Deletes the files of runs that neither the state nor the image needs. Call it only on a compute thread. */
     void deleteUnusedRuns(MemoryCopy copy) {
         AllSets sets = copy.state().sets();
         if (!disk.image().exists()) {
@@ -164,7 +167,7 @@ final class Images {
         return Math.max(factor * leastBehindBytes, (long) (share * disk.image().fileBytes()));
     }
 
-    /** It grows in steps, a window at a time, and has calmed down once the next step is well overdue. */
+    /** Tracks how fast the journal grows. It grows in steps, a window at a time, and counts as calm once the next step is well overdue. */
     private void measureGrowth(long settledBytes) {
         if (settledBytes > lastSettledBytes) {
             long stepMillis = sinceGrowth.elapsed();

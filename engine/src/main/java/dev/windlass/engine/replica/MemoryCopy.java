@@ -23,7 +23,10 @@ import org.jspecify.annotations.Nullable;
 public final class MemoryCopy {
     private static final long UNMEASURED = -1;
 
-    /** A replay of a whole journal has more. Leaving some out only makes {@link #settled} move in larger steps. */
+    /**
+     * The most unsettled records that are tracked. A replay of a whole journal has more, but leaving some out only makes
+     * {@link #settled} move in larger steps.
+     */
     private static final int MAX_UNSETTLED = 4_096;
 
     private static final int WRITTEN_PER_BYTE_FREED_AT_REST = 4;
@@ -45,7 +48,7 @@ public final class MemoryCopy {
     /** No record up to here is about a later window than {@link #published}, or is a dropped one that nothing overrides. */
     private Anchor settled = Anchor.EMPTY;
 
-    /** About how many bytes the journal has ever had, up to {@link #end} and up to {@link #settled}. */
+    /** About how many bytes were ever written to the journal, up to {@link #end} and up to {@link #settled}. */
     private long journalBytes;
 
     private long settledBytes;
@@ -85,7 +88,7 @@ public final class MemoryCopy {
 
     private record Unsettled(Version version, Anchor anchor, long journalBytes) {}
 
-    /** What an image says of the journal. */
+    /** What an image records about its place in the journal. */
     record Standing(
             Anchor anchor,
             long checkpoint,
@@ -324,7 +327,7 @@ public final class MemoryCopy {
         noteCheckpoint(window);
     }
 
-    /** Takes in the record that follows {@link #end} in a journal that this copy is of. */
+    /** Applies the journal record that follows {@link #end} to this copy. */
     void replay(Logged next, long stamp) {
         if (next.span().start() < end.position()) {
             throw new IllegalStateException("A copy that ends at " + end + " cannot take the record at " + next.span());

@@ -39,10 +39,13 @@ import org.slf4j.event.Level;
 public final class Replica {
     private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
 
-    /** A restore that reads this much is long enough for an operator to ask where the time went. */
+    /** A restore that reads this much is logged in detail, since it takes long enough for an operator to ask where the time went. */
     private static final long LARGE_RESTORE_BYTES = 32 << 20;
 
-    /** Other work waits meanwhile, such as a standby's following. A node can still spend most of a core on merges. */
+    /**
+     * The longest that merging goes on at a time, since other work, such as a standby following its journal, waits meanwhile. A node
+     * can still spend most of a core on merges.
+     */
     private static final long MERGE_MILLIS = 200;
 
     private static final int MERGE_SLICES_PER_STEP = 8;
@@ -161,7 +164,7 @@ public final class Replica {
         return found;
     }
 
-    /** Takes that way, if there is one, on the fiber that uses this replica. */
+    /** Takes the shortcut that {@code findShortcut} finds, if any. Call it on the fiber that uses this replica. */
     void takeShortcut(JournalView journal, Committed committed, HandedRecords handed) {
         Shortcut.takeAll(
                 fibers,
@@ -353,7 +356,10 @@ public final class Replica {
         }
     }
 
-    /** Returns a copy in memory from which the journal goes on: the one that this node has, or else one of the checkpoint. */
+    /**
+     * Returns a copy in memory that matches the journal, so that the rest of the journal can be replayed on it: this node's own
+     * copy, or else one loaded from the checkpoint.
+     */
     private MemoryCopy prove(JournalView journal) {
         load();
         MemoryCopy found = memory;
@@ -403,7 +409,10 @@ public final class Replica {
         return new MemoryCopy(fresh, new QueryQueue(fresh, node.platform().scheduler()), node.memory());
     }
 
-    /** A step or a query may still hold the state, and a fiber must not wait for its monitor. */
+    /**
+     * Closes a copy on a compute thread, since a superstep or a query may still hold the state's monitor, and a fiber must not wait
+     * for that.
+     */
     private void close(MemoryCopy copy) {
         indexes.resize(0);
         copy.state().retire();

@@ -17,10 +17,13 @@ import org.slf4j.LoggerFactory;
 final class ReplicaSpace {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaSpace.class);
 
-    /** After the disk has refused something, it is left alone for this long. */
+    /** After a write to the disk has failed, no optional writes are tried for this long. */
     private static final long DISK_REST_MILLIS = 10_000;
 
-    /** A step that filled the disk would cost the node its partitions, which frees the room and brings them back, without end. */
+    /**
+     * The most that is moved to disk in one step. A step that filled the disk would cost the node its partitions, which frees the
+     * room and brings them back, in an endless cycle.
+     */
     private static final long SPILL_STEP_BYTES = 8 << 20;
 
     private final Fibers fibers;
@@ -36,7 +39,7 @@ final class ReplicaSpace {
     private volatile long freeBytes;
     private volatile Fullness fullness = Fullness.NONE;
 
-    /** As this node last heard it as a standby. */
+    /** The partition's footprint at its owner, as this node last heard it while it was a standby. */
     private volatile Footprint atOwner;
 
     ReplicaSpace(NodeContext node, int partition, PagePool pages, DiskCopy disk, Supplier<ReplicaState> state) {
@@ -78,7 +81,7 @@ final class ReplicaSpace {
         return !diskRests() && room().takes(device.space(), imageBytes + (hasSpilled() ? 0 : atOwner.spilledBytes()));
     }
 
-    /** A merge needs room for its output beside its inputs. It gives as much back, or more. */
+    /** Tells whether the disk has room for a merge's output beside its inputs. Afterwards the merge frees at least as much. */
     boolean hasRoomToMerge(long bytes) {
         return !diskRests() && CacheRoom.NEEDED.keepsBeside(device.space(), bytes);
     }
@@ -110,7 +113,7 @@ final class ReplicaSpace {
         freeBytes = copy.state().freeBytes();
     }
 
-    /** Does something that the disk may refuse without harm. */
+    /** Runs an optional write. If it fails, that does no harm, and the disk is left alone for a while. */
     void tryOnDisk(Runnable writing) {
         try {
             writing.run();

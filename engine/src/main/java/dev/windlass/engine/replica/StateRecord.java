@@ -85,7 +85,10 @@ public record StateRecord(
                 .anyMatch(WindowChanges.SetsChanges::lacksRun);
     }
 
-    /** Takes the runs up to a window out of records. It leaves no record out, so it has no use for a filler. */
+    /**
+     * Returns a sieve that removes the sets' runs up to a window from journal records. It never drops a whole record, so its filler
+     * is empty.
+     */
     public static Sieve sieveOfRuns(long window, double mostKeptShare) {
         return new Sieve(stored -> Optional.of(withoutRuns(window, stored)), new byte[0], mostKeptShare);
     }

@@ -10,7 +10,7 @@ import java.util.function.BooleanSupplier;
  * a window or a read would have to wait for the cores. A node with many cores may also run several merges of sets at once.
  */
 public final class Upkeep {
-    /** A cluster that is always behind still needs its upkeep. */
+    /** The longest that upkeep is put off for late windows. A cluster that is always behind still needs its upkeep. */
     private static final long MAX_POSTPONED_MILLIS = 60_000;
 
     /** Short windows that are late for longer than this are not just getting over a failure. */
@@ -46,17 +46,20 @@ public final class Upkeep {
         return offers;
     }
 
-    /** Does work once no other is under way. */
+    /** Runs {@code work} once no other upkeep is running. */
     public void run(Runnable work) {
         oneAtATime.hold(work);
     }
 
-    /** Like {@link #run}, but leaves the work undone at a bad moment. The caller offers it again later. */
+    /** Like {@link #run}, but skips the work if this is a bad moment for it. The caller offers it again later. */
     public void offer(Runnable work) {
         offer(oneAtATime, work, LEAST_POSTPONED_MILLIS);
     }
 
-    /** Like {@link #offer}, but gives way only for the length of a window. Without merges, late windows would get ever slower. */
+    /**
+     * Like {@link #offer}, for merging runs, but it is put off for at most the length of one window. Without merges, late windows
+     * would get ever slower.
+     */
     public void offerMerge(Replica replica) {
         if (replica.isCrowded()) {
             merging.hold(replica::mergeForAWhile);

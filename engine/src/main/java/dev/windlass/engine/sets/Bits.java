@@ -17,10 +17,13 @@ final class Bits {
     /** The most that a column takes beside its values. */
     static final int HEADER_BYTES = 2 + Long.BYTES;
 
-    /** Wider values might not lie in the word that starts at their first byte, and take all 64 bits. */
+    /**
+     * The widest values that are bit-packed. A wider one might not fit in the 64-bit word that starts at its first byte, so those
+     * take all 64 bits.
+     */
     private static final int MAX_PACKED_WIDTH = 56;
 
-    /** A buffer's own methods check more, and take twice as long in a loop. */
+    /** Reads and writes longs in a byte array. ByteBuffer's methods check more, and take twice as long in a loop. */
     private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     private Bits() {}

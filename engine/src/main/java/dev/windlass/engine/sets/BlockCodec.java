@@ -23,7 +23,10 @@ import java.util.Arrays;
  */
 @SuppressWarnings("ByteBufferBackingArray") // Each buffer wraps a whole array.
 final class BlockCodec {
-    /** A read unpacks a block of each run, and each block takes 28 bytes of heap. */
+    /**
+     * The most entries in a block. Smaller blocks would mean more index rows, at 28 bytes of heap each, and larger ones more work
+     * for a read, which unpacks a block of each run.
+     */
     static final int MAX_ENTRIES = 1_024;
 
     static final int COUNT = Integer.BYTES;
@@ -34,7 +37,7 @@ final class BlockCodec {
 
     private static final int COLUMNS = 8;
 
-    /** Four longs, two flags and the number of a text. */
+    /** The most bytes of one entry: four longs, two flags and the number of a text. */
     private static final int MAX_ENTRY_BYTES = 4 * Long.BYTES + Short.BYTES;
 
     /**
@@ -79,7 +82,7 @@ final class BlockCodec {
                     + texts.length * (1 + Sets.MAX_VALUE_BYTES)
                     + Bits.SLACK_BYTES;
             if (out.remaining() < bound) {
-                // The blocks so far tell how large the others will be.
+                // Estimate the whole size from the blocks written so far.
                 int expected = from == 0 ? 0 : Math.toIntExact((long) out.position() * count / from);
                 out = littleEndian(Arrays.copyOf(
                                 out.array(), Math.max(expected, out.position() + out.position() / 4) + bound))
@@ -90,7 +93,10 @@ final class BlockCodec {
         return Arrays.copyOf(out.array(), out.position());
     }
 
-    /** Replaces some entries with those of a block, whose array has {@link Bits#SLACK_BYTES} to spare. */
+    /**
+     * Replaces the contents of {@code into} with a block's entries. The block's array must have {@link Bits#SLACK_BYTES} to spare at
+     * its end.
+     */
     void unpack(byte[] block, Entries into) {
         ByteBuffer in = littleEndian(block).position(HEADER_BYTES);
         int count = in.getShort(COUNT);

@@ -7,16 +7,18 @@ import dev.windlass.api.SetsView;
 import java.util.Arrays;
 
 /**
- * Unpacked entries, as columns.
+ * Unpacked entries of sets, stored as columns. An entry is either a <em>span</em> of sightings from a first to a last time, or a
+ * <em>tombstone</em>, which removes the sightings before its first time.
  *
- * <p>An entry's <em>end</em> is twice its last time, unsigned. A read makes it one more if that time is only a bound, because a later
- * sighting has replaced the true one. So the greater of two ends is the right one for both.
+ * <p>The <em>end</em> column, which is unsigned, tells the two apart. A span's end is twice its last time. A read adds one if that
+ * time is only a bound, because a later sighting has replaced the true one. So when two spans are joined, the greater end is the
+ * right one.
  *
- * <p>An entry is such a <em>span</em> of sightings, or a <em>tombstone</em> for the sightings before its first time. A tombstone's end is
- * less than twice that time, by one more than its lane. That of an {@linkplain Sets#removeOpenly open} one is less by a further two.
+ * <p>A tombstone's end is twice its first time, minus one, minus its lane. For an {@linkplain Sets#removeOpenly open} tombstone it
+ * is two less again.
  */
 public final class Entries {
-    /** Apart from its text. */
+    /** The heap that one entry takes, apart from its text. */
     static final int BYTES_PER_ENTRY = 4 * Long.BYTES + Integer.BYTES;
 
     private static final int LEAST_CAPACITY = 16;
@@ -29,7 +31,7 @@ public final class Entries {
     int[] textNumbers = {};
     int size;
 
-    /** All entries that meet share them. */
+    /** The texts that the entries refer to by number. All {@code Entries} that exchange entries share this object. */
     final Texts texts;
 
     private int firstCapacity = LEAST_CAPACITY;
@@ -91,7 +93,7 @@ public final class Entries {
         ends[size - 1] -= 1 + lane;
     }
 
-    /** Makes the tombstone that was added last an open one. */
+    /** Marks the tombstone that was added last as {@linkplain Sets#removeOpenly open}. */
     public void openLastTombstone() {
         ends[size - 1] -= Sets.LANES;
     }
@@ -184,7 +186,7 @@ public final class Entries {
      */
     private int addDistinct(Entries source, int[] order, int[] repeats) {
         int start = size;
-        // One column at a time fits the processor's cache, and lets its misses overlap.
+        // Copying one column at a time fits the processor's cache, and lets cache misses overlap.
         gather(source.keys, order, source.size, keys);
         gather(source.values, order, source.size, values);
         boolean hasTexts = texts.size() > 1;

@@ -53,7 +53,7 @@ final class KeysOfBlock {
         }
     }
 
-    /** Replaces some entries with those of a key. Keys must be asked for in order. */
+    /** Replaces the contents of {@code into} with the entries of one key. Keys must be asked for in ascending order. */
     void unpack(long wanted, Entries into) {
         long at = key;
         int next = passed;

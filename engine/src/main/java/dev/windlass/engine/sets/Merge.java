@@ -13,13 +13,19 @@ import org.jspecify.annotations.Nullable;
  * <p>Only runs that are neighbours in age are merged, so a value's entries keep their order from run to run.
  */
 public final class Merge {
-    /** Small runs are merged once that makes each of them this many times as large. An entry is so merged about twice on its way. */
+    /**
+     * Small runs are merged once the result is this many times as large as each of them. An entry is therefore merged about twice in
+     * its life.
+     */
     private static final int GROWTH = 32;
 
     /** Less will do for many runs of uneven sizes, since each costs every read a block. */
     private static final int UNEVEN_GROWTH = 6;
 
-    /** All runs are merged once the others are this share of the largest, which bounds the room that repeats take. */
+    /**
+     * All runs are merged once the smaller ones together reach this share of the largest. That bounds the room that duplicate
+     * entries take.
+     */
     private static final double OTHERS_SHARE = 0.5;
 
     /**
@@ -37,15 +43,15 @@ public final class Merge {
     private static final int LOADING_WINDOWS = 64;
     private static final double MOSTLY_NEW_SHARE = 0.8;
 
-    /** A few tiny runs cost less than the files of their merge. */
+    /** So few runs are left unmerged, since a few tiny runs cost less than the files of their merge. */
     private static final int FEW_RUNS = 8;
 
     private static final int TINY_BLOCKS = 16;
 
-    /** Each has a block in the heap. */
+    /** The most runs in one merge. Each input has one block in the heap. */
     private static final int MAX_INPUTS = 128;
 
-    /** With fewer, each entry would be merged too often. */
+    /** The lowest limit on the runs in one merge. With fewer, each entry would be merged too often. */
     private static final int LEAST_INPUTS = 4;
 
     /** Those of a block are kept beside idle ones, and are copied when those are forgotten. */
@@ -61,7 +67,7 @@ public final class Merge {
     private final long keptAfter;
     private long earliestReplaced = Long.MAX_VALUE;
 
-    /** Where the unfinished inputs were at the last rest. */
+    /** How far each unfinished input had been read when the merge last paused. */
     private List<RunCursor.Place> places;
 
     private volatile @Nullable Stint stint;
@@ -148,12 +154,12 @@ public final class Merge {
                 >= MOSTLY_NEW_SHARE * inputs.stream().mapToLong(Run::bytes).sum();
     }
 
-    /** It is whole once {@link #advance} has returned false. */
+    /** Returns the merged run, which is complete once {@link #advance} has returned false. */
     public Run output() {
         return output;
     }
 
-    /** It is whole once the output is. */
+    /** Returns the times that the merge has replaced. They are complete once the output is. */
     public ReplacedTimes.Replaced replaced() {
         return new ReplacedTimes.Replaced(replacedRun, earliestReplaced);
     }
@@ -193,7 +199,7 @@ public final class Merge {
         return (long) BlockCodec.MAX_ENTRIES * Entries.BYTES_PER_ENTRY + COPIES_OF_TEXTS * input.largestBlockBytes();
     }
 
-    /** The work between two rests, and all the heap that it takes. */
+    /** The merge's work between two pauses. It holds all the heap that the merge takes. */
     private final class Stint {
         private final List<RunCursor> unfinished = new ArrayList<>();
         private final BlockCodec codec = new BlockCodec();

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * further runs are read only up to the last of those.
  */
 public final class RangeRead {
-    /** Sorting what was found tells where to stop, but is not worth doing for less than this many times the limits. */
+    /** A read sorts what it has found, to learn where it can stop, only once that is this many times the ranges' limits. */
     private static final int EXCESS = 3;
 
     private final RunStore store;
@@ -23,16 +23,17 @@ public final class RangeRead {
     private Entries found = new Entries(texts);
     private int unpacked;
     private boolean hasCutSpans;
-    /** Null if all of that block is unpacked. */
+    /** Reads the current block key by key. Null if the whole block is unpacked. */
     private @Nullable KeysOfBlock byKey;
 
     /**
      * What a read sees of the runs.
      *
-     * @param latestTime what was added later is left out
-     * @param tombstonesThrough and so are a lane's later tombstones
-     * @param openThrough apart from the {@linkplain Sets#removeOpenly open} ones up to this time
-     * @param bounds whether a span that goes on beyond the latest time ends at that as a bound, and not at its first time
+     * @param latestTime entries that were added later are left out
+     * @param tombstonesThrough for each lane, tombstones later than this time are left out
+     * @param openThrough {@linkplain Sets#removeOpenly open} tombstones up to this time are seen even so
+     * @param bounds how a span that continues past {@code latestTime} is shown: as ending at that time, marked as a bound, or else
+     *     as ending at its first time
      */
     public record Sight(long latestTime, long[] tombstonesThrough, long openThrough, Folding folding, boolean bounds) {
         public Sight(long latestTime, long[] tombstonesThrough, Folding folding, boolean bounds) {
@@ -82,7 +83,7 @@ public final class RangeRead {
         this.sight = sight;
     }
 
-    /** It is quickest with the largest run first. */
+    /** Reads the ranges from the given runs. That is quickest with the largest run first. */
     public Entries in(List<Run> runs) {
         long tooMany = EXCESS * ranges.stream().mapToLong(range -> range.limit).sum();
         KeyFilter.update(store, runs);

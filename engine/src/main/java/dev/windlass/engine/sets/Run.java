@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Sorted entries, as blocks that lie one after the other. Only an index of the blocks is in the heap. */
 public final class Run {
-    /** In place of a file's number. */
+    /** The file number of a run that is not in a file. */
     static final long IN_MEMORY = -1;
 
     // The fields of the index, which has a row for each block.
@@ -78,7 +78,7 @@ public final class Run {
         return largestBlockBytes;
     }
 
-    /** Takes note of further blocks, which the caller stores. */
+    /** Adds further blocks to the index. The caller stores the blocks themselves. */
     void extend(byte[] blocks) {
         for (int start = 0; start < blocks.length; ) {
             BlockCodec.Header header = BlockCodec.Header.at(blocks, start);

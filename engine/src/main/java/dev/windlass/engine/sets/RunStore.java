@@ -34,10 +34,10 @@ public final class RunStore implements AutoCloseable {
     /** The tiny pages of tests make small blocks. Much smaller ones would have an index as large as they are, which images hold. */
     private static final int PAGE_BYTES_PER_BLOCK_ENTRY = 4;
 
-    /** A file stays for as long as any of its runs, so it is kept small. */
+    /** The size limit, in pages, of a file that several runs share. It is small because the file stays for as long as any of its runs. */
     private static final int PAGES_PER_SHARED_FILE = 16;
 
-    /** Opening a file takes as long as reading two blocks. A node may have thousands, so only so many of a store's stay open. */
+    /** The most files that one store keeps open. Opening a file takes as long as reading two blocks, but a node may have thousands. */
     private static final int MAX_OPEN_FILES = 24;
 
     private static final long NO_FILE = -1;
@@ -53,25 +53,25 @@ public final class RunStore implements AutoCloseable {
 
     private final Map<Long, Folder.File> open = new ConcurrentHashMap<>();
 
-    /** The oldest comes first. */
+    /** The runs that are not in a file yet, oldest first. */
     private final List<Run> inMemory = new ArrayList<>();
 
     private volatile PageLog memory;
     private long nextFile;
     private long sharedFile = NO_FILE;
 
-    /** Like that, for runs that are written piece by piece, one at a time. */
+    /** The shared file for runs that are written piece by piece, one run at a time. */
     private long growingFile = NO_FILE;
 
-    /** The files that the image on the disk needs, and those that the one being written does. */
+    /** The files that the image on the disk needs, and those that the image being written needs. */
     private Set<Long> imaged = Set.of();
 
     private Set<Long> drafted = Set.of();
 
-    /** An earlier process may have written files after its last image. */
+    /** Whether the folder may have unknown files, which an earlier process wrote after its last image. */
     private boolean mayHaveStrays = true;
 
-    /** What an image says of a run, beside its index. */
+    /** What an image records of a run, apart from its index. */
     public record Outline(long file, long offset, int blocks, long lastKey, long lastWindow) {}
 
     /** {@code onDamage} is told what is wrong before a read of a damaged block throws, since a job's code may be what catches that. */
@@ -174,7 +174,7 @@ public final class RunStore implements AutoCloseable {
     }
 
     /**
-     * Deletes all other files that the image does not need, also those that an earlier process left.
+     * Deletes the files that are neither in {@code live} nor needed by the image, including those that an earlier process left.
      *
      * @throws UncheckedIOException if the disk refuses that
      */

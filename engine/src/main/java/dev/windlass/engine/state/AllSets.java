@@ -17,10 +17,13 @@ import java.util.function.Supplier;
  * Only the one fiber that keeps the state tidy calls it, except for {@link #copy} and the methods that say otherwise.
  */
 public final class AllSets {
-    /** The partition's next pass waits for a slice, which takes a millisecond or two. */
+    /** The blocks in one slice of a merge. The partition's next pass waits for a running slice, which takes a millisecond or two. */
     private static final int SLICE_BLOCKS = 32;
 
-    /** A page that is asked for again, and another backup beside this one, both find their place. */
+    /**
+     * How many reading positions are remembered: enough for a page that is asked for again, and for a second backup that runs at the
+     * same time.
+     */
     private static final int KEPT_PLACES = 8;
 
     private static final int CROWDED_RUNS = 256;
@@ -35,7 +38,7 @@ public final class AllSets {
 
     private record Slice(Entries entries, Place next, boolean isLast) {}
 
-    /** Some of a window's entries, and how many. */
+    /** A page of a window's entries, with their number and whether it is the last page. */
     public record Copy(WindowChanges.SetsChanges changes, long entries, boolean isLast) {}
 
     AllSets(CarriedState state, Collection<StoredSets> all) {
@@ -163,7 +166,7 @@ public final class AllSets {
                 page.sets().forEach(changes -> state.sets(changes.name()).adopt(changes, page.window())));
     }
 
-    /** Makes those pages all the runs up to a published window, which may be later than the state's own. */
+    /** Replaces all runs up to a published window with the pages that have been adopted. That window may be later than the state's own. */
     public void endAdopting(long window) {
         state.alone(() -> all.forEach(sets -> sets.endAdopting(window)));
     }
@@ -195,7 +198,7 @@ public final class AllSets {
         return hasRoom.test(inputs.stream().mapToLong(Run::bytes).sum()) ? inputs : List.of();
     }
 
-    /** {@code onMerge} tells whether more of it is left. */
+    /** Does one slice of a merge by calling {@code onMerge}, which tells whether work is left, and ends the merge if none is. */
     private void workOn(StoredSets sets, Supplier<Boolean> onMerge) {
         try {
             if (!state.besideSteps(onMerge)) {

@@ -30,37 +30,47 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * {@link Sets} as {@linkplain dev.windlass.engine.sets sorted runs}. A pass's runs can be rolled back, and are merged only once their
- * window is published. A merged run may hold later windows than a reader's, whose latest time tells what to leave out.
+ * {@link Sets} as {@linkplain dev.windlass.engine.sets sorted runs}. A pass's runs can be rolled back, and are merged only once
+ * their window is published. A merged run may hold later windows than the one being read, so a reader leaves out what is after its
+ * window's latest time.
  *
  * <p>A backlog of small windows would leave a run of a few entries for each, and merging those costs more than all else. So windows
  * that are committed together can {@linkplain #deferredChanges defer} their values to one run.
  *
- * <p>A merge may fold a value's spans across a lifted fence only if it has every tombstone that was set there. So it takes all runs from
- * some age up to a window, and goes by that window's fences.
+ * <p>A merge may fold a value's spans of time across a lifted fence only if it has every tombstone that was set at that fence. So it
+ * takes all runs from some age up to a window, and goes by that window's fences.
  */
 final class StoredSets implements Sets, Part {
     /** The latest time of a store that is empty. */
     static final long NO_TIME = -1;
 
-    /** With full blocks that is 2.4 MB of heap, which a pass holds between its supersteps. */
+    /**
+     * The most blocks of entries that wait unsorted. With full blocks that is 2.4 MB of heap, which a pass holds between its
+     * supersteps.
+     */
     private static final int MAX_UNSORTED_BLOCKS = 64;
 
-    /** Smaller runs would cost their reads more heap than they save. */
+    /** The least blocks of entries that are gathered for a run. Smaller runs would cost their readers more heap than they save. */
     private static final int LEAST_UNSORTED_BLOCKS = 2;
 
-    /** A run of so many blocks is worth its fixed costs, so no more is deferred. */
+    /**
+     * Values are deferred to a later window's run only until they fill this many blocks, since a run of that size is worth its fixed
+     * costs.
+     */
     private static final int MAX_DEFERRED_BLOCKS = 4;
-    /** A window of one second adds about so many to a partition. */
+    /** A run of up to so many blocks counts as small. A window of one second adds about that much to a partition. */
     private static final int SMALL_RUN_BLOCKS = 2;
 
-    /** That is enough such runs for a merge, and at most 1 MB. */
+    /** Small runs stay in memory up to so many blocks. That is enough of them for a merge, and at most 1 MB. */
     private static final int MAX_BLOCKS_IN_MEMORY = 96;
 
     /** That is about a page. */
     private static final int CHECKED_BLOCKS = 8;
 
-    /** Without new values nothing else would free the room of removed ones. With the usual windows, this is a day. */
+    /**
+     * Removed values are purged at least once in so many windows, since without new values no merge would free their room. With
+     * one-minute windows, this is a day.
+     */
     private static final int WINDOWS_PER_PURGE = 1_440;
 
     private static final byte[] NO_BYTES = {};
@@ -83,7 +93,10 @@ final class StoredSets implements Sets, Part {
     /** Logged runs up to this window are passed over, since they came with an attachment. */
     private long adoptedThrough = CarriedState.NO_WINDOW;
 
-    /** Earlier windows had values that this copy or the attachment's writer has purged. */
+    /**
+     * The first window that can be read. Earlier windows had values that this copy, or the writer of the attachment that it loaded,
+     * has purged.
+     */
     private volatile long firstWindow;
 
     private long forgotten = CarriedState.NO_WINDOW;
@@ -92,10 +105,13 @@ final class StoredSets implements Sets, Part {
     private long unsortedBytes = Long.MAX_VALUE;
     private boolean hasUnsortedRemovals;
 
-    /** The first of the ended windows whose values are in no run yet. */
+    /** The first of the ended windows whose values have been deferred and are in no run yet, or null if there is none. */
     private @Nullable Version deferredSince;
 
-    /** For each of those windows, the time after its latest. A backup of one needs its own last times, so spans stay apart there. */
+    /**
+     * For each window with deferred values, its latest time plus one. Repeats are not folded across those times, since a backup of
+     * such a window needs that window's own last times.
+     */
     private LongStream.Builder deferredEnds = LongStream.builder();
 
     private Version current = Version.EMPTY;
@@ -105,10 +121,10 @@ final class StoredSets implements Sets, Part {
     private boolean foundMostlyNew;
 
     /**
-     * A run with its origin. Both passes are {@link Version#EMPTY} for one that is never rolled back.
+     * A run with its origin. Both versions are {@link Version#EMPTY} for a run that is never rolled back.
      *
-     * @param by the first pass that added to it
-     * @param loggedBy the pass whose changes hold it
+     * @param by the first pass that added values to the run
+     * @param loggedBy the pass in whose logged changes the run is
      */
     private record Added(Run run, Version by, Version loggedBy) {
         static Added settled(Run run) {
@@ -119,7 +135,7 @@ final class StoredSets implements Sets, Part {
     /** A merge of all runs, with the last window that was forgotten by then, and what that had enacted. */
     private record Purge(long window, long[] enacted) {}
 
-    /** What an image says of sets, beside the indexes of their runs. */
+    /** What an image records of sets, apart from the indexes of their runs. */
     record Outline(
             long latestTime,
             List<RunStore.Outline> runs,
@@ -196,7 +212,7 @@ final class StoredSets implements Sets, Part {
         }
     }
 
-    /** Tells whether one was needed, which it is not for a value that is too long to have been added. */
+    /** Adds a tombstone, and tells whether it did. A value that is too long to have been added needs none. */
     private boolean addTombstone(int lane, long until, long key, long value, byte[] bytes, int offset, int length) {
         if (until != checkedFences[lane] || until == 0) {
             if (fences(lane).noneMatch(fence -> fence == until)) {
@@ -292,7 +308,7 @@ final class StoredSets implements Sets, Part {
         return entries;
     }
 
-    /** Like {@link #asOf}, with true last times. */
+    /** Like {@link #asOf}, but each value's last time is exact as of that window, even if a later window has added the value again. */
     SetsView withLastTimesAsOf(long window) {
         long latest = latestTimeAt(Version.endOf(window));
         long[] enacted = fencesAt(window).enacted();
@@ -339,8 +355,9 @@ final class StoredSets implements Sets, Part {
     }
 
     /**
-     * Like {@link #changes} at the end of a window, but leaves a few values for the run of a later one. No version between the two may
-     * be committed or rolled back to. Removals are never deferred, since a merge up to this window must have them all.
+     * Like {@link #changes} at the end of a window, but if the window has added only a few values, it leaves them for a later
+     * window's run. No version between the two may be committed alone or rolled back to. Removals are never deferred, since a merge
+     * up to this window must have them all.
      */
     Stream<WindowChanges.SetsChanges> deferredChanges() {
         if (hasUnsortedRemovals || hasEnoughForARun()) {
@@ -516,7 +533,7 @@ final class StoredSets implements Sets, Part {
         replaced.forgetBefore(forgotten);
     }
 
-    /** Small runs wait for others, since a window may be merged away within seconds. */
+    /** Moves runs from memory to disk. Small runs stay until there are many, since they may be merged away within seconds. */
     @Override
     public boolean spill() {
         List<Run> inMemory = store.inMemory();
@@ -715,7 +732,7 @@ final class StoredSets implements Sets, Part {
     }
 
     private List<Run> runsAt(Version version) {
-        // Every read comes here, and a stream would cost a small one a tenth of its time.
+        // A plain loop, since every read comes here, and a stream would add a tenth to the time of a small one.
         List<Run> shown = new ArrayList<>(runs.size());
         for (Added added : runs) {
             if (!added.by.isAfter(version)) {

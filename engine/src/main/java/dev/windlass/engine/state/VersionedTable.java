@@ -23,14 +23,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class VersionedTable extends TableKeys implements Table, Part {
     /**
-     * Later passes, and reads of the latest published window, look at the running window's entries at random. So those stay in
-     * memory, up to this share of the rows.
+     * Later passes, and reads of the latest published window, look at the running window's undo entries at random. So those stay in
+     * memory, up to one for each so many rows.
      */
     private static final int ROWS_PER_RECENT_ENTRY = 8;
 
     private static final int USUAL_TEXT_BYTES = 32;
 
-    /** So many rows tell how well all pack, until their number has changed by this share. */
+    /** A sample of so many rows estimates how well all rows compress, until the number of rows has changed by the share below. */
     private static final int SAMPLE_ROWS = 512;
 
     private static final int GROWTH_PER_SAMPLE = 8;
@@ -67,7 +67,7 @@ final class VersionedTable extends TableKeys implements Table, Part {
     /** How many rows and old values there were at the end of a window. */
     private record Extent(long window, int size, long undoSize) {}
 
-    /** What an image says of a table, beside its pages. */
+    /** What an image records of a table, apart from its pages. */
     record Outline(
             int size,
             UndoLog.Outline undoLog,
@@ -347,7 +347,7 @@ final class VersionedTable extends TableKeys implements Table, Part {
         return asOf(window, () -> {});
     }
 
-    /** Like {@link #asOf(long)}. {@code onLongRead} is called again and again during one, and may end it by throwing. */
+    /** Like {@link #asOf(long)}. During a long read, {@code onLongRead} is called repeatedly, and may end the read by throwing. */
     TableView asOf(long window, Runnable onLongRead) {
         Extent extent = extentOf(window);
         int size = extent.size();
@@ -378,7 +378,7 @@ final class VersionedTable extends TableKeys implements Table, Part {
 
     /** Tells whether a window can be read without the disk. */
     boolean hasInMemory(long window) {
-        // Each step of a lookup asks all tables, and most are empty.
+        // A quick way out: each step of a lookup asks all tables, and most are empty.
         if (rows.size() == 0) {
             return true;
         }
@@ -473,7 +473,7 @@ final class VersionedTable extends TableKeys implements Table, Part {
         }
     }
 
-    /** Long keys make for fewer rows in a piece. */
+    /** Returns the slot at which a piece that starts at {@code from} ends, so that its keys' text stays near {@code textBytes}. */
     int pieceEnd(int from, int limit, long textBytes) {
         long maxTextEnd = rows.textOffset(from) + textBytes;
         return from + 1 + Bisection.first(limit - from - 1, more -> rows.textOffset(from + more + 2) > maxTextEnd);

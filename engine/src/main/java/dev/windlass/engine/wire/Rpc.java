@@ -29,7 +29,7 @@ public final class Rpc {
     /** A node's network thread answers within this time, unless something is wrong. A reader then tries elsewhere. */
     public static final long LATE_MILLIS = 40;
 
-    /** How often a node that is in doubt is tried again. */
+    /** How often a node that seems unreachable is pinged. */
     public static final long PING_MILLIS = 250;
 
     /** How often a waiting call asks whether it is still wanted. */
@@ -38,7 +38,6 @@ public final class Rpc {
     /** A transfer that still sends chasers after this long has its line checked. */
     private static final long LINE_DOUBT_MILLIS = 2_500;
 
-    /** Nodes of all releases know such a refusal by these words. */
     private final int self;
 
     private final Fibers fibers;
@@ -56,7 +55,10 @@ public final class Rpc {
 
     private record OpenCall(int node, Consumer<Record> onArrival, CompletableFuture<Record> answer) {}
 
-    /** {@code firstCall} is random, so that an answer to an earlier process on this node matches no call. */
+    /**
+     * {@code firstCall} is the number of the first call. It is random, so that an answer meant for an earlier process on this node
+     * matches no call.
+     */
     public Rpc(int self, Fibers fibers, Network network, long firstCall, int largeMessageBytes) {
         this.largeMessageBytes = largeMessageBytes;
         this.self = self;
@@ -67,7 +69,7 @@ public final class Rpc {
         this.callers = new Callers(fibers);
         this.bulkLines = new BulkLines(this, fibers, network);
         Envelope.expect(Envelope.Refusal.class);
-        // Answered on the network's thread, so that no work on the fibers makes this process look dead.
+        // Pings are answered on the network's thread, so that busy fibers do not make this process look dead.
         serveNoticesAside(Reachability.Ping.class, (sender, _) -> tell(sender, new Reachability.Pong()));
         addRoute(new Route(Transit.Chaser.class, Transit.Back.class, Runnable::run, (sender, envelope) -> {
             Long call = ((Transit.Chaser) envelope.body()).call();
@@ -381,9 +383,8 @@ public final class Rpc {
 
     /** A caller that {@code mayWait} gives up its turn while a large frame is written. */
     private void send(int node, Network.Lane lane, Envelope envelope, boolean mayWait) {
-        // The engine bounds all of its own messages, but only a job decides how large its answers are. One that is too
-        // large
-        // fails also if it has no way to go, so that a query's fate does not depend on where the copies are.
+        // The engine bounds the size of its own messages, but a job decides how large its answers are. An answer is
+        // therefore encoded even for this node itself, so that one that is too large fails wherever the partition is.
         if (node == self && envelope.kind() != Envelope.Kind.ANSWER) {
             receive(self, envelope);
             return;
@@ -405,7 +406,10 @@ public final class Rpc {
         network.send(node, lane, aside ? fibers.compute(() -> frame.toBytes(0)) : frame.toBytes(0));
     }
 
-    /** What this release does not know is passed over, but a caller need not wait for its time-out. */
+    /**
+     * Dispatches a message. One of a type that this release does not know is ignored, but a request is refused, so that its caller
+     * need not wait for a time-out.
+     */
     private void receive(int sender, Envelope envelope) {
         Route route = routes.get(envelope.body().getClass());
         if (envelope.kind() == Envelope.Kind.ANSWER) {

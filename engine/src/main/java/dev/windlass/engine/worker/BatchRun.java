@@ -44,12 +44,12 @@ import org.jspecify.annotations.Nullable;
 
 /** This node's part in one batch: runs its windows, side by side as far as the job allows, and syncs their changes. */
 final class BatchRun {
-    /** Each has its own loop state, and all share the memory for one superstep's messages. */
+    /** The most windows whose loops run at once. Each has its own loop state, and all share the memory for one superstep's messages. */
     private static final int MAX_WINDOWS_AT_ONCE = 16;
 
     private static final int HEAP_PER_SPARE_BYTE = 4;
 
-    /** With less heap than that leaves, a job's own work would hardly get on. */
+    /** How often the spare heap may be halved. With less heap than that leaves, a job would hardly make progress. */
     private static final int MOST_HALVINGS_OF_SPARE = 3;
 
     private static final int USUAL_SUPERSTEPS = 5;
@@ -187,7 +187,10 @@ final class BatchRun {
         }
     }
 
-    /** All windows but the last are committed as they finish, so an attempt must rather fail than leave any of their input out. */
+    /**
+     * All windows of a batch but the last are committed as they finish, so the attempt fails if such a window's pass would leave
+     * input out.
+     */
     private void countRecords(int index) {
         long window = batch.windows()[index];
         if (window != batch.lastWindow()
@@ -202,7 +205,10 @@ final class BatchRun {
         return EngineException.unavailable("Window " + window + " needs another pass, and so a batch of its own");
     }
 
-    /** A job without passes takes a window whole, which nodes with more memory may have accepted. */
+    /**
+     * Fails if a window's input does not fit this node's heap. A job that is not incremental takes a window in one pass, and nodes
+     * with more memory may have accepted that input.
+     */
     private void requireRoomForInput(long window) {
         if (node.catalog().job().isIncremental() || node.memory().guard().isEmpty()) {
             return;
@@ -215,7 +221,10 @@ final class BatchRun {
         }
     }
 
-    /** Only the batch's last window may be left unfinished. Those before it are small. */
+    /**
+     * Takes each partition's input for a window. Only the batch's last window may have input left over, since those before it are
+     * small.
+     */
     private void takeInput(long window) {
         if (batch.beforeInput()) {
             places().forEach(place -> passes[place] = preparer(place).takeNone(window));
@@ -223,7 +232,7 @@ final class BatchRun {
         }
         boolean isInMemory =
                 partitions.stream().allMatch(partition -> partition.preparer().holdsInput(window));
-        // While journals are read, any partition may get more.
+        // While input is still being read from journals, any partition may get more.
         long share = PassSize.shareOf(
                 node,
                 partitions.stream()
@@ -364,8 +373,8 @@ final class BatchRun {
     }
 
     /**
-     * The records are appended in one turn, so that they share the writes to the network and the disks' syncs. The input is held
-     * until now, since a failure during the pass would have to read it again.
+     * Appends the batch's records to the partitions' journals in one turn, so that they share network writes and disk syncs. The
+     * input is released only now, since a failure during the pass would have to read it again.
      */
     private void sync(List<Integer> places, FollowerNews news) {
         Map<Integer, StateLog.Entry> entries = new LinkedHashMap<>();

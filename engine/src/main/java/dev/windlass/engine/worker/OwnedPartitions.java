@@ -119,7 +119,10 @@ final class OwnedPartitions {
         partitions.values().forEach(Partition::dropPublished);
     }
 
-    /** An owner in that epoch or a later one holds exactly what was committed, up to any window published by then. */
+    /**
+     * Fails unless this node has adopted a plan of that epoch or a later one. Only then does it hold exactly what was committed, up
+     * to any window published by then.
+     */
     void requireEpoch(long epoch) {
         if (adoptedEpoch < epoch) {
             throw EngineException.unavailable("Node " + node.id() + " has not heard of the latest plan");
@@ -210,7 +213,10 @@ final class OwnedPartitions {
                 node.memory().heapBytes());
     }
 
-    /** Free space changes with every line of any log, and that is not worth an update. */
+    /**
+     * Returns the disk's space, but repeats the last reported value while it is close. Free space changes with every log line, and
+     * that is not worth an update.
+     */
     private Disk.Space roughDiskSpace() {
         Disk.Space space = node.platform().disk().space();
         if (reportedSpace == null || !space.isNear(reportedSpace)) {

@@ -27,15 +27,21 @@ import org.slf4j.LoggerFactory;
 final class Preparer {
     private static final Logger LOG = LoggerFactory.getLogger(Preparer.class);
 
-    /** A prepared loop takes memory that nobody counts, and sparse history has a million windows waiting. */
+    /**
+     * How many windows are prepared ahead at most. A prepared loop takes memory that no account tracks, and a sparse history may
+     * have a million windows waiting.
+     */
     private static final int WINDOWS_AHEAD = 16;
 
-    /** Waking a thread costs more than preparing so many. They are left to gather for a while, which no pass waits for. */
+    /**
+     * Fewer records than this are not prepared at once, since waking a thread costs more than preparing them. They gather for a
+     * while, which delays no pass.
+     */
     private static final int FEW_RECORDS = 1_000;
 
     private static final long TRICKLE_PAUSE_MILLIS = 250;
 
-    /** A job may make this much of its input ahead of a pass, which is a quarter of the heap in all. */
+    /** Preparing ahead of a pass may produce so many bytes for each byte of input, which is a quarter of the heap in all. */
     private static final int MADE_PER_INPUT_BYTE = 16;
 
     private static final int HARMLESS_BYTES = 16 << 10;
@@ -48,7 +54,7 @@ final class Preparer {
     private long droppedThrough = Long.MIN_VALUE;
     private long preparedRecords;
 
-    /** Until the state is restored, nobody knows which input has been taken. */
+    /** Whether it is known which input earlier passes have taken. That is not so until the state is restored. */
     private boolean knowsTaken;
 
     private boolean mayHaveWork = true;
@@ -99,7 +105,7 @@ final class Preparer {
     /** Gives away a window's next pass, with as much input as fits in a {@linkplain PassSize#shareOf share} that is halved so often. */
     Pass take(long window, long share, int halvings) {
         Pass prepared = nextPass(window);
-        // What is prepared may be more than that.
+        // After a halving the pass starts anew, since more input may be prepared than it may now take.
         Pass pass = halvings == 0
                 ? prepared
                 : newPass(prepared.number(), prepared.input().start());
@@ -127,7 +133,7 @@ final class Preparer {
         return newLoop(window, nextPass(window).number());
     }
 
-    /** Gives away a window's next pass, with such a loop and the very input that it had when it was cut. */
+    /** Takes a window's next pass for a loop that was restored from a cut, with exactly the input that the loop had when it was saved. */
     Pass takeRestored(long window, PartitionLoop restored) {
         Pass prepared = nextPass(window);
         long records = node.fibers().compute(restored::savedRecords);
@@ -196,7 +202,7 @@ final class Preparer {
         return pass;
     }
 
-    /** All windows together get as much input as one pass can take. */
+    /** Returns the tasks that prepare waiting input. All windows together get as much input as one pass can take. */
     private List<Runnable> tasks() {
         List<WindowCount> ahead = log.backlog().first(WINDOWS_AHEAD);
         List<Runnable> tasks = new ArrayList<>();
@@ -215,7 +221,7 @@ final class Preparer {
             }
         }
         if (!ahead.isEmpty()) {
-            // Input for earlier windows may have pushed prepared ones out.
+            // Input for earlier windows may have pushed prepared windows beyond the limit, so drop those.
             nextPasses.tailMap(ahead.getLast().window(), false).values().removeIf(next -> next.number() == 0);
         }
         return tasks;

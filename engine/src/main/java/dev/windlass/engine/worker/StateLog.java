@@ -43,7 +43,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class StateLog {
 
-    /** Every start of a node ends the ledgers that it holds, however little is in them. */
+    /**
+     * How many small ledgers may pile up before a checkpoint frees them. Every start of a node ends the ledgers that it holds,
+     * however little is in them.
+     */
     private static final int TOLERATED_SMALL_LEDGERS = 16;
 
     private final NodeContext node;
@@ -59,7 +62,7 @@ final class StateLog {
 
     private long descriptions;
 
-    /** The last pass that has not been dropped. Each record builds on it, and so overrides any that have. */
+    /** The last pass that has not been dropped. Each new record builds on it, and so overrides the records of dropped passes. */
     private Version lastPass;
 
     /**
@@ -68,7 +71,10 @@ final class StateLog {
      */
     private long exactThrough;
 
-    /** The last record anchors the copies and so keeps its ledger. This has the next batch write another, even if it changes nothing. */
+    /**
+     * Makes the next batch write a record even if it changes nothing. Copies of the state refer to the last record, so its ledger
+     * cannot be deleted until there is a newer one.
+     */
     private boolean wantsNewAnchor;
 
     /** Whether the state may have changes beyond {@link #lastPass}. */
@@ -104,13 +110,13 @@ final class StateLog {
         news.tell();
     }
 
-    /** Comes with each new plan, before any window is published under it. */
+    /** Called with each new plan, before any window is published under it. The plan may drop passes that the state here has. */
     void expectRollBack() {
         exactThrough = committed().published();
         copy.noteExactThrough(exactThrough);
     }
 
-    /** Comes before a batch touches the state. */
+    /** Called before a batch changes the state. */
     void notePassBegun() {
         isInPass = true;
     }
@@ -158,7 +164,7 @@ final class StateLog {
         return end();
     }
 
-    /** Only the standby that has the state in memory has a use for the record. */
+    /** Adds the journal's new end to the news for the followers. Only the standby that has the state in memory gets the record itself. */
     private void addTo(FollowerNews news, @Nullable Logged record) {
         if (followers.isEmpty()) {
             return;
@@ -201,7 +207,7 @@ final class StateLog {
         node.fibers().compute(1, () -> state.forgetBefore(window - 1));
     }
 
-    /** A batch's record. {@code bytes} is how it is stored. */
+    /** A batch's journal record, and its stored form in {@code bytes}. */
     record Entry(StateRecord record, byte[] bytes) {}
 
     /** Returns what must be stored of a batch, if anything: its changes, and where in the input it stopped if a later pass may have to know. */
@@ -228,7 +234,7 @@ final class StateLog {
         return logged;
     }
 
-    /** Comes once a batch is durable, with its record if it has one. */
+    /** Called once a batch is durable, with its journal record if it has one. */
     void noteSynced(Batch batch, @Nullable Logged record, FollowerNews news) {
         lastPass = Version.afterPass(batch.lastWindow(), batch.pass());
         isInPass = false;
@@ -239,7 +245,10 @@ final class StateLog {
         return new Committed(Math.min(node.view().progress().published(), exactThrough), lastPass);
     }
 
-    /** Stores a cut, and drops all others but those in {@code lineage}. The loop waits, so {@link #tidy} deletes them. */
+    /**
+     * Stores a cut (a saved loop state), and drops all other cuts but those in {@code lineage}. The loop is waiting, so deleting
+     * them is left to {@link #tidy}.
+     */
     void saveCut(
             Attachment.Cut cut,
             List<Supplier<CutPart>> parts,
@@ -264,7 +273,10 @@ final class StateLog {
         return attachment -> attachment instanceof Attachment.Cut cut && !kept.contains(cut);
     }
 
-    /** Most parts are tiny, and a trip to a compute thread for each would take longer than storing them all. */
+    /**
+     * Encodes parts up to a byte limit. Most parts are tiny, and a separate trip to a compute thread for each would take longer than
+     * storing them all.
+     */
     private List<byte[]> encodeSome(Iterator<Supplier<CutPart>> parts) {
         int limit = node.tuning().limit(Limit.CUT_SLICE_BYTES);
         List<byte[]> records = new ArrayList<>();
@@ -274,7 +286,7 @@ final class StateLog {
         return records;
     }
 
-    /** Hands over a cut's parts, on compute threads. */
+    /** Reads a cut and passes its parts to {@code handler}, on compute threads. */
     void readCut(Attachment.Cut cut, LoopMemory memory, Consumer<CutPart> handler) {
         journal.readAttachment(
                 cut,
@@ -292,8 +304,8 @@ final class StateLog {
      * restore enough.
      */
     void tidy(Upkeep upkeep) {
-        // A cut can be computed again, and its window may need the room. This comes first, since the rest may fail on
-        // full disks.
+        // On a full disk, cuts go: they can be computed again, and their window may need the room. This comes first,
+        // since the rest may fail on a full disk.
         if (node.view().isOutOfDisk()) {
             dropCutsExcept(List.of());
             journal.collectGarbage();
@@ -316,7 +328,10 @@ final class StateLog {
         sets.tidy(upkeep);
     }
 
-    /** A state that only grows frees no bytes by a checkpoint, but each ledger costs the voters heap and every start a check. */
+    /**
+     * Tells whether a checkpoint is worthwhile just to delete ledgers. It frees no bytes of a state that only grows, but each ledger
+     * costs the voters heap, and every start a check.
+     */
     private boolean hasManySmallExpiredLedgers() {
         Extents extents = copy.extents();
         long tolerated = TOLERATED_SMALL_LEDGERS

@@ -70,7 +70,7 @@ public final class Worker {
         node.fibers().spawn(this::sendReports);
     }
 
-    /** Any thread may call this. */
+    /** Returns how long the loop's threads have been busy. Any thread may call this. */
     public long loopBusyMillis() {
         return threads.busyMillis();
     }
@@ -83,7 +83,10 @@ public final class Worker {
         return partitions.replicas();
     }
 
-    /** Has other nodes take this one's partitions, and waits until they have, for as long as there are any and the limit allows. */
+    /**
+     * Asks that other nodes take this node's partitions, and waits until they have, until no other node is left, or until the limit
+     * has passed.
+     */
     public void handOver(long limitMillis) {
         leaving = true;
         changed.await(() -> partitions.all().isEmpty() || isAlone(), limitMillis);
@@ -93,7 +96,7 @@ public final class Worker {
         return node.lineup().nodes().allMatch(other -> other == node.id() || view.isDown(other));
     }
 
-    /** The answer goes out in the same turn, so that a round wakes no fiber of an idle node. */
+    /** Handles a directive from the coordinator. The answer goes out in the same turn, so that an idle node wakes no fiber for it. */
     private void hear(int sender, Directive directive) {
         long term = view.term();
         long epoch = partitions.epoch();
@@ -103,7 +106,7 @@ public final class Worker {
         if (view.term() != term || partitions.epoch() != epoch) {
             node.rpc().endCallsTo(view::isDown);
         }
-        // A directive that has been overtaken may be the one that asked for a report.
+        // Report even on an outdated directive, since that may be the one that asked for a report.
         report(directive.wantsReport());
         changed.raise();
     }

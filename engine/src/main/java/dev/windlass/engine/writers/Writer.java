@@ -14,7 +14,7 @@ import java.util.Objects;
  * </pre>
  */
 public final class Writer {
-    /** Stands for the time-out of a writer that has named none. */
+    /** The time-out value of a writer that has not chosen one. */
     private static final long UNNAMED = 0;
 
     private enum State {
@@ -58,12 +58,12 @@ public final class Writer {
      */
     private long caughtUpAt = Long.MIN_VALUE;
 
-    /** Its last call, by the {@link LapseClock} and by the cluster's clock. */
+    /** When the writer last called, by the {@link LapseClock} and by the cluster's clock. */
     private long heardAt;
 
     private long calledAt;
 
-    /** What its page says, or is about to say. */
+    /** The length of the writer's silence that its stored page has, or is about to get. */
     private long savedSilenceMillis;
 
     private Writer(Saved saved, State state, long heardAt) {
@@ -87,7 +87,7 @@ public final class Writer {
                 0);
     }
 
-    /** {@code heardAt} is by this coordinator's {@link LapseClock}. */
+    /** Returns a writer that an earlier coordinator stored. {@code heardAt} is by this coordinator's {@link LapseClock}. */
     static Writer recall(Saved saved, long heardAt) {
         return new Writer(saved, State.ACTIVE, heardAt);
     }
@@ -129,7 +129,10 @@ public final class Writer {
         return registration;
     }
 
-    /** Tells whether a call has registered it, or gets the first reply because that one has failed. */
+    /**
+     * Tells whether this call counts as the writer's registration: either it registered the writer, or it is the first to be
+     * answered because the registering call failed.
+     */
     public boolean announce(long call) {
         boolean isNew = state == State.NEW;
         state = isNew ? State.ACTIVE : state;

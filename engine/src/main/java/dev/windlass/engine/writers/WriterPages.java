@@ -25,10 +25,10 @@ import org.jspecify.annotations.Nullable;
  * coordinator rewrites each before it closes a window. So a predecessor either has stored a writer by then, or never will.
  */
 final class WriterPages {
-    /** With the longest names, a page then has 120 kB. */
+    /** The most writers in one stored page. With the longest names, a page then has 120 kB. */
     private static final int PAGE_WRITERS = 500;
 
-    /** A page rests for a millisecond for each so many writers, so that a crowd of changes shares few writes. */
+    /** After a write, a page waits a millisecond for each so many of its writers, so that many changes share few writes. */
     private static final int WRITERS_PER_MILLI = 5;
 
     private static final StoredFormat<Stored> FORMAT = new StoredFormat<>("writers", Stored.class, "WriterPage");
@@ -50,7 +50,7 @@ final class WriterPages {
         }
     }
 
-    /** A writer's page, and the change of it that holds all that must be stored of the writer. */
+    /** A writer's page, and the number of the page's change that must be stored for the writer to be durable. */
     private record Place(Page page, long change) {}
 
     private final Fibers fibers;
@@ -81,7 +81,7 @@ final class WriterPages {
         this.changed = new Signal(fibers);
     }
 
-    /** Takes over the predecessor's pages and their writers, or throws if there is a successor already. */
+    /** Takes over the previous coordinator's pages and their writers, or throws if there is a later coordinator already. */
     void takeOver(int count, Function<Writer.Saved, Writer> recall) {
         while (pages.size() < count) {
             addPage();
@@ -105,7 +105,10 @@ final class WriterPages {
         greatestReplayedMark = Math.max(greatestReplayedMark, mark);
     }
 
-    /** Has a writer stored as it is now. One that takes another's name takes its page too, so that no name is stored twice. */
+    /**
+     * Schedules storing a writer as it is now. A writer that takes over another's name takes its page too, so that no name is stored
+     * twice.
+     */
     void store(Writer writer) {
         Place known = places.get(writer.id());
         Page page = known == null ? pageWithRoom() : known.page();
@@ -150,7 +153,8 @@ final class WriterPages {
                 fibers.sleep(page.writers.size() / WRITERS_PER_MILLI);
             }
         } catch (EngineException _) {
-            // A successor has the page, so this coordinator's next write of the control record ends its term.
+            // A later coordinator has taken the page, so this coordinator's next write of the control record will end
+            // its term.
         }
     }
 
@@ -186,7 +190,7 @@ final class WriterPages {
                 page.cell = cell;
                 return cell;
             } catch (EngineException _) {
-                // Another coordinator has written, which may have been an earlier one.
+                // Another coordinator has written the page. It may have been an earlier one, so try again.
             }
         }
     }

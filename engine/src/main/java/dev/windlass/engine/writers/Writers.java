@@ -54,7 +54,7 @@ public final class Writers {
     private static final Logger LOG = LoggerFactory.getLogger(Writers.class);
     private static final long TICK_MILLIS = 100;
 
-    // The steps in which silence is stored: while a due window waits for the writer, and otherwise.
+    // How often the length of a writer's silence is stored: while a due window waits for the writer, and otherwise.
     private static final long AWAITED_STEP_MILLIS = 1_000;
     private static final long IDLE_STEP_MILLIS = 10_000;
 
@@ -86,7 +86,7 @@ public final class Writers {
         /** Returns once the control record counts at least so many pages. */
         void storePageCount(int pages);
 
-        /** Is told when {@link #firstHeld} has risen. */
+        /** Called when {@link #firstHeld} has risen. */
         void wake();
     }
 
@@ -202,7 +202,7 @@ public final class Writers {
         }
     }
 
-    /** Notes a sign of life of that age, unless a later one is known. */
+    /** Notes that a writer showed a sign of life {@code ageMillis} ago, unless a later one is known. */
     public void renew(Writer writer, long ageMillis) {
         if (ageMillis == 0) {
             renew(writer);
@@ -215,7 +215,10 @@ public final class Writers {
         }
     }
 
-    /** Ends a writer, or a hold and those that are named as its parts: with a point and more after its name. Returns them. */
+    /**
+     * Ends a writer, or a hold together with its parts, whose names are the hold's name, a dot and a suffix. Returns those that were
+     * ended.
+     */
     public List<Writer> end(WriterId id) {
         String last = id.hold() ? id.name() + "." + Character.MAX_VALUE : id.name();
         List<Writer> ended = byName.subMap(id, true, new WriterId(last, id.hold()), true).values().stream()

@@ -31,10 +31,10 @@ public final class LabelsParquet {
 
     static final int ROW_GROUP_BYTES = 4 << 20;
 
-    /** What a writer holds: a row group in arrays that double, and its pages before and after they are compressed. */
+    /** The heap that a writer holds: a row group in arrays that double, and its pages before and after they are compressed. */
     public static final int HELD_BYTES = 4 * ROW_GROUP_BYTES;
 
-    /** Few enough that their ids as objects take under 1 MiB. */
+    /** How many rows are written at a time: few enough that their ids as objects take under 1 MiB. */
     private static final int BATCH_ROWS = 2_048;
 
     /** No account comes twice, so a dictionary of them would only cost time. */
@@ -46,7 +46,7 @@ public final class LabelsParquet {
 
     private LabelsParquet() {}
 
-    /** If this fails, it has written no footer, without which no program reads the file. */
+    /** Writes labels as Parquet. If this fails, no footer is written, so no program takes the partial file for a whole one. */
     public static void write(Iterator<Labels> pages, OutputStream out) throws IOException {
         write(pages, idColumns().build(), out, (page, writer) -> write(page, writer, (_, _) -> List.of()));
     }

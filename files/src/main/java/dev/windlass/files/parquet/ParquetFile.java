@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The top-level columns of a Parquet file. Those that hold one value a row can be read. For one thread. */
 public final class ParquetFile implements Closeable {
-    /** The format's mark, and the first byte of a page's header or of the footer, which no text has. */
+    /** How a Parquet file starts: the format's magic, and the first byte of a page header or of the footer, which no text has. */
     private static final String START = "PAR1\u0015";
 
     /**
@@ -41,7 +41,7 @@ public final class ParquetFile implements Closeable {
         T run() throws IOException;
     }
 
-    /** No id or time takes nearly as much. */
+    /** A column whose values take more than this is bulky. No id or time takes nearly as much. */
     private static final int BULKY_VALUE_BYTES = 1_024;
 
     private static final int BULKY_CHUNK_BYTES = 1 << 20;
@@ -78,7 +78,7 @@ public final class ParquetFile implements Closeable {
         return text.startsWith(START);
     }
 
-    /** A pipe is never looked into, since that would use up its first bytes. */
+    /** Tells whether a path is a Parquet file. A pipe is never looked into, since that would use up its first bytes. */
     public static boolean isAt(Path path) throws IOException {
         if (!Files.isRegularFile(path)) {
             return false;
@@ -126,7 +126,7 @@ public final class ParquetFile implements Closeable {
     public Scan scan(Set<Integer> wanted, int batchRows) throws IOException {
         Scan scan = new Scan(asHex);
         for (int column : wanted) {
-            // By number, since a name may be empty or be there twice.
+            // Columns are chosen by number, since a name may be empty or occur twice.
             scan.readers.put(
                     column,
                     explained(() -> file.buildColumnReader(columns.get(column).columnIndex())
@@ -143,7 +143,10 @@ public final class ParquetFile implements Closeable {
         }
     }
 
-    /** The library throws many kinds of exception at a damaged file, or at one that needs what it lacks. */
+    /**
+     * Runs a step and turns any failure into an IOException that explains it. The library throws many kinds of exception for a
+     * damaged file, or for an unsupported feature.
+     */
     static <T> T explained(Step<T> step) throws IOException {
         try {
             return step.run();

@@ -115,7 +115,7 @@ final class Values {
         return column.type() == PhysicalType.FIXED_LEN_BYTE_ARRAY ? "\0" : "";
     }
 
-    /** A decimal is exact, so the zeros of its scale are no sign of lost digits. */
+    /** Returns a decimal without trailing zeros. A decimal is exact, so the zeros of its scale must not be mistaken for lost digits. */
     private static String spell(BigDecimal number) {
         return number.stripTrailingZeros().toPlainString();
     }

@@ -48,10 +48,13 @@ import org.apache.kafka.common.utils.Utils;
 final class Outlet implements AutoCloseable {
     static final Duration PATIENCE = Duration.ofSeconds(15);
 
-    /** The most that a broker allows by default. A window must be written within it. */
+    /** The transaction time-out, which is the most that a broker allows by default. A window must be written within it. */
     private static final Duration TRANSACTION_TIMEOUT = Duration.ofMinutes(15);
 
-    /** Enough to abort an open transaction, which otherwise waits for the next outlet. */
+    /**
+     * How long closing may take. It is enough to abort an open transaction, which would otherwise stay open until the next outlet
+     * starts.
+     */
     private static final Duration CLOSING = Duration.ofSeconds(1);
 
     private final SinkSettings settings;
@@ -61,7 +64,7 @@ final class Outlet implements AutoCloseable {
     private final Admin admin;
     private final ProgressTopic progress;
 
-    /** Progress is stored under this, since a topic that is made again under the same name has none of the windows. */
+    /** The topic's id, under which progress is stored. A topic that is created again under the same name has none of the windows. */
     private Uuid topicId = Uuid.ZERO_UUID;
 
     private Uuid progressId = Uuid.ZERO_UUID;
@@ -75,7 +78,7 @@ final class Outlet implements AutoCloseable {
                 ProducerConfig.MAX_BLOCK_MS_CONFIG, (int) PATIENCE.toMillis(),
                 ProducerConfig.BATCH_SIZE_CONFIG, 256 << 10));
         config.putAll(settings.kafka());
-        // The promise depends on these, so they cannot be overridden.
+        // Writing each window exactly once depends on these settings, so the user cannot override them.
         config.put(ProducerConfig.TRANSACTIONAL_ID_CONFIG, "windlass-sink-" + settings.topic());
         config.put(ProducerConfig.ENABLE_IDEMPOTENCE_CONFIG, true);
         producer = orHalt(() -> Clients.producer(config));
@@ -112,7 +115,7 @@ final class Outlet implements AutoCloseable {
         try {
             TopicDescription changes =
                     describeOrCreate(admin, new NewTopic(settings.topic(), Optional.empty(), Optional.empty()));
-            // Otherwise the lack would show only at a later opening.
+            // Check the right to read now, or its lack would show only at a later start.
             if (changes.authorizedOperations() != null
                     && !changes.authorizedOperations().contains(AclOperation.READ)) {
                 throw new Halt("The sink needs the right to read topic '%s', to check its progress against it"
@@ -131,7 +134,8 @@ final class Outlet implements AutoCloseable {
             stored(IsolationLevel.READ_UNCOMMITTED).map(Progress::written).ifPresent(requireUsable);
             claim.uphold(progress);
             producer.initTransactions();
-            // A successor that has started just now is shut out too, but finds its claim standing and comes back.
+            // initTransactions also fences a successor that has started just now, but that one finds its claim still
+            // standing and comes back.
             claim.uphold(progress);
             abortWhatHangs();
             Optional<Progress> stored = stored(IsolationLevel.READ_COMMITTED);
@@ -177,8 +181,8 @@ final class Outlet implements AutoCloseable {
     }
 
     /**
-     * A partition that has lost a transaction's marker gives its records the fate of the producer's next transaction there. So that is
-     * an aborted one, and the checks of the progress then see what readers will.
+     * Aborts transactions that hang in any partition. A partition that has lost a transaction's marker gives its records the outcome
+     * of the producer's next transaction there. So this aborts one, and the checks of the progress then see what readers will.
      */
     private void abortWhatHangs() {
         List<TopicPartition> hanging;
@@ -225,7 +229,7 @@ final class Outlet implements AutoCloseable {
         return new ChangesTopic(settings, partitions);
     }
 
-    /** A producer goes by names, and by a count of partitions that may be minutes old. */
+    /** Checks that the topics are still the same ones. A producer goes by names, and by a count of partitions that may be minutes old. */
     private void lookAtTopics() throws InterruptedException {
         try {
             TopicDescription changes = describe(admin, settings.topic());
@@ -284,7 +288,7 @@ final class Outlet implements AutoCloseable {
             if (e != null) {
                 failure.compareAndSet(null, e);
             } else if (stored.offset() < (before.window() == Ends.NO_WINDOW ? 0 : before.after(stored.partition()))) {
-                // The next outlet finds out whether the progress has gone back with it.
+                // The next outlet finds out whether the stored progress was lost too.
                 failure.compareAndSet(null, new KafkaException("Topic '" + settings.topic() + "' has lost records"));
             } else {
                 lastOffsets.set(stored.partition(), stored.offset());
@@ -320,7 +324,7 @@ final class Outlet implements AutoCloseable {
                         IntStream.range(0, partitions)
                                 .mapToObj(lastOffsets::get)
                                 .toList());
-        // The commit fails if this does.
+        // The result need not be checked: if this send fails, so does the commit.
         var _ = producer.send(new ProducerRecord<>(
                 settings.progressTopic(),
                 0,

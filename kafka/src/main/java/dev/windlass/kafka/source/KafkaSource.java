@@ -78,7 +78,10 @@ public final class KafkaSource {
 
     private static final int MIN_BATCH_LINKS = 200;
 
-    /** The feeds share this part of the heap. The rest is for their last fetches, the consumer's buffers and the batches. */
+    /**
+     * The feeds together may take this fraction of the heap. The rest is for their last fetches, the consumer's buffers and the
+     * batches.
+     */
     private static final int HEAP_SHARE_OF_FEEDS = 8;
 
     private static final int MIN_FEED_BYTES = 64 << 10;
@@ -87,7 +90,10 @@ public final class KafkaSource {
     private static final Duration RETRY_PAUSE = Duration.ofMillis(500);
     private static final Duration FIRST_LOOK_PAUSE = Duration.ofMillis(20);
 
-    /** A conflict is a watermark call that lost a race with the switch to the wall clock. */
+    /**
+     * The statuses of failures that pass by themselves. A conflict is a watermark call that lost a race with the switch to the wall
+     * clock.
+     */
     private static final Set<Integer> PASSING = Set.of(WindlassException.NO_ANSWER, HttpURLConnection.HTTP_CONFLICT);
 
     private final SourceSettings settings;
@@ -102,7 +108,7 @@ public final class KafkaSource {
     private volatile long lastRoundNanos = System.nanoTime();
     private volatile boolean stopping;
 
-    /** The source outlasts any outage. The client's patience is only how soon it notices {@link #stop} during one. */
+    /** Creates a source, which waits out any outage. The client's patience decides only how soon it notices {@link #stop} during one. */
     public KafkaSource(SourceSettings settings, WindlassClient client, RecordParser parser) {
         this(settings, client, parser, Runtime.getRuntime().maxMemory());
     }
@@ -249,7 +255,10 @@ public final class KafkaSource {
         }
     }
 
-    /** A source that has lost the cluster leaves its partitions to the others, since windows wait for them. */
+    /**
+     * Leaves the consumer group if this source cannot reach the cluster, so that other sources get its partitions, for which windows
+     * are waiting. Returns whether it is in the group.
+     */
     private boolean staysInGroup(Consumer<?, ?> consumer, Feeds feeds, Closer closer) throws InterruptedException {
         boolean isMember = !consumer.subscription().isEmpty();
         if (closer.hasLostCluster()) {
@@ -300,7 +309,7 @@ public final class KafkaSource {
         stopping = true;
     }
 
-    /** Any thread may call this. It asks neither Kafka nor the cluster. */
+    /** Returns the source's counters, without asking Kafka or the cluster. Any thread may call this. */
     public SourceStats stats() {
         Feeds feeds = runningFeeds;
         return new SourceStats(
@@ -335,7 +344,7 @@ public final class KafkaSource {
         return Clients.consumer(config, IsolationLevel.READ_COMMITTED);
     }
 
-    /** Takes the verdicts that have come. */
+    /** Applies the verdicts that have arrived to their feeds. */
     private void settle(Feeds feeds, ClusterClock clock) {
         for (Feed feed : List.copyOf(feeds.all())) {
             feed.pendingBatch().flatMap(PendingBatch::outcome).ifPresent(outcome -> {

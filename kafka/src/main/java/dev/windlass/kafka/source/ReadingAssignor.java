@@ -34,7 +34,7 @@ public sealed class ReadingAssignor implements ConsumerPartitionAssignor, Config
     private static final String READING = "windlass.reading";
     private static final String ASSIGNOR = "windlass.assignor";
 
-    /** It ends a member's data. By itself it is the data of a refusal. */
+    /** A marker that ends each member's subscription data. Data that is only this marker means a refusal. */
     private static final long SIGN = 0x77696e646c617373L;
 
     private static final int ADDED_BYTES = 3 * Long.BYTES;

@@ -127,7 +127,7 @@ public record Description(
         return MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(toTree());
     }
 
-    /** A node reserves memory by the length of a request, and indenting nearly doubles that. */
+    /** Returns JSON without indentation, which would nearly double the length by which a node reserves memory for the request. */
     public byte[] toCompactJson() {
         return MAPPER.writeValueAsBytes(toTree());
     }

@@ -29,7 +29,7 @@ public record Partitions(int atOnce, String done, PrintWriter progress) {
         forEach(backup.savedWatchlists().size(), "watchlists", task);
     }
 
-    /** The first failure interrupts the other tasks, and is thrown here once they have ended. */
+    /** Runs {@code count} tasks in parallel. The first failure interrupts the other tasks, and is thrown here once they have ended. */
     public void forEach(int count, String things, Task task) throws IOException, InterruptedException {
         ExecutorService threads = Executors.newFixedThreadPool(atOnce);
         try {

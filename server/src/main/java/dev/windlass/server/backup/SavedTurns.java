@@ -13,10 +13,10 @@ import java.util.stream.Stream;
  * @param complete whether a partition that is not among them had not been read
  */
 public record SavedTurns(boolean complete, List<Saved> turns) {
-    /** Those of a backup before format 6. */
+    /** The turns of a backup before format 6, which did not record any. */
     public static final SavedTurns UNKNOWN = new SavedTurns(false, List.of());
 
-    /** Those of a cluster that comes from no backup. */
+    /** The turns of a cluster that was not restored from a backup. */
     public static final SavedTurns NONE = new SavedTurns(true, List.of());
 
     static final String UNKNOWN_PLACE = "?";
@@ -24,7 +24,7 @@ public record SavedTurns(boolean complete, List<Saved> turns) {
     /** The prefix of the names under which Kafka consumer groups are listed. Each such entry's memo is {@code PREFIX/WRITER}. */
     static final String READERS = "kafka-readers-";
 
-    /** Is among them if the cluster's windows closed as time passed. */
+    /** The name of an entry that is present if the cluster's windows closed by the wall clock. */
     static final String LIVE = "kafka-live";
 
     /** Ends the name of a partition that is read for tags. */

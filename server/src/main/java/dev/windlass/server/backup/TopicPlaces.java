@@ -165,7 +165,10 @@ public record TopicPlaces(Function<String, KeyState> keys, long window, long win
                 .mapToObj(number -> new Partition(reader.prefix() + number, reader.readsTags()));
     }
 
-    /** A batch's milestone is stored before the next batch, so the batches must be read first. */
+    /**
+     * Returns the places to save for one Kafka partition. A batch's milestone is stored before the next batch, so the batches' keys
+     * must be read first.
+     */
     private List<Saved> savedOf(Partition partition) {
         Ring batches = new Ring(partition, "-", BATCH_KEYS);
         int last = batches.last();
@@ -300,7 +303,7 @@ public record TopicPlaces(Function<String, KeyState> keys, long window, long win
             return at(index).turn().number();
         }
 
-        /** Returns the index of one that was the latest at some moment during this call. */
+        /** Returns the index of a key that was the ring's latest at some moment during this call. */
         int last() {
             long first = numberAt(0);
             return countWhile(index -> numberAt(index + 1) > first, size - 1);

@@ -64,7 +64,7 @@ public final class Backend {
     private volatile @Nullable StoredValue<SavedTurns> savedTurns;
     private volatile @Nullable Attempts attempts;
 
-    /** For a node that has yet to learn its cluster's settings. */
+    /** Creates the backend of a node that has yet to learn its cluster's settings. */
     public Backend(NodeConfig node, EngineSettings settings, String expectedJob) {
         this.node = node;
         this.settings = settings;
@@ -96,12 +96,12 @@ public final class Backend {
         attachOrigin(opened::restoredWindow);
     }
 
-    /** Takes what answers as {@link Backups#restoredWindow} does. */
+    /** Sets the source of the restored window, which answers as {@link Backups#restoredWindow} does. */
     public void attachOrigin(Supplier<OptionalLong> restoredWindow) {
         origin = restoredWindow;
     }
 
-    /** Comes before the routes are made. */
+    /** Adds a job's service. Call it before the routes are made. */
     public void attach(JobService service) {
         services.add(service);
     }
@@ -117,7 +117,7 @@ public final class Backend {
         resizer = started;
     }
 
-    /** A node that joins learns only from its cluster how many partitions there are. */
+    /** Sets the cluster's real settings. A node that joins learns only from its cluster how many partitions there are. */
     public void attach(EngineSettings agreed) {
         settings = agreed;
         settingsAreGuessed = false;
@@ -137,7 +137,7 @@ public final class Backend {
         stored = followed;
     }
 
-    /** For a job that is served without a cluster. */
+    /** Sets the rule for ids of a job that is served without a cluster. */
     public void attach(IdRule ids) {
         stored = new ClusterSettings.Constant(job(), ids);
     }

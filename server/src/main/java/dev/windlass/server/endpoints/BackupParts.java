@@ -33,19 +33,22 @@ import java.util.stream.Collectors;
 
 /** Hands out the parts of a backup, and takes them in again. Every call is safe to repeat. */
 public record BackupParts(Backend backend) {
-    /** What a page's packed rows are decoded to, and a copy of that on its way to another node. */
+    /** The heap reserved for each byte of an uploaded page: its decoded rows, and a copy of them on the way to another node. */
     private static final int BYTES_PER_PAGE_BYTE = 3;
 
-    /** A description's lists as objects, and as they are stored. */
+    /** The heap reserved for each byte of a backup's description: its lists as objects, and in their stored form. */
     private static final int BYTES_PER_DESCRIPTION_BYTE = 7;
 
-    /** A page is read between the windows' loops. While those run without a break, a backup slows down and goes on. */
+    /**
+     * The longest that reading a page waits for a gap between the windows' loops. If those run without a break, a backup slows down
+     * but goes on.
+     */
     private static final Duration GIVE_WAY = Duration.ofMillis(250);
 
-    /** The rows of a page, their stored form, and the reply's buffer. */
+    /** The heap reserved for reading a page: its rows, their stored form, and the reply's buffer. */
     private static final int BYTES_PER_PAGE_READ = 12 << 20;
 
-    /** The deny-list and the record of all watchlists, each of up to 900,000 bytes, as text. */
+    /** The heap reserved for a description: the deny-list and the record of all watchlists, each of up to 900,000 bytes, as text. */
     private static final int DESCRIPTION_BYTES = 8 << 20;
 
     record Wanted(long position) {}
@@ -127,7 +130,7 @@ public record BackupParts(Backend backend) {
         reply.stream("application/octet-stream").write(bytes);
     }
 
-    /** The lists are stored now, while the cluster takes no links, so that none slips past the deny-list. */
+    /** Begins a restore. The lists are stored now, while the cluster takes no links, so that no link slips past the deny-list. */
     void beginRestore(Call call, Reply reply) throws InterruptedException {
         Description description = description(call);
         requireFit(description);

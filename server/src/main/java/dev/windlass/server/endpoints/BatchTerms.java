@@ -33,7 +33,8 @@ record BatchTerms(
                 key.orElseGet(() -> UUID.randomUUID().toString()),
                 key.isPresent(),
                 Turns.of(call, key.isPresent()).orElse(null),
-                // A link in microseconds would let a watermark in microseconds through.
+                // The limit is capped, since accepting a link whose time is in microseconds would let a watermark in
+                // microseconds through too.
                 Math.min(call.parameter("until", Times::parseMillis).orElse(usualUntil), DateRange.END_MILLIS),
                 Ingest.heldTime(call).orElse(null),
                 writer,
@@ -55,7 +56,8 @@ record BatchTerms(
         byte[] note = batch.note().orElse(screened.note());
         return new Submission(
                         key,
-                        // With the parameter it is another request, whose key a plain one cannot share.
+                        // Restamping makes it a different request, which must not share a key with the same body
+                        // without restamping.
                         restamps ? ~fingerprint : fingerprint,
                         screened.allowed(batch.rows()),
                         // No read finds a restamped link by its old time, so only its key can tell whether it is in.

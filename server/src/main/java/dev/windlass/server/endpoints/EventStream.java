@@ -24,7 +24,10 @@ public final class EventStream {
 
     static final String MEDIA_TYPE = "text/event-stream";
 
-    /** A stream outlasts a failover. After that it breaks, so that its reader tries another node. */
+    /**
+     * How long a stream waits through an outage, which is enough for a failover. After that it ends, so that its reader tries
+     * another node.
+     */
     private static final Duration MAX_OUTAGE = Duration.ofSeconds(15);
 
     private static final Duration RETRY_PAUSE = Duration.ofMillis(250);

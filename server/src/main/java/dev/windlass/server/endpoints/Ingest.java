@@ -52,13 +52,16 @@ public record Ingest(Backend backend) {
                     + " links in it invalid, so its verdict cannot be repeated. This request has added nothing."
                     + " Look its links up in /v1/windows/W/links, and send any that are missing under a new key";
 
-    /** On their way to the ledgers batches are in a node's heap several times, coming, going and waiting. */
+    /**
+     * The heap needed for each byte of a batch. On its way to the ledgers a batch is in a node's heap several times: arriving,
+     * waiting and being sent.
+     */
     private static final int HEAP_PER_BATCH_BYTE = 8;
 
     /** What a node with the smallest budget needs for the input that it has accepted, and for its passes. */
     private static final long HEAP_NOT_FOR_BATCHES = 44 << 20;
 
-    /** The commands and the Kafka source send no more than this at once. */
+    /** The limit on a batch is never below this, since the commands and the Kafka source send up to so much at once. */
     private static final long SMALLEST_LIMIT_BYTES = 4 << 20;
 
     /**
@@ -166,7 +169,7 @@ public record Ingest(Backend backend) {
 
     private <O extends Screen.Outcome> Consumer<JsonGenerator> verdictsOn(
             BatchTerms terms, Batch read, Screen<O> screen, O now, Verdict verdict) {
-        // A 4xx would say that none of its links is in.
+        // A 500, since a 4xx would tell the sender that none of its links was accepted.
         Batch batch = read.asJudgedIn(verdict).orElseThrow(() -> new Problem(500, READ_OTHERWISE));
         O denial = screen.settle(now, batch.rows(), verdict);
         return json -> {
@@ -179,7 +182,7 @@ public record Ingest(Backend backend) {
         };
     }
 
-    /** The body is garbage once this has returned. */
+    /** Reads and decodes a batch in a method of its own, so that the body can be garbage-collected once it returns. */
     private Received receive(Call call, Optional<String> key, Encoding encoding, Function<byte[], Batch> decoder) {
         byte[] body = bodyOf(call, key);
         return new Received(encoding.fingerprint(body), decode(body, decoder));
@@ -189,11 +192,12 @@ public record Ingest(Backend backend) {
         try {
             return call.body(maxBatchBytes());
         } catch (Problem problem) {
-            // One that has broken off is expected back, like one that was refused.
+            // A sender whose body broke off is expected to retry, like one that was refused.
             if (problem.status() == HttpStatus.BAD_REQUEST_400) {
                 key.ifPresentOrElse(backend::notePushBack, backend.engine()::noteTurnedAway);
             }
-            // A body that has stalled gets one retry's time. By its key it could hold windows again and again.
+            // A stalled body holds windows for one retry's time only. If it were tracked by its key, it could hold them
+            // again and again.
             if (problem.status() == HttpStatus.SERVICE_UNAVAILABLE_503) {
                 backend.engine().noteTurnedAway();
             }
@@ -214,7 +218,7 @@ public record Ingest(Backend backend) {
         }
     }
 
-    /** A header's text has one character for each byte that was sent. */
+    /** Tells whether an idempotency key has a valid length. A header's text has one character for each byte that was sent. */
     static boolean isKey(String key) {
         return !key.isEmpty() && key.length() <= MAX_KEY_BYTES;
     }

@@ -27,7 +27,7 @@ public interface JobService {
     /** Returns its calls. One that takes input hands its own decoder to {@link Ingest#submit}. */
     List<Route> routes(Lanes lanes);
 
-    /** Comes once the node has reached the voters. The routes are served before that. */
+    /** Called once the node has reached the voters. The routes are served before that. */
     default void start(Platform platform) {}
 
     /** Returns the fields that it adds to the description of a published window. */

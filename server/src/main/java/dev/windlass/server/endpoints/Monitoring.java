@@ -42,13 +42,13 @@ record Monitoring(Backend backend) {
             "This node has not read its cluster's settings yet, and shows its own options or their defaults";
     private static final String HIDDEN_CAUSE = "A token with the role read or admin is shown the cause.";
 
-    /** A node in the status: as it arrives from the coordinator, and as it is shown. */
+    /** The heap reserved for each node in the status: as it arrives from the coordinator, and as it is shown. */
     private static final int BYTES_PER_NODE = 512;
 
-    /** The whole history of failures, likewise. */
+    /** The heap reserved for the whole history of failures, in both of those forms. */
     private static final int FAILURES_BYTES = 32 << 10;
 
-    /** All series, as snapshots and as text. */
+    /** The heap reserved for all metrics, as snapshots and as text. */
     private static final int METRICS_BYTES = 256 << 10;
 
     record Status(
@@ -191,7 +191,8 @@ record Monitoring(Backend backend) {
         OptionalLong clusterTime = cluster.firstOpenWindow() == null
                 ? OptionalLong.empty()
                 : backend.engine().clusterTime();
-        // What a job throws may name its keys and values, and any role may read the status.
+        // A job's exception may name its keys and values, and any role may read the status, so the text is hidden from
+        // those who may not read data.
         Matcher stopped = JOB_STOPPED.matcher(cluster.blockedBy());
         boolean hidden = (!cluster.jobFailure().isEmpty() || stopped.matches()) && !call.tryReading();
         Long due = dueWindow(cluster, clusterTime);

@@ -28,7 +28,10 @@ final class ReaderPlace {
     private boolean knowsOrigin;
     private OptionalLong restoredWindow = OptionalLong.empty();
 
-    /** The cluster is null in an id that is no stamp. */
+    /**
+     * The last window that a reader has seen, from an event id of the form {@code WINDOW@CLUSTER} or {@code WINDOW}. In the second
+     * form, {@code cluster} is null.
+     */
     private record Seen(long window, @Nullable String cluster) {
         static Seen parse(String id) {
             String[] parts = id.split("@", 2);

@@ -34,7 +34,7 @@ record Writing(Backend backend) {
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9_.:-]{1,128}");
     private static final Duration MAX_TIMEOUT = Duration.ofHours(1);
 
-    /** A writer in the list, as it arrives from the coordinator. */
+    /** The heap reserved for each writer in the list, as it arrives from the coordinator. */
     private static final int BYTES_PER_WRITER = 384;
 
     /**

@@ -16,7 +16,7 @@ public final class AuditedReplies implements AutoCloseable {
 
     private record Waiting(Runnable prepare, Runnable send) {}
 
-    /** Neither task may throw. */
+    /** Queues a reply's two steps, neither of which may throw. */
     public void add(Runnable prepare, Runnable send) {
         synchronized (this) {
             waiting.add(new Waiting(prepare, send));

@@ -84,10 +84,10 @@ public interface Guard {
             return true;
         }
 
-        /** Comes once the whole body has arrived, which may take an hour, and may throw a {@link Problem} to drop it. */
+        /** Called once the whole body has arrived, which may take an hour. It may throw a {@link Problem} to drop the request. */
         default void afterBody() {}
 
-        /** Comes before the body has any effect, and may throw a {@link Problem} to stop that. */
+        /** Called before a JSON body has any effect. It may throw a {@link Problem} to stop the request. */
         default void onJsonBody(byte[] body) {}
 
         /**
@@ -96,16 +96,19 @@ public interface Guard {
          */
         default void onLookups(int count, Supplier<byte[]> json) {}
 
-        /** May come just before {@link #beforeSending}, for many visits in a row, which can then share its work. It never throws. */
+        /**
+         * May be called just before {@link #beforeSending}, on many visits in a row, so that they can share that method's work. It
+         * never throws.
+         */
         default void prepareSending() {}
 
-        /** Comes before each part of a successful reply, and may throw a {@link Problem} to stop it. */
+        /** Called before each part of a successful reply. It may throw a {@link Problem} to stop the reply. */
         default void beforeSending() {}
 
-        /** Comes before that if the reply is no 200. */
+        /** Called before {@link #beforeSending} if the reply's status is not 200. */
         default void noteStatus(int status) {}
 
-        /** The status is null if the request ends in a broken connection or a bug. */
+        /** Called if the request fails. The status is null if it ends in a broken connection or a bug. */
         default void onFailure(@Nullable Integer status) {}
     }
 }

@@ -26,7 +26,7 @@ public final class HttpServer implements AutoCloseable {
     private static final int MAX_HEADER_BYTES = 16 << 10;
     private static final int ACCEPT_QUEUE = 1_024;
 
-    /** A connection has such a buffer outside the heap while it is read, so a small node's are small. */
+    /** The smallest read buffer. Each connection has one outside the heap while it is read, so a small node uses small ones. */
     private static final int MIN_READ_BUFFER_BYTES = 8 << 10;
 
     private static final int MAX_READ_BUFFER_BYTES = 64 << 10;
@@ -36,7 +36,7 @@ public final class HttpServer implements AutoCloseable {
     /** Threads that no lane can take, so that a refusal never waits for one. */
     private static final int SPARE_THREADS = 16;
 
-    /** What a connection keeps between its calls, without and with TLS. */
+    /** The heap that a connection keeps between its calls, without and with TLS. */
     private static final int CONNECTION_BYTES = 3_500;
 
     private static final int TLS_CONNECTION_BYTES = 10_000;
@@ -104,7 +104,7 @@ public final class HttpServer implements AutoCloseable {
         server.addConnector(connector);
         Router router = new Router(table, sites, guard, capacity.memory(), callThreads);
         server.setHandler(router);
-        // Otherwise Jetty would reckon with a handler that blocks, and hand every request to a thread.
+        // Otherwise Jetty would assume that the handler may block, and hand every request to a thread.
         server.setDynamic(false);
         server.setErrorHandler(router::refuseUnparsed);
     }
@@ -164,12 +164,12 @@ public final class HttpServer implements AutoCloseable {
         auditedReplies.close();
     }
 
-    /** Plain HTTP is still understood, but only so that {@link SiteGuard} can say why it is refused. */
+    /** Turns TLS on. Plain HTTP is still understood, but only so that {@link SiteGuard} can say why it is refused. */
     private void useTls(SSLContext context) {
         SslContextFactory.Server keys = new SslContextFactory.Server();
         keys.setSslContext(context);
         SslConnectionFactory tls = new SslConnectionFactory(keys, connector.getDefaultProtocol());
-        // That would check each Host against the certificate, which is the client's business.
+        // Jetty's customizer would check each Host header against the certificate, which is the client's business.
         tls.setEnsureSecureRequestCustomizer(false);
         connector.addFirstConnectionFactory(new DetectorConnectionFactory(tls));
     }

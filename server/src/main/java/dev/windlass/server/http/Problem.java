@@ -57,7 +57,7 @@ public final class Problem extends RuntimeException {
         return this;
     }
 
-    /** Has the connection closed after the reply. */
+    /** Makes the server close the connection after this reply. */
     Problem closing() {
         closing = true;
         return this;

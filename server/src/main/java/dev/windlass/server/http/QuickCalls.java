@@ -25,7 +25,10 @@ import org.slf4j.LoggerFactory;
 final class QuickCalls {
     private static final Logger LOG = LoggerFactory.getLogger(QuickCalls.class);
 
-    /** From so many reads at once, a reply is written by the thread that read the request. Fewer would have to wake it for each. */
+    /**
+     * If at least so many reads arrive together, their replies are written by the thread that read the requests. With fewer, that
+     * thread would have to be woken for each.
+     */
     private static final int CROWD = 24;
 
     private final Queue<QuickParser> spareParsers = new ConcurrentLinkedQueue<>();
@@ -36,7 +39,7 @@ final class QuickCalls {
     private final AuditedReplies auditedReplies;
     private final RequestObserver observer;
 
-    /** A connection. {@code beginAnswer} comes once for each request that is taken, and then {@code reply}. */
+    /** One connection. For each request that is accepted, {@code beginAnswer} is called once, and then {@code reply}. */
     record Client(
             Connector connector,
             String address,
@@ -151,7 +154,10 @@ final class QuickCalls {
             return true;
         }
 
-        /** The network's thread has most answers, and would hold up other nodes' lookups while it wrote a round's replies. */
+        /**
+         * Sends a reply. Most answers arrive on the cluster network's thread, which would hold up other nodes' lookups if it wrote a
+         * crowd of replies itself.
+         */
         private void sendUnaudited(QuickReply reply) {
             if (pass != null && pass.company >= CROWD && request.match().route().isRead()) {
                 client.reader().execute(() -> send(reply));

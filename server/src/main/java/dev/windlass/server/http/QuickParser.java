@@ -19,13 +19,13 @@ import org.jspecify.annotations.Nullable;
  * unusual or wrong is left to Jetty, whose own parser it uses, so the two cannot disagree about where a request ends. One thread at a time uses it.
  */
 final class QuickParser implements HttpParser.RequestHandler {
-    /** These two keep a request's headers within what its call has reserved. */
+    /** This limit and the next keep a request's headers within the memory that its call has reserved. */
     private static final int MAX_FIELDS = 32;
 
     private static final int MAX_HEAD_BYTES = 2 << 10;
     private static final byte[] NO_BODY = {};
 
-    /** For the bytes to be parsed. */
+    /** Holds the bytes to be parsed. */
     final ByteBuffer buffer;
 
     private final RouteTable routes;
@@ -147,7 +147,7 @@ final class QuickParser implements HttpParser.RequestHandler {
         return match == null;
     }
 
-    /** Comes once, since a body with a length is in one piece in one buffer. */
+    /** Called at most once, since a body with a length arrives here in one piece. */
     @Override
     public boolean content(ByteBuffer bytes) {
         body = BufferUtil.toArray(bytes);

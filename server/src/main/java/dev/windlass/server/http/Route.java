@@ -34,7 +34,7 @@ public record Route(
 
     private static final String REPEATABLE = "...";
 
-    /** A route's way without a thread. */
+    /** How a route serves a request without taking a thread. */
     public record Quick(Lane lane, List<String> parameters, int maxBodyBytes, QuickEndpoint endpoint) {}
 
     /** Answers a request without ever blocking. It refuses by throwing, or failing with, a {@link Problem} or an exception of the engine. */

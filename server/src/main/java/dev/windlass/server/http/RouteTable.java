@@ -26,7 +26,7 @@ final class RouteTable {
      */
     record Match(Route route, String name, String argument) {}
 
-    /** {@code end} is what follows the placeholder, or null if the pattern has none. */
+    /** A route's path pattern, split at its placeholder. {@code end} is what follows the placeholder, or null if the pattern has none. */
     private record Entry(
             Route route,
             String name,

@@ -36,8 +36,8 @@ record SiteGuard(Set<String> hostNames, boolean tls) {
         if (tls && !isSecure) {
             throw Problem.badRequest("This node takes only https://. Any token in this request was sent in the clear");
         }
-        // A site can point its own name at this node, and its pages then count as the node's own. It cannot do that
-        // with an address.
+        // Against DNS rebinding: a site can point its own name at this node, and its pages then count as the node's
+        // own. It cannot do that with an IP address.
         String host = hostName.toLowerCase(Locale.ROOT);
         if (!isLocalOrAddress(host) && !hostNames.contains(host)) {
             throw forbidden("This node does not answer to the Host " + Excerpts.quote(host) + ": see --http-host");
@@ -45,7 +45,7 @@ record SiteGuard(Set<String> hostNames, boolean tls) {
 
         String origin = headers.get(HttpHeader.ORIGIN);
         String site = headers.get("Sec-Fetch-Site");
-        // No page can set that header, and it holds whatever a proxy has made of the others.
+        // No page can set Sec-Fetch-Site, and it stays true whatever a proxy has made of the other headers.
         if (origin != null && !"same-origin".equals(site) && !isOwn(origin, headers.get(HttpHeader.HOST))) {
             throw forbidden("Requests from the Origin " + Excerpts.quote(origin)
                     + " are not allowed. Name a proxy with --http-host");
@@ -57,7 +57,10 @@ record SiteGuard(Set<String> hostNames, boolean tls) {
         }
     }
 
-    /** A proxy may have ended TLS, or have put this node's address in the place of its own name. */
+    /**
+     * Tells whether an Origin header names this node. A proxy may have ended TLS, or have replaced its own name with this node's
+     * address in the Host header.
+     */
     private boolean isOwn(String origin, String host) {
         Matcher parts = ORIGIN.matcher(origin.toLowerCase(Locale.ROOT));
         if (!parts.matches() || (tls && parts.group(1).equals("http"))) {

@@ -85,7 +85,7 @@ public record StoreColumns<K, V>(Store<K, V> store) {
 
     /** Writes the header and a row for each key, and leaves the stream open. */
     public void writeCsv(PublishedWindow window, OutputStream out) throws IOException {
-        // Closing would end a reply, and so make a failed export look whole.
+        // The writer is never closed: that would end the reply, and so make a failed export look whole.
         CsvWriter csv = CsvWriter.builder().lineDelimiter(LineDelimiter.LF).build(new OutputStreamWriter(out, UTF_8));
         csv.writeRecord(names());
         reading(() -> {
@@ -98,7 +98,10 @@ public record StoreColumns<K, V>(Store<K, V> store) {
                 .flush();
     }
 
-    /** Reading runs the constructors and accessors of the job's records, between calls to the cluster and the client. */
+    /**
+     * Runs a read and blames the job for its failures, other than those of the cluster and of I/O. Reading calls the constructors
+     * and accessors of the job's records.
+     */
     private <T> T reading(Supplier<T> read) {
         try {
             return read.get();

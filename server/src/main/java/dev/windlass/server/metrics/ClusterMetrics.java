@@ -39,12 +39,15 @@ record ClusterMetrics(
         LongFunction<List<ClusterGauge>> ofJob,
         BiPredicate<Room, ClusterStatus.Reserves> holdsUpWork)
         implements MultiCollector {
-    /** Short windows come and go between two scrapes, and the worst lag among them is the one that matters. */
+    /**
+     * How far back the worst lag is looked for. Short windows come and go between two scrapes, and the worst lag among them is the
+     * one that matters.
+     */
     private static final long LOOK_BACK_MILLIS = 60_000;
 
     private static final int MAX_LOOK_BACK_WINDOWS = 64;
 
-    /** Many failures are over between two scrapes. */
+    /** For how long a failure is still reported, since many are over between two scrapes. */
     private static final Duration RECENT = Duration.ofMinutes(15);
 
     @Override
@@ -203,7 +206,8 @@ record ClusterMetrics(
         try {
             gauges.add("window_links", "The latest window's links.", (double) links.applyAsLong(latest));
         } catch (EngineException _) {
-            // The job's state says which records were no links, and no copy of it can answer now.
+            // The count is left out: only the job's state says which records were not links, and no copy of it can
+            // answer now.
         }
     }
 

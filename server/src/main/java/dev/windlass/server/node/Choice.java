@@ -38,7 +38,7 @@ record Choice(String option, @Nullable String value) {
     static final String LINK_STORE_PARAMETER = "link-store";
     static final String LINK_STORE = PARAMETER + LINK_STORE_PARAMETER;
 
-    /** Those that a {@link Description} has among its {@code limits}. */
+    /** The settings that a backup's {@link Description} has among its {@code limits}. */
     static final List<String> LIMITS = List.of(FUTURE_WINDOWS, MAX_SUPERSTEPS, KEEP, KEEP_LINKS);
 
     static Choice of(String option, Settings settings) {

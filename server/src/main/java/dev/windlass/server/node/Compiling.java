@@ -27,7 +27,10 @@ final class Compiling {
 
     private static final long LEAST_CODE_BYTES_FOR_SOON = 64 << 20;
 
-    /** A method that loops over a batch is optimised whole after a few calls, and not first for each of its loops. */
+    /**
+     * JVM options with which a method that loops over a batch is optimised as a whole after a few calls, and not first once for each
+     * of its loops.
+     */
     private static final List<String> WHOLE_METHODS = List.of(
             "-XX:Tier4MinInvocationThreshold=10",
             "-XX:Tier4CompileThreshold=100000",

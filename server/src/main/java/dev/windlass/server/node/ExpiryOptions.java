@@ -35,7 +35,10 @@ final class ExpiryOptions {
     private static final String OTHER_KINDS = "*";
     private static final String NEVER = "never";
 
-    /** A list, quotes or spaces around it would give a kind that no link has, and leave the kind that was meant to {@code *}. */
+    /**
+     * Matches exactly one rule, {@code KIND=AGE}. A list of rules, or quotes or spaces around one, would be read as a kind that no
+     * link has, and the intended kind would fall under {@code *}.
+     */
     private static final Pattern ONE_RULE =
             Pattern.compile("(?!\\s|\\\\\\*=)(\\*|(?:\\\\[=,;|*'\"]|[^=,;|*'\"])*)(?<!\\s)=[^=]*");
 

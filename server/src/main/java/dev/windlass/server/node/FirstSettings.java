@@ -23,7 +23,7 @@ final class FirstSettings {
     private static final String SOURCE = "The cluster's record of its first settings";
     private static final String VOTER_KEY = "server.settings-of-voter-";
 
-    /** What {@link #upgraded} gave when it was last asked. */
+    /** The key that stores what {@link #upgraded} returned when it was last called. */
     private static final String UPGRADED_KEY = "server.settings-at-upgrade";
 
     /**
@@ -85,7 +85,7 @@ final class FirstSettings {
         Optional<byte[]> stored = metadata.read(KEY).get().map(Metadata.Versioned::value);
         if (stored.isEmpty()) {
             Settings first = CommandFailure.onBadInput(() -> options.forFounding(nodes));
-            // A mistake in the job's name must not become the cluster's.
+            // Load the job first, so that a mistake in its name is not stored as the cluster's setting.
             options.forNode(first, nodes).job().load();
             if (options.awaitsRestore()) {
                 var _ = metadata.compareAndSet(FOR_RESTORE_KEY, Metadata.ABSENT, new byte[] {1})

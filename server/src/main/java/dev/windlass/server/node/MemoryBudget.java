@@ -19,7 +19,10 @@ public record MemoryBudget(long totalBytes, long heapBytes) {
 
     public static final long MIN_BYTES = 384 * MIB;
 
-    /** The rest of a machine is for its system, and for the page cache from which images and ledgers are read. */
+    /**
+     * The share of a machine's memory that a node takes by default. The rest is for the system, and for the page cache from which
+     * images and ledgers are read.
+     */
     private static final double USUAL_SHARE = 0.75;
 
     private static final double LARGEST_SHARE = 0.9;
@@ -40,7 +43,7 @@ public record MemoryBudget(long totalBytes, long heapBytes) {
      */
     private static final long HEAP_PER_LOOP_CORE = 128 * MIB;
 
-    /** The libraries' and the engine's own objects, and what a voter keeps for a cluster of some dozen nodes. */
+    /** The heap for the libraries' and the engine's own objects, and for what a voter keeps for a cluster of some dozen nodes. */
     private static final long FIXED_HEAP_BYTES = 24 * MIB;
 
     /** TLS has classes, code and buffers of its own, in the heap and outside it. */

@@ -34,10 +34,16 @@ final class NodeSettings implements ClusterSettings {
 
     private static final long LEAST_PERIOD_MILLIS = 250;
 
-    /** All nodes together then ask the voters 200 times a second at most. */
+    /**
+     * How often a node reads the settings, for each node in the cluster. All nodes together then ask the voters at most 200 times a
+     * second.
+     */
     private static final long PERIOD_MILLIS_PER_NODE = 5;
 
-    /** In one, every running node confirms a change, and in the next they all learn that it is stored. The rest is slack. */
+    /**
+     * How many periods a change takes to reach all nodes. In one, every running node confirms it, and in the next they all learn
+     * that it is stored. The rest is slack.
+     */
     private static final int PERIODS_TO_SETTLE = 4;
 
     private record Known(SettingsRecord record, int version) {
@@ -154,7 +160,7 @@ final class NodeSettings implements ClusterSettings {
                     }
                 }
             } catch (InterruptedException _) {
-                // Nothing interrupts it.
+                // Nothing interrupts this thread.
             }
         });
     }
@@ -268,7 +274,7 @@ final class NodeSettings implements ClusterSettings {
             throw EngineException.unavailable("The voters, which keep the settings, do not answer: " + e.getCause());
         }
         if (!before.equals(inForce.source)) {
-            // The others are to have them before the cluster takes links.
+            // Give the other nodes time to learn the new settings before the cluster takes links.
             Thread.sleep(period().multipliedBy(PERIODS_TO_SETTLE));
         }
     }

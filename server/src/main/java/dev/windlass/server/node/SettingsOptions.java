@@ -252,7 +252,10 @@ public final class SettingsOptions {
                 ids.over(base.ids()));
     }
 
-    /** It is a parameter of the job, which is left out while it is on, as in every backup from before it existed. */
+    /**
+     * Applies {@code --link-store}, which is a parameter of the job. The parameter is left out while the store is on, as in every
+     * backup from before the option existed.
+     */
     private JobSpec withLinkStore(JobSpec spec, Settings base) {
         SortedMap<String, String> parameters = new TreeMap<>(spec.parameters());
         if (linkStore != null) {

@@ -31,7 +31,7 @@ record AuditLine(
     private static final int FORMAT = 1;
     private static final int USUAL_BYTES = 256;
 
-    /** In plain ASCII, a client's text can neither start a line nor steer a terminal. */
+    /** Writes plain ASCII, so that a client's text can neither start a new line nor control a terminal. */
     private static final JsonFactory JSON = JsonFactory.builder()
             .enable(JsonWriteFeature.ESCAPE_NON_ASCII)
             .recyclerPool(JsonRecyclerPools.threadLocalPool())

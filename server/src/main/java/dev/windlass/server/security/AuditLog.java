@@ -30,21 +30,27 @@ final class AuditLog {
     private static final long MAX_FILE_BYTES = 16 << 20;
     private static final int MIN_FILES = 8;
 
-    /** A token may write one such part of the log's size in a day, also when others have filled it. */
+    /** A token may write this fraction of the log's size in a day, even when others have filled the log. */
     private static final int DAILY_PARTS = 1_000;
 
     private static final double NEARLY_FULL = 0.8;
 
-    /** Each has a log of its own, so that a flood of one kind cannot push out the records of another. */
+    /** The kinds of call. Each has a log of its own, so that a flood of one kind cannot push out the records of another. */
     enum Kind {
-        /** A day gives an operator the time to ship them. Keeping all would soon stop a busy service for good. */
+        /**
+         * Lines about reads are safe from deletion for a day, which gives an operator the time to ship them. Keeping all would soon
+         * stop a busy service for good.
+         */
         READ(Duration.ofDays(1)),
         INGEST(Duration.ZERO),
-        /** Every change but input. These alone are synced, and are kept for their full time whatever they take. */
+        /**
+         * Every change other than input. Only these lines are synced, and they are kept for their full time however much room they
+         * take.
+         */
         ADMIN(ChronoUnit.MILLENNIA.getDuration()),
         REFUSED(Duration.ZERO);
 
-        /** No younger line is deleted to make room. */
+        /** No line younger than this is deleted to make room. */
         private final Duration safeAge;
 
         Kind(Duration safeAge) {
@@ -79,7 +85,7 @@ final class AuditLog {
     private LocalDate today;
     private volatile double fill;
 
-    /** {@code onLoss} gets the log's name and the cause. */
+    /** {@code onLoss} is called with the log's name and the cause when a line is lost. */
     AuditLog(Path directory, Kind kind, AuditOptions options, InstantSource clock, BiConsumer<String, String> onLoss) {
         this.kind = kind;
         this.options = options;
@@ -123,7 +129,7 @@ final class AuditLog {
         return write(add(line));
     }
 
-    /** Has a line written with the next {@link #write}, which the caller must see to. */
+    /** Queues a line for the next {@link #write}, which the caller must make sure happens. */
     Group add(AuditLine line) {
         if (countsOnly() && line.token() != null) {
             Group counted = new Group();

@@ -33,7 +33,7 @@ import org.slf4j.LoggerFactory;
 public final class NodeSecurity implements Guard {
     private static final Logger LOG = LoggerFactory.getLogger(NodeSecurity.class);
 
-    /** Each read is a write for the voters, so 200 nodes cost them 20 a second. */
+    /** How often a node reads the list of tokens. Each read is a write for the voters, so 200 nodes cost them 20 writes a second. */
     private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(10);
 
     private static final Duration RETRY_PAUSE = Duration.ofMillis(500);
@@ -181,7 +181,7 @@ public final class NodeSecurity implements Guard {
                 }
             }
         } catch (InterruptedException _) {
-            // The copy grows old, and the node then refuses every token.
+            // Refreshing stops. The node's copy of the tokens grows old, and the node then refuses every token.
         }
     }
 }

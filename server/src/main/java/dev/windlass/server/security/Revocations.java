@@ -78,7 +78,10 @@ public final class Revocations {
         }
     }
 
-    /** Those tokens have worked since this cluster began, so what they may have made goes too, but for the caller's token. */
+    /**
+     * Revokes the tokens that a backup lists as revoked. They have worked since this cluster began, so the tokens that they may have
+     * made are revoked too, except the caller's.
+     */
     public void restore(User caller, List<String> hashes) throws InterruptedException {
         if (!hashes.isEmpty()) {
             register.update(
@@ -87,7 +90,7 @@ public final class Revocations {
         }
     }
 
-    /** Puts off the end of a restore until no node can believe those tokens, which would else read what it publishes. */
+    /** Puts off the end of a restore until no node can still accept those revoked tokens, which could otherwise read the restored data. */
     public void requireInForce(User caller, List<String> hashes) throws InterruptedException {
         if (restoredAtNanos.get() == null) {
             restore(caller, hashes);

@@ -20,7 +20,10 @@ import org.jspecify.annotations.Nullable;
 record TokenGuard(KnownTokens tokens, Function<Kind, AuditLog> audit, InstantSource clock) implements Guard {
     private static final String SCHEME = "Bearer ";
 
-    /** Enough for a whole list of usual ids, since a change is of no use without its accounts. */
+    /**
+     * The most of a change's body that the audit log records. It is enough for a whole list of usual ids, since the record is of no
+     * use without its accounts.
+     */
     private static final int MAX_CHANGE_CHARS = 512 << 10;
 
     @Override
@@ -73,7 +76,7 @@ record TokenGuard(KnownTokens tokens, Function<Kind, AuditLog> audit, InstantSou
                         .isPresent();
     }
 
-    /** The same as the default, with one look at the token. */
+    /** Behaves like the interface's default method, but looks the token up only once. */
     @Override
     public @Nullable Visit tryAdmit(Arrival arrival) {
         if (arrival.access() != Access.READ && arrival.access() != Access.INGEST) {
@@ -130,11 +133,12 @@ record TokenGuard(KnownTokens tokens, Function<Kind, AuditLog> audit, InstantSou
         };
     }
 
-    /** A change must leave a trace also if the node dies before it replies. */
+    /** Logs a change before it is made, so that it leaves a trace even if the node dies before it replies. */
     private void announceChange(AuditLine line) {
         AuditLog log = audit.apply(Kind.ADMIN);
         if (line.call().access() == Access.ADMIN) {
-            // It goes on in any case, or a full disk would keep a leaked token from being revoked.
+            // An admin's call goes on even if it cannot be logged, or a full disk would keep a leaked token from being
+            // revoked.
             log.record(line);
         } else if (!log.tryRecord(line)) {
             throw new Problem(503, "This node cannot write its audit log, so it changes no watchlist");
@@ -169,7 +173,7 @@ record TokenGuard(KnownTokens tokens, Function<Kind, AuditLog> audit, InstantSou
         private final Token token;
         private byte @Nullable [] jsonBody;
 
-        /** The log that is still owed this call's outcome. */
+        /** The log in which this call's outcome has yet to be recorded, if any. */
         private Optional<Kind> owed;
 
         private AuditLog.@Nullable Group prepared;
@@ -220,7 +224,7 @@ record TokenGuard(KnownTokens tokens, Function<Kind, AuditLog> audit, InstantSou
                     requireValidToken();
                     prepared = audit.apply(Kind.READ).add(lineFor(Kind.READ, 200));
                 } catch (Problem _) {
-                    // It is thrown again before the sending.
+                    // Ignored here: the problem is thrown again just before the reply is sent.
                 }
             }
         }

@@ -45,7 +45,7 @@ record AccountLinks(Backend backend, Components components) {
         list(call.argument(AccountId::parse), call, reply);
     }
 
-    /** Not every id can be part of a path. */
+    /** Serves the form that names the account in the query, since not every id can be part of a URL's path. */
     private void byQuery(Call call, Reply reply) {
         list(call.requiredParameter("account", AccountId::parse), call, reply);
     }
@@ -130,7 +130,7 @@ record AccountLinks(Backend backend, Components components) {
             try {
                 slice = slices.apply(left, slice.next());
             } catch (EngineException | Problem _) {
-                // The reply has begun, so the page ends here. The call for the next one is told what is wrong.
+                // The reply has begun, so the page just ends here. The request for the next page will get the error.
                 return slice.next();
             }
         }

@@ -46,7 +46,7 @@ import tools.jackson.core.io.SerializedString;
 record Accounts(Backend backend, Components components) {
     static final int MAX_LOOKUP = 100_000;
 
-    /** What one account of an answer can take, with its id or label, as it is gathered from the partitions. */
+    /** The most heap that one account of an answer takes, with its id or label, while it is gathered from the partitions. */
     static final int BYTES_PER_RESULT = 2 * AccountId.MAX_BYTES;
 
     /** A lookup is made in slices, so that its questions and answers take little memory on any node. */
@@ -57,13 +57,13 @@ record Accounts(Backend backend, Components components) {
     /** The ids are copied into a request, into each partition's share of it, and into frames. */
     private static final int QUESTION_COPIES = 3;
 
-    /** The objects of one slice of an answer, without what their arrays hold. */
+    /** The heap for the objects of one slice of an answer, without the contents of their arrays. */
     private static final int BYTES_PER_ANSWER = 250;
 
-    /** An id as an object in a set, apart from its text. */
+    /** The heap for an id as an object in a set, apart from its text. */
     private static final int SET_ENTRY_BYTES = 100;
 
-    /** Up to so many ids {@linkplain #walk walk}, and need no thread. */
+    /** A lookup of up to so many ids is done by {@linkplain #walk walking}, and needs no thread. */
     private static final int MAX_WALKING = 16;
 
     private static final List<String> FIRST_PLACES =
@@ -103,7 +103,10 @@ record Accounts(Backend backend, Components components) {
                 : walk(call, accounts).thenApply(found -> QuickReply.json(json -> writeAll(found, json)));
     }
 
-    /** Each account's question goes from node to node by itself, which for a few is cheaper than rounds of questions. */
+    /**
+     * Looks accounts up by walks: each account's question goes from node to node by itself. For a few accounts that is cheaper than
+     * rounds of questions from this node.
+     */
     private CompletableFuture<Found> walk(CallHead call, AccountIds accounts) {
         ComponentsJob job = components.requireJob();
         Optional<Long> named = backend.windowInQuery(call);
@@ -236,7 +239,7 @@ record Accounts(Backend backend, Components components) {
         return (long) ids.size() * 2 * Long.BYTES + ids.rows().bytes().length;
     }
 
-    /** The {@code window} field tells this 404 from that for a window which is not published. */
+    /** Returns the 404 for an unknown account. Its {@code window} field tells it from the 404 for a window that is not published. */
     static Problem unseen(AccountId account, long window) {
         String detail = "No link up to window " + window + " names the account " + Excerpts.quote(account.toString());
         return new Problem(404, detail).with("window", window);

@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The components job as a node serves it. On a cluster that runs another job, its calls answer 501. */
 public final class Components implements JobService {
-    /** The warning comes while a rebuild still fits. */
+    /** The warning allows for this much growth, so that it comes while a rebuild still fits. */
     private static final double FORESEEN_GROWTH = 1.25;
 
     private final Backend backend;
@@ -86,14 +86,15 @@ public final class Components implements JobService {
     public void start(Platform platform) {
         Services opened = Services.on(platform, backend::engine);
         attach(opened);
-        // The voters are few, and most of them are up whenever anything can be changed.
+        // Only voters run these background tasks: they are few, and most of them are up whenever anything can be
+        // changed.
         BooleanSupplier isVoter =
                 () -> backend.node().id() < platform.lineup().get().voters();
         new WatchlistSweeper(opened.watchlists(), isVoter).start();
         denyThenRetract().watch(isVoter);
     }
 
-    /** A node of any job starts it, so it does not go through {@link #services}. */
+    /** Nodes start this whatever job they run, so it does not go through {@link #services}. */
     DenyThenRetract denyThenRetract() {
         Services opened = Backend.onceStarted(services);
         return new DenyThenRetract(opened.denyList(), opened.owedRetractions(), new Retracting(backend, this));
@@ -170,7 +171,7 @@ public final class Components implements JobService {
                 : Optional.empty();
     }
 
-    /** Hands over a published window's accepted links, without the other rows of its input. */
+    /** Passes a published window's accepted links to {@code consumer}, without the other rows of its input. */
     void readLinks(long window, Consumer<Rows> consumer) {
         backend.engine().readInput(window, rows -> consumer.accept(RowType.linksOf(rows)));
     }

@@ -41,10 +41,10 @@ import java.util.function.Function;
 record Exports(Backend backend, Components components) {
     private static final int MAX_PARTS = 65_536;
 
-    /** A row's questions and answers, in all the copies that one round makes of them. */
+    /** The heap for one row's questions and answers, in all the copies that one round makes of them. */
     private static final int BYTES_PER_ROW_AT_ONCE = 200;
 
-    /** An export reads on several threads only if so many like it would fit. */
+    /** An export reads on several threads only if memory would hold so many such exports. */
     private static final int EXPORTS_SIDE_BY_SIDE = 4;
 
     /** Which of several disjoint shares a call asks for, counted from 0. */
@@ -179,7 +179,10 @@ record Exports(Backend backend, Components components) {
         writeLinks(call, reply, backend.windowInPath(call), components::readLinks);
     }
 
-    /** This is no result. It tells a sender what a window has been sent, which a verdict does only for the very same batch. */
+    /**
+     * Serves the links that a window has been sent so far, which are not a published result. A sender learns from them what has
+     * arrived, which a verdict tells only for the very same batch.
+     */
     private void linksSoFar(Call call, Reply reply) {
         components.requireJob();
         writeLinks(call, reply, call.requiredParameter("window", Numbers::parse), components::readLinksSoFar);
@@ -195,7 +198,7 @@ record Exports(Backend backend, Components components) {
         }
     }
 
-    /** The window's results may still be there. */
+    /** Returns the 410 for a window whose links have expired. Its results may still be there. */
     static Problem linksExpired(long window) {
         return new Problem(410, "The raw links of window " + window + " have expired, and are no longer kept");
     }

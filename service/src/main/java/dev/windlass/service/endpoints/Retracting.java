@@ -53,7 +53,7 @@ import tools.jackson.core.JsonGenerator;
  */
 final class Retracting implements DenyThenRetract.Maker {
     private static final int MAX_LIMIT = 1_000;
-    /** Beside its reason, which counts as part of an answer. */
+    /** The heap reserved for each retraction in a list, apart from its reason, which counts as part of an answer. */
     private static final int BYTES_PER_LISTED = 600;
 
     private final Backend backend;
@@ -132,15 +132,18 @@ final class Retracting implements DenyThenRetract.Maker {
     }
 
     private Submission submissionOf(long serial, Rows rows, Summary summary) throws InterruptedException {
-        // A batch that is still under way with links of an account that is denied by now must not come in behind the
-        // retraction.
+        // A batch that is still under way may have links of an account that is denied by now. Naming the deny-list's
+        // edition keeps it from being logged after the retraction.
         int denyList =
                 components.services().denyList().inForce(() -> {}, () -> {}).edition();
         return Submission.covering(keyOf(serial), RetractionRows.fingerprintOf(rows), rows, summary.encode())
                 .screenedBy(denyList);
     }
 
-    /** These checks go by the cluster's present state, so they must not refuse a repeat. */
+    /**
+     * Checks a new retraction of a range. The checks depend on the cluster's present state, so a repeat of an accepted request skips
+     * them.
+     */
     private void admitIfNew(RetractionBody body, long serial) {
         if (body.range().isPresent()
                 && backend.engine().verdictOnCovering(keyOf(serial)).isEmpty()) {
@@ -149,7 +152,10 @@ final class Retracting implements DenyThenRetract.Maker {
         }
     }
 
-    /** The engine lacks the keys from before a restore, and those that release 0.5.0 has let expire. The job's state has them all. */
+    /**
+     * Looks for an earlier retraction with this key in the job's state. The engine lacks the keys from before a restore, and those
+     * that release 0.5.0 let expire, but the job's state has them all.
+     */
     private Optional<Retraction> madeEarlier(long serial, long fingerprint, Summary summary) {
         if (backend.engine().verdictOnCovering(keyOf(serial)).isPresent()) {
             return Optional.empty();
@@ -275,7 +281,7 @@ final class Retracting implements DenyThenRetract.Maker {
         return new ArrayList<>(last);
     }
 
-    /** Hands over those in the input from a window on, in order. */
+    /** Passes the retractions in the input from {@code firstWindow} on to {@code consumer}, in order. */
     static void readWaiting(Backend backend, long firstWindow, Consumer<Retraction> consumer) {
         long windowMillis = backend.settings().window().toMillis();
         try {

@@ -27,7 +27,7 @@ import tools.jackson.core.JsonToken;
 /** What a request to retract says. A field that is null counts as missing. */
 final class RetractionBody {
     private static final int MAX_ENTRIES = 100_000;
-    /** The rows as they grow, as they are submitted, and in a frame to another node. */
+    /** How many copies of the rows are in the heap: as they grow, as they are submitted, and in a frame to another node. */
     private static final int COPIES = 4;
 
     private static final SeenRange.Bound FROM_THE_START = new SeenRange.Bound("seen.from", 0, /* isDate= */ false);
@@ -40,7 +40,7 @@ final class RetractionBody {
     private boolean hasDeny;
     private boolean denies;
 
-    /** No more than the deny-list takes. */
+    /** The request's first accounts, up to as many as the deny-list takes. */
     private final List<String> firstAccounts = new ArrayList<>();
 
     /** Is also told of each account and each pair in the body's two lists, as they are parsed. */

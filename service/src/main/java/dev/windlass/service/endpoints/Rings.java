@@ -83,7 +83,7 @@ record Rings(Backend backend, Components components) {
         members(call.argument(AccountId::parse), call, reply);
     }
 
-    /** Not every id can be part of a path. */
+    /** Serves the form that names the account in the query, since not every id can be part of a URL's path. */
     void membersByQuery(Call call, Reply reply) {
         members(call.requiredParameter("account", AccountId::parse), call, reply);
     }
@@ -95,7 +95,7 @@ record Rings(Backend backend, Components components) {
         Optional<String> tag = call.parameter("tag", TagRows::checkName);
         RingReader reader = components.ringReader(window);
         Slices slices = (count, position) -> {
-            // The answers that bring the members are counted besides, as they arrive.
+            // The answers that bring the members are charged separately, as they arrive.
             int wanted = Math.min(count, SLICE_MEMBERS);
             call.room().holdOnly((long) wanted * AccountId.MAX_BYTES);
             return Problem.onBadInput(() -> tag.isPresent()
@@ -127,14 +127,14 @@ record Rings(Backend backend, Components components) {
                 json.writePOJO(slice.members().get(i));
             }
             left -= slice.members().size();
-            // A short slice has searched for as long as one call should.
+            // A slice that is not full has searched for as long as one call should, so the page ends.
             if (left == 0 || slice.next() == null || slice.members().size() < SLICE_MEMBERS) {
                 return slice.next();
             }
             try {
                 slice = slices.read(left, slice.next());
             } catch (EngineException | Problem _) {
-                // The reply has begun, so the page ends here. The call for the next one is told what is wrong.
+                // The reply has begun, so the page just ends here. The request for the next page will get the error.
                 return slice.next();
             }
         }

@@ -43,10 +43,10 @@ import tools.jackson.core.JsonToken;
  * or from the window of its own time if that is later.
  */
 record Tagging(Backend backend, Components components) {
-    /** The rows, and their frame on its way to another node. */
+    /** How many copies of the rows are in the heap: the rows themselves, and their frame on its way to another node. */
     private static final int COPIES = 2;
 
-    /** A row's fields, its offset and its header. */
+    /** The bytes of a row's fields, its offset and its header. */
     private static final int BYTES_PER_ROW = 32;
 
     List<Route> routes(Lanes lanes) {
@@ -140,7 +140,7 @@ record Tagging(Backend backend, Components components) {
                 .mapToLong(ids -> (long) ids.size() * (BYTES_PER_ROW + tag.length())
                         + ids.rows().bytesOffset(ids.size()))
                 .sum();
-        // An array that grows is there twice for a moment.
+        // One more copy, since an array that grows exists twice for a moment.
         call.room().holdOnly((COPIES + 1) * bytes);
         Rows rows = TagRows.of(tag, added, slices.toArray(AccountIds[]::new));
         LongList times = body.times;
@@ -163,7 +163,7 @@ record Tagging(Backend backend, Components components) {
         return names;
     }
 
-    /** Stored verdicts depend on it. */
+    /** Returns a hash of the rows, by which a repeat is recognised. Stored verdicts depend on it, so it must not change. */
     private static long fingerprintOf(Rows rows) {
         long hash = Keys.hash(rows.bytes(), 0, rows.bytesOffset(rows.size()));
         for (int row = 0; row < rows.size(); row++) {

@@ -64,7 +64,7 @@ public final class JsonLinks {
 
     private void readField(Nested object, String name, JsonParser value) {
         LinkFields.Field field = object.get(name);
-        // The operation may also serve as the kind.
+        // A field that names an operation, such as a delete, is checked even if it also serves as the link's kind.
         if (field == null || (field == Part.KIND && !name.equals(STANDARD_KIND))) {
             Deletions.refuse(Deletions.refusalOf(name, value));
         }
@@ -75,7 +75,7 @@ public final class JsonLinks {
         }
     }
 
-    /** Any other value than an object has none of the parts. */
+    /** Reads the link's parts from a nested object. A value that is not an object has none of them. */
     private void readObject(Nested object, JsonParser value) {
         if (value.currentToken() == JsonToken.START_OBJECT) {
             for (String name = value.nextName(); name != null; name = value.nextName()) {

@@ -25,7 +25,7 @@ public final class ScreenedLinks implements Screen.Outcome {
     private final int edition;
     private final BitSet keptOut;
 
-    /** Two bits for each row, of its src and its dst. */
+    /** Which ids are doubtful: two bits for each row, for its src and its dst. */
     private final BitSet doubtful;
 
     private ScreenedLinks(AccountFilter.Outcome denial, int edition, BitSet doubtful) {
@@ -69,7 +69,10 @@ public final class ScreenedLinks implements Screen.Outcome {
         return keptOut;
     }
 
-    /** A denied link is reported as that, whatever else it names, so that the deny-list's counts add up. */
+    /**
+     * Returns what is wrong with a link's ids, if anything. A denied link is reported only as denied, so that the deny-list's counts
+     * add up.
+     */
     @Override
     public Optional<String> flawOf(Rows links, int row) {
         return ENDS.stream()

@@ -61,47 +61,47 @@ public final class Writer {
         this.audit = audit;
     }
 
-    /** Has nodes turn a share of the batches away before they have read them, as a busy HTTP server does. */
+    /** Makes nodes refuse a share of the batches before they have read them, as a busy HTTP server does. */
     public void refuseUnread(double chance) {
         unreadChance = chance;
     }
 
-    /** Has new batches say that their sender keeps the window of a time open for them. */
+    /** Makes new batches say that their sender keeps the window of {@code time} open for them. */
     public void sayHolding(@Nullable Long time) {
         heldTime = time;
     }
 
-    /** Has this client's calls pass some nodes over. */
+    /** Makes this client's calls skip some nodes. */
     public void leaveOut(Set<Integer> nodes) {
         caller.leaveOut(nodes);
     }
 
-    /** Has it soon leave a node that has stopped, as the Java client does. */
+    /** Makes this client soon leave a node that has stopped, as the Java client does. */
     public void leaveStoppedNodes() {
         caller.leaveStoppedNodes();
     }
 
-    /** Has new batches ask for their late records to be restamped. */
+    /** Makes new batches ask for their late records to be restamped. */
     public void restampLate() {
         restamps = true;
     }
 
-    /** Has the batches name a writer. */
+    /** Makes the batches name a writer. */
     public void sayWriter(String name) {
         writerName = name;
     }
 
-    /** Has each batch take this long to arrive, as over a slow line. */
+    /** Makes each batch take this long to arrive, as over a slow line. */
     public void uploadFor(long millis) {
         uploadMillis = millis;
     }
 
-    /** Has that many of the next slow uploads turned away at their ends, as by a node that runs short of memory. */
+    /** Makes the next {@code count} slow uploads be refused at their ends, as by a node that runs short of memory. */
     public void haveUploadsRefused(int count) {
         uploadsToRefuse = count;
     }
 
-    /** Has that many of the next slow uploads break off halfway. */
+    /** Makes the next {@code count} slow uploads break off halfway. */
     public void haveUploadsBreak(int count) {
         uploadsToBreak = count;
     }

@@ -22,7 +22,7 @@ public final class Cluster {
     /** Tests shrink the heap, for the sake of small passes, below the size of the answers by which they are checked. */
     private static final long LEAST_ACCOUNT_BYTES = 16 << 20;
 
-    /** So small that little data takes whole regions. */
+    /** The size of a heap region. It is so small that even little data takes whole regions. */
     private static final int REGION_BYTES = 4 << 10;
 
     private final Site site;
@@ -96,12 +96,12 @@ public final class Cluster {
         changeSettings(settings.keptWindows(), settings.keptInputWindows(), bytes);
     }
 
-    /** Has the nodes that start from now on keep so many windows, and their input. */
+    /** Makes the nodes that start from now on keep so many windows, and their input. */
     public void setKeptWindows(long windows) {
         changeSettings(windows, windows, settings.memoryBytes());
     }
 
-    /** Has the nodes that start from now on ask a supplier at each use. */
+    /** Makes the nodes that start from now on ask the supplier for their allowances at each use. */
     public void setAllowances(Supplier<Allowances> allowances) {
         settings = new EngineSettings(
                 settings.nodes(),

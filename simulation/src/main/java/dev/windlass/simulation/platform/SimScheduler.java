@@ -66,7 +66,7 @@ final class SimScheduler implements Scheduler {
         return timer;
     }
 
-    /** The work happens in one instant, somewhere between the call and the future's completion. */
+    /** Runs work in one instant of simulated time, somewhere between the call and the future's completion. */
     @Override
     public CompletableFuture<Void> compute(Runnable work) {
         CompletableFuture<Void> done = new CompletableFuture<>();

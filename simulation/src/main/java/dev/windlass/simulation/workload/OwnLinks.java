@@ -29,7 +29,7 @@ public record OwnLinks(int accounts, int remainderEdges) implements Workload {
             return this + " was first seen at " + time;
         }
 
-        /** A later window may have replaced it. */
+        /** Returns the fact of this link's last sighting. It is optional, since a later window may have replaced that time. */
         String lastSeen(long time) {
             return OPTIONAL + this + " was last seen at " + time;
         }

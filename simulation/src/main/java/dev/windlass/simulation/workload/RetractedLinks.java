@@ -74,7 +74,7 @@ public final class RetractedLinks implements Workload {
         this.parameters = parameters;
     }
 
-    /** With little effort, small graphs need rebuilds too. */
+    /** Lowers the limits on effort, so that small graphs need rebuilds too. */
     public RetractedLinks with(Effort lower) {
         effort = lower;
         return this;
@@ -263,7 +263,7 @@ public final class RetractedLinks implements Workload {
         }
     }
 
-    /** {@code removers} are all the retractions that match it, in their order. */
+    /** One sighting of a link. {@code removers} are all the retractions that match it, in their order. */
     private record Sighting(Link link, long window, List<RetractionId> removers) {
         Distinct distinct() {
             return new Distinct(link.src(), link.dst(), link.kind());

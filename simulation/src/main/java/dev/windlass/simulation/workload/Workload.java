@@ -36,7 +36,7 @@ public interface Workload {
 
     /** Works out the results on one thread, with plain collections. */
     interface Model {
-        /** Takes the input of the next window that has any. */
+        /** Applies the input of the next window that has any. */
         void apply(long window, Rows records);
 
         /** Moves on to a window, which may have had no input, once all input up to it has been applied. */

@@ -152,12 +152,12 @@ public final class Machine {
         usedDiskBytes = usedBytes;
     }
 
-    /** Has one read of scratch space return a wrong bit, after that many sound ones. */
+    /** Makes one read of scratch space return a wrong bit, after that many correct reads. */
     public void damageScratchReadAfter(int soundReads) {
         soundScratchReads = soundReads;
     }
 
-    /** Counts a read of scratch space, and tells whether it is that one. */
+    /** Counts a read of scratch space, and tells whether it is the one to be damaged. */
     public boolean damagesScratchRead() {
         return soundScratchReads-- == 0;
     }

@@ -290,7 +290,10 @@ class BackupTest {
         });
     }
 
-    /** The backup of window 1 has the later tombstones of both the request and the expiry. Only the pair that the request names stays. */
+    /**
+     * The backup of window 1 already holds the tombstones that the retraction and the expiry make later. Only the pair that the
+     * retraction names stays.
+     */
     @Test
     void anExpiryForgetsItsAccountsAlthoughTheBackupHasItsTombstonesAlready() {
         RetractedLinks workload = new RetractedLinks(

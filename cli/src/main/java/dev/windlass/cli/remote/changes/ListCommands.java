@@ -185,7 +185,7 @@ public final class ListCommands {
 
     @Command(name = "watch", description = "Print a row whenever the ring of an account on a watchlist grows.")
     public static final class Watch extends CsvCommand {
-        /** Nobody is at the terminal, so this waits out a restart of the whole cluster. */
+        /** The patience while following. Nobody is at the terminal, so it is long enough for a restart of the whole cluster. */
         private static final Duration PATIENCE = Duration.ofHours(1);
 
         @Parameters(paramLabel = "NAME", description = "The watchlist.")

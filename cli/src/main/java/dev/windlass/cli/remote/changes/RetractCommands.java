@@ -214,7 +214,10 @@ public final class RetractCommands {
             }
         }
 
-        /** Somebody may have allowed an account since the first run, and that stands. */
+        /**
+         * Handles a key that has been used: shows its retraction, and denies nothing again. Somebody may have allowed an account
+         * since the first run, and that must stand.
+         */
         private Retraction repeat(WindlassClient client, Removal removal, String usedKey, Set<String> allowed) {
             Retraction first = client.retractions().submit(removal, usedKey);
             err().println("This key had made its retraction already, so nothing was denied or removed this time");
@@ -232,18 +235,25 @@ public final class RetractCommands {
                 if (e.status() != HttpURLConnection.HTTP_FORBIDDEN) {
                     throw e;
                 }
-                // Whoever may change the list gets all of it in reply.
+                // A token that may change the list but not read it still gets the whole list in reply to an empty
+                // change.
                 return client.denyList().add(List.of());
             }
         }
 
-        /** A date stays one, since the cluster doubts only numbers. */
+        /**
+         * Checks a time and returns its form for the request. A date is sent as a date, since the cluster questions only the unit of
+         * plain numbers.
+         */
         private static String checkedTime(String text) {
             long millis = WindowChoice.millisOf(text);
             return text.contains(":") ? text : Long.toString(millis);
         }
 
-        /** The cluster would remove what any option matches, where a person is likely to mean what all of them do. */
+        /**
+         * Builds the removal, and refuses mixed options: the cluster would remove what any option matches, where a person is likely
+         * to mean what all of them match.
+         */
         private Removal removal() {
             if ((accounts.isEmpty() && ends.isEmpty()) == (to == null) || (from != null && to == null)) {
                 throw new CommandFailure("Give --account or --link, or else --seen-to, with or without --seen-from");

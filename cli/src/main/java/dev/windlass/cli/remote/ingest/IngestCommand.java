@@ -151,7 +151,8 @@ public final class IngestCommand extends RemoteCommand {
         JobClient.Description job = impatient.job().describe();
         Tally tally = new Tally(err());
         try {
-            // From this it learns the other nodes, while the one in --url is known to answer. Reading may take long.
+            // The client learns the other nodes from this call, while the node in --url is known to answer. Reading the
+            // files may take long.
             client.recentStatus();
             Optional<LongConsumer> watermark = writer.map(named -> named::advance);
             Optional<ExportFolder> export = export();

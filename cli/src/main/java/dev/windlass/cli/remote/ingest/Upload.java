@@ -38,7 +38,7 @@ final class Upload {
     private final Duration patience;
     private long answered;
 
-    /** {@code status} gives a fresh one that has the first open window. */
+    /** {@code status} fetches a fresh status that names the first open window. */
     Upload(
             WindlassClient client,
             Supplier<Status> status,

@@ -106,7 +106,10 @@ public final class KafkaCommand extends RemoteCommand {
 
     private String lastReport = "";
 
-    /** The source logs each cause of an outage once, in place of every attempt, and is one writer with its group. */
+    /**
+     * Turns off the client's logging of retries and its automatic writer. The source logs each cause of an outage once, and its
+     * whole consumer group is one writer.
+     */
     @Override
     protected ClientOptions adjust(ClientOptions options) {
         return options.withOnRetry(_ -> {}).withAutomaticHolds(false);
@@ -165,7 +168,7 @@ public final class KafkaCommand extends RemoteCommand {
         } catch (IllegalArgumentException e) {
             throw new IllegalArgumentException(rule + ", and " + e.getMessage(), e);
         }
-        // To Kafka, negative times stand for other places, such as the end.
+        // Negative times are refused, since Kafka takes them for special offsets, such as the end.
         if (time < 0 || time > System.currentTimeMillis()) {
             throw new IllegalArgumentException(rule + ", not " + text);
         }

@@ -50,7 +50,7 @@ final class KafkaOptions {
 
     /** Returns the settings of Kafka's clients. */
     Map<String, Object> properties() {
-        // Those clients log every setting, and every failed attempt to connect.
+        // By default, Kafka's clients log every setting and every failed attempt to connect.
         System.getProperties().putIfAbsent("org.slf4j.simpleLogger.log.org.apache.kafka", "error");
         Map<String, Object> kafka = new HashMap<>();
         if (config != null) {
@@ -66,7 +66,10 @@ final class KafkaOptions {
         return kafka;
     }
 
-    /** A signal gives the work a few seconds to end properly, which hands a source's partitions on at once. */
+    /**
+     * Runs the work until a signal comes. The work then gets a few seconds to end properly, which hands a source's partitions to
+     * other sources at once.
+     */
     void runUntilStopped(Work work, Runnable stop, MultiCollector metrics) throws InterruptedException {
         CompletableFuture<Boolean> ended = new CompletableFuture<>();
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
@@ -82,7 +85,7 @@ final class KafkaOptions {
         }
     }
 
-    /** Kafka's clients name a wrong setting only several causes down. */
+    /** Joins the messages of a failure and its causes, since Kafka's clients name a wrong setting only several causes down. */
     static String withCauses(Throwable failure) {
         return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
                 .map(Throwable::getMessage)

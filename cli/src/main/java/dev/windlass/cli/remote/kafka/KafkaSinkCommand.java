@@ -33,7 +33,7 @@ public final class KafkaSinkCommand extends RemoteCommand {
             description = "The first window, if the sink has no stored progress. Default: the next to be published.")
     private @Nullable Long from;
 
-    /** The sink logs each cause of an outage once, in place of every attempt. */
+    /** Turns off the client's logging of retries, since the sink logs each cause of an outage once. */
     @Override
     protected ClientOptions adjust(ClientOptions options) {
         return options.withOnRetry(_ -> {});

@@ -27,10 +27,13 @@ import picocli.CommandLine.Spec;
 /** The commands that copy a published window into a folder, check that copy, and start a new cluster from it. */
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class BackupCommands {
-    /** Once the cluster has answered, a call outlasts any failover, and the restoring of partitions that follows it. */
+    /**
+     * How long a call is retried once the cluster has answered. It outlasts any failover, and the restoring of partitions that
+     * follows it.
+     */
     private static final Duration PATIENCE = Duration.ofMinutes(10);
 
-    /** Each partition under way holds a few pages in this process. */
+    /** The most partitions that are copied at once. Each holds a few pages in this process. */
     private static final int MAX_AT_ONCE = 32;
 
     private BackupCommands() {}
@@ -127,7 +130,7 @@ public final class BackupCommands {
             } else {
                 cluster.beginRestore(backup.id(), json);
             }
-            // A list mostly waits for syncs, which several can share.
+            // Many watchlists are loaded at once, since each mostly waits for disk syncs, which several can share.
             partitions(8 * nodes, "Restored")
                     .forEachWatchlist(description, list -> cluster.loadWatchlist(backup.id(), files.watchlist(list)));
             InFlightLimit pace = new InFlightLimit(Integer.MAX_VALUE);

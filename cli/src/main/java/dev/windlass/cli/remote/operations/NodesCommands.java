@@ -56,7 +56,7 @@ public final class NodesCommands {
             while (true) {
                 String waitingFor;
                 try {
-                    // The client learns the other nodes from this, in case the one that it was given leaves.
+                    // The client learns the other nodes from this call, in case the node that it was given leaves.
                     client.recentStatus();
                     NodeListing listing = client.nodes().list();
                     if (done.test(listing)) {
@@ -205,7 +205,7 @@ public final class NodesCommands {
                 NodeListing.Node node = listing.nodes().stream()
                         .filter(listed -> listed.id() == id)
                         .findFirst()
-                        // The cluster says why it refuses any other.
+                        // For an unknown id, send the request anyway: the cluster's refusal will say why.
                         .orElse(new NodeListing.Node(id, null, false, "unknown", null, null));
                 while (!isOrdered(client, node)) {
                     var _ = await(client, Restart::mayGoOn);

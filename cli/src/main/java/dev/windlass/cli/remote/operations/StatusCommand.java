@@ -65,7 +65,7 @@ public final class StatusCommand extends RemoteCommand {
         status.failures().stream()
                 .filter(failure -> failure.endedAt() == null)
                 .forEach(failure -> print("ongoing", describe(failure)));
-        // A restart of all nodes would otherwise hide the failure that led to it.
+        // Planned stops are left out, or a restart of all nodes would push out the failure that led to it.
         status.failures().stream()
                 .filter(failure -> failure.endedAt() != null && !failure.cause().equals("planned_stop"))
                 .limit(LATEST_FAILURES)

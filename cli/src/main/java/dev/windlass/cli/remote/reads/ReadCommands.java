@@ -41,7 +41,10 @@ public final class ReadCommands {
         }
     }
 
-    /** Leaves out a last column that means nothing on a cluster without caps or kinds that bind. */
+    /**
+     * Returns the values, without the last unless {@code isShown}. That column means nothing on a cluster without caps or
+     * {@code --bind-kinds}.
+     */
     @SafeVarargs
     @SuppressWarnings("varargs")
     static <T> T[] withLastIf(boolean isShown, T... values) {
@@ -73,7 +76,7 @@ public final class ReadCommands {
             return tags;
         }
 
-        /** An empty answer is right for a tag that nobody has yet, but it would hide a mistyped name. */
+        /** Warns about a tag that no account has. An empty answer is right for such a tag, but it would hide a mistyped name. */
         final void warnUnlessKnown(String tag, List<String> tags) {
             if (!tags.contains(tag)) {
                 err().println("No account has the tag " + Excerpts.quote(tag) + " in this window. Its tags are "
@@ -284,9 +287,9 @@ public final class ReadCommands {
     @Command(name = "merges", description = "Print how the labels changed in a window.")
     public static final class Merges extends Export {
         /**
-         * Lets a program follow the labels through a window with retractions. It is off because one that applied only
-         * the merges would get wrong labels without noticing. Turn it on if the program applies the splits afterwards.
-         * See journal/decisions/testing/breaking-retraction.md.
+         * Lets a program follow the labels through a window with retractions. It is off because a program that applied only the
+         * merges would get wrong labels without noticing. Turn it on if the program applies the splits afterwards. See
+         * journal/decisions/testing/breaking-retraction.md.
          */
         @Option(
                 names = "--splits-known",

@@ -23,7 +23,7 @@ final class Cutter {
     /** The bytes that a packed tombstone takes, without its link's kind. */
     private static final int BYTES_PER_TOMBSTONE = 8;
 
-    /** What the listener keeps of a link. */
+    /** The bytes that the {@link RemovalListener} stores for each removed link. */
     private static final int BYTES_PER_NOTE = 24;
 
     final Superstep step;
@@ -60,7 +60,10 @@ final class Cutter {
         links = step.sets(LinkStore.LINKS);
     }
 
-    /** An account, its neighbour and a fence, with the kind. The fence is complemented if the account is to be {@link Expired}. */
+    /**
+     * Returns the channel that asks an account's owner to remove a link. A row has the account, its neighbour, the fence and the
+     * kind. The fence is sent as {@code ~fence} if the account is to be {@link Expired}.
+     */
     static Channel channelOf(Lane lane) {
         return Channel.byAddress(lane.nameOf("cut-ends"), 3);
     }
@@ -96,7 +99,10 @@ final class Cutter {
         out.appendBytes(kind, 0, kind.length);
     }
 
-    /** For a link whose other end is all with the other owner, which is sure to find it too. So only one of the two tells the listener. */
+    /**
+     * Removes this partition's side of a link, without a message, when the other account's owner is sure to find and remove the
+     * other side. Only one of the two tells the listener.
+     */
     void cutOwnEnd(long own, long other, byte[] kind, long firstTime, long fence, boolean forgets) {
         addTombstone(Keys.addressIndex(own), other, kind, fence);
         noteExpired(own, forgets);
@@ -134,7 +140,7 @@ final class Cutter {
         return HeapCosts.entriesPerRead(step, SLICE_ENTRIES);
     }
 
-    /** Returns about what its tombstones and the listener's notes add to the pass's changes. */
+    /** Returns about how many bytes this cutter's tombstones and the listener's notes add to the pass's changes. */
     long writtenBytes() {
         return writtenBytes;
     }

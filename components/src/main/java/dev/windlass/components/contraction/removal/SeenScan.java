@@ -31,11 +31,13 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * Goes through all links of a partition's own accounts, and cuts those that a retraction's {@link Seen} matches. All that are due when
- * it begins share it. If those are only expiries, it looks at just the {@link DueLinks}. It is valid for one superstep.
+ * Goes through all links of a partition's own accounts, and removes those that a retraction's range of time, its {@link Seen},
+ * matches. All such retractions that are due when the scan begins share it. If those are only expiries, it looks at just the
+ * {@link DueLinks}. An instance is valid for one superstep.
  *
- * <p>An account's entry has all sightings of its link, unless the account has the mark of the neighbour's partition. Then the neighbour's
- * entry has the rest, and its owner decides. The neighbour's owner finds the link by itself, unless some of its end is kept here.
+ * <p>An account's entry has all sightings of its link, unless the account has a <em>mark</em>, an entry that says that the
+ * neighbour's partition stores some of its links. Then the neighbour's entry has the rest, and the neighbour's owner decides. That
+ * owner finds the link in its own scan, unless some of the neighbour's sightings are stored here.
  */
 final class SeenScan {
     /**
@@ -56,10 +58,10 @@ final class SeenScan {
     /** Checking one entry against many rules costs at most as much as reading this many entries. */
     private static final int MOST_WEIGHT = 4;
 
-    /** The search for due links passes this many entries in the time in which a read gets one. */
+    /** Searching for expired links skips over this many entries in the time that an ordinary read takes for one. */
     private static final int SEARCHED_PER_ENTRY = 8;
 
-    /** Reading a link by itself costs as much as reading on through this many. */
+    /** Fetching one link by its key costs as much as reading this many consecutive entries. */
     private static final int ENTRIES_PER_DUE_LINK = 16;
 
     private static final int KINDS_PER_READ = 16;
@@ -77,13 +79,13 @@ final class SeenScan {
         }
     }
 
-    /** The place in the store of one end's entries, of all kinds. */
+    /** The key and the value under which the link store has one account's links to one neighbour, of all kinds. */
     private record Pair(long key, long value) {
         static final Comparator<Pair> ORDER =
                 Comparator.comparingLong(Pair::key).thenComparingLong(Pair::value);
     }
 
-    /** A link that goes, and of which this partition has all sightings. */
+    /** A link that is to be removed, and of which this partition has all sightings. */
     private record Found(Link link, long firstTime, long fence, boolean forgets) {}
 
     private final Cutter cutter;
@@ -115,14 +117,20 @@ final class SeenScan {
                 .fence();
     }
 
-    /** Tells whether the scan for some fences has yet to wait until all partitions have cut the links that their requests name. */
+    /**
+     * Tells whether the scan for some fences must still wait until all partitions have removed the links of the accounts and pairs
+     * that those retractions name.
+     */
     static boolean waitsForNames(LoopPhase phase, long firstFence, long until) {
         return Expired.isPending(phase)
                 && Progress.NAMES_CUT.get(phase, 0) != until
                 && followsNames(rulesOf(phase, firstFence, until), until);
     }
 
-    /** An expiry forgets nobody for a link that a request of its own window removes, so it has to see which those are. */
+    /**
+     * Tells whether the scan must run after the named accounts' and pairs' links are removed. An expiry must not forget an account
+     * for a link that a user retracts in the same window, so it has to see which links those are.
+     */
     private static boolean followsNames(List<SeenRules.Rule> rules, long until) {
         return rules.stream().anyMatch(SeenRules.Rule::hasNames)
                 && rules.stream()
@@ -180,7 +188,7 @@ final class SeenScan {
         return Cursor.SEEN.get(cutter.step).key() == Cursor.END.key();
     }
 
-    /** Judges a slice of all links, and returns where to go on. */
+    /** Judges the next {@code slice} entries of the link store, and returns the position at which to go on. */
     private Position scanAll(Position from, int slice) {
         int limit = Math.ceilDiv(slice, weight);
         Rows entries = links.read(from, LAST_OWN_KEY, limit);
@@ -189,7 +197,10 @@ final class SeenScan {
         return values < limit ? Cursor.END : Position.after(entries, entries.size() - 1);
     }
 
-    /** Judges a slice of the links that may have come of age. It reads straight on where those lie close together, or where a pair has many kinds. */
+    /**
+     * Judges the next links that may have expired, and returns where to go on. It scans all entries instead where those links lie
+     * close together, or a pair has many kinds.
+     */
     private Position scanDue(DueLinks due, Position from) {
         int slice = cutter.sliceEntries();
         Sets.Due search = due.find(
@@ -206,13 +217,17 @@ final class SeenScan {
         if (crowded == entries.size()) {
             return Objects.requireNonNullElse(search.next(), Cursor.END);
         }
-        // A whole slice is read only for a pair that the last read has not got to the end of.
+        // This pair may have more kinds than were read, so scan on from it. Take a whole slice only if an earlier scan
+        // has already stopped inside it.
         Position pair = startOf(entries, crowded, from);
         return scanAll(
                 pair, pair.bytes().length > 0 ? slice : Math.min(slice, entries.size() + ENTRIES_PER_CROWDED_PAIR));
     }
 
-    /** Returns the ranges of some pairs, each after that of the mark which says whether the neighbour's owner has more of it. */
+    /**
+     * Returns the ranges to read for some pairs. Before each pair comes the account's mark for the neighbour's partition, which says
+     * whether that stores more sightings.
+     */
     private static Rows rangesOf(Rows places, Position from) {
         Rows ranges = new Rows(SetsView.WIDTH);
         for (int row = 0; row < places.size(); row++) {
@@ -232,7 +247,7 @@ final class SeenScan {
         return ranges;
     }
 
-    /** Returns the position of a row's pair, or the scan's own if that lies within it. */
+    /** Returns the position at which a row's pair starts, or {@code from} if the scan has already got into that pair. */
     private static Position startOf(Rows pairs, int row, Position from) {
         return pairs.get(row, KEY) == from.key() && pairs.get(row, VALUE) == from.value()
                 ? from
@@ -254,7 +269,10 @@ final class SeenScan {
         return entries.size();
     }
 
-    /** Judges the links in the first so many rows, and returns how many values those have. The first row may lie behind a mark that an account has. */
+    /**
+     * Judges the links in the first {@code rows} entries, and returns how many links and marks those were. {@code firstMarkedKey}
+     * and {@code firstMark} give the last mark before those entries, if any.
+     */
     private int judge(Rows entries, int rows, long firstMarkedKey, long firstMark) {
         long markedKey = firstMarkedKey;
         long mark = firstMark;
@@ -313,7 +331,10 @@ final class SeenScan {
         found.clear();
     }
 
-    /** Only busy accounts have entries in other partitions, so this reads a small part of the store. */
+    /**
+     * Returns the reverse entries of the found links, from neighbour to account, that this partition stores too. Only hubs have
+     * entries outside their own partition, so this reads little.
+     */
     private Set<Pair> otherEndsKeptHere() {
         Rows ranges = new Rows(SetsView.WIDTH);
         found.stream()

@@ -8,26 +8,31 @@ import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.HeapCosts;
 
 /**
- * How much retractions may take in each partition, counted in entries of the link store. It never changes a result. Short
- * windows and small heaps get less than the most.
+ * Limits on the work that retractions may cause in each partition, counted in entries of the link store. They affect speed and
+ * memory, and never a result. Short windows and small heaps get less than these maximums.
  *
- * @param smallRing a ring below this size is joined anew as a whole
- * @param mostForSearching what one thread takes in a slice that searches, if that is more than {@code mostForSlice}. Such a slice spreads its
- *     work over many supersteps, and ends with some that have little to do.
- * @param mostAtOnce how many accounts may leave in a repair of the live forest that was not prepared, while a short window waits
- * @param mostMoved how many accounts one thread may take in a {@link Move} while a short window waits. For more, a rebuild is used if it has the room.
+ * @param smallRing a ring below this size is taken apart and joined again as a whole
+ * @param mostForSearching one thread's limit for a {@link Slice} that searches, if that is more than {@code mostForSlice}. Such a
+ *     slice spreads its work over many supersteps, the last of which have little to do.
+ * @param mostAtOnce how many accounts may leave their rings in a single repair, without a {@link Preparation}, while a short window
+ *     waits
+ * @param mostMoved how many accounts one thread may handle in a {@link Move} while a short window waits. For more, a rebuild is used
+ *     if there is room for one.
  */
 public record Effort(
         int smallRing, int mostForRepair, int mostForSlice, int mostForSearching, int mostAtOnce, int mostMoved) {
-    /** Reading the links of so many accounts takes under a second, even from the disk. */
+    /** Reading the links of this many accounts takes under a second, even from the disk. */
     private static final int READ_AT_ONCE = 8_192;
 
-    /** Moving so many takes one thread 2 s or more. */
+    /** Moving this many accounts to new rings takes one thread 2 s or more. */
     private static final int MOVED_AT_ONCE = 150_000;
 
     public static final Effort DEFAULT = new Effort(16, 1 << 20, 1 << 17, 1 << 19, READ_AT_ONCE, MOVED_AT_ONCE);
 
-    /** What a root's children tell of its rank is right for this size, so no ring shrinks below it. */
+    /**
+     * The least allowed {@code smallRing}. The stored structure of a ring is valid only down to this size, so no ring may shrink
+     * below it.
+     */
     public static final int LEAST_SMALL_RING = 8;
 
     private static final int HEAP_BYTES_PER_ENTRY = 128;
@@ -39,32 +44,44 @@ public record Effort(
     /** Each removed link takes the heap of this many. */
     static final int ENTRIES_PER_REMOVED_LINK = 4;
 
-    /** With eight partitions on a node, a slice in each window takes about a tenth of a core. */
+    /**
+     * A rebuild's slice gets this many entries for each millisecond of a window. With eight partitions on a node, that takes about a
+     * tenth of a core.
+     */
     private static final int SLICE_ENTRIES_PER_MILLI = 32;
 
     private static final int LEAST_SLICE_MILLIS = 32;
-    /** A slice that has taken so many windows makes the next that much larger. */
+    /** If a slice has taken several windows, the next is that many times as large, up to this factor. */
     private static final int MOST_WINDOWS_PER_SLICE = 4;
 
-    /** Where supersteps are what makes a cluster late, small slices would spare it nothing. */
+    /**
+     * While the cluster is behind, slices grow this many times more slowly. They still grow, since small ones save nothing if
+     * supersteps are what makes it late.
+     */
     private static final int SLOWER_WHILE_BEHIND = 3;
 
-    /** About what a rebuild reads. */
+    /** About how many entries of the link store a rebuild reads for each account. */
     private static final int REBUILD_ENTRIES_PER_ACCOUNT = 3;
 
-    /** A repair that is given up costs a rebuild, so it may be worth some short windows. */
+    /** A repair may do this many milliseconds' worth of work even if windows are shorter, since giving it up would cost a whole rebuild. */
     private static final int LEAST_REPAIR_MILLIS = 4_000;
 
-    /** A window that is longer than this may wait longer in proportion, since it is still open then. */
+    /**
+     * Windows up to this long count as short. A longer one may wait proportionally longer for a removal, since it is still open
+     * meanwhile.
+     */
     private static final int SHORT_WINDOW_MILLIS = 8_000;
 
-    /** A removed link's search, with the accounts that it cuts off, costs as much as rebuilding so many accounts. */
+    /** Searching from one removed link, and moving the accounts that it cuts off, costs about as much as rebuilding this many accounts. */
     private static final int REBUILT_ACCOUNTS_PER_NOTE = 16;
 
-    /** A piece may turn out to be too large. Looking through one in so many accounts then adds little to the rebuild. */
+    /**
+     * A search for a cut-off piece explores at most one in this many accounts. If the piece turns out too large, that adds little to
+     * the rebuild's cost.
+     */
     private static final int REBUILT_ACCOUNTS_PER_EXPLORED = 8;
 
-    /** A rebuild's fixed cost is that of so many accounts in each partition. */
+    /** A rebuild's fixed cost, expressed as a number of accounts in each partition. */
     private static final int FIXED_ACCOUNTS_OF_REBUILD = 1 << 16;
 
     private static final int FLOOD_SUPERSTEPS_PER_SLICE = 4;
@@ -75,7 +92,7 @@ public record Effort(
         }
     }
 
-    /** With this, a removal that is too large for one repair goes to a rebuild wherever that has the room. */
+    /** Creates limits under which a removal that is too large for one repair is done by a rebuild, whenever there is room for one. */
     public Effort(int smallRing, int mostForRepair, int mostForSlice) {
         this(smallRing, mostForRepair, mostForSlice, mostForSlice, READ_AT_ONCE, 0);
     }
@@ -89,7 +106,10 @@ public record Effort(
         return Math.ceilDiv(mostForSlice, FLOOD_SUPERSTEPS_PER_SLICE);
     }
 
-    /** Retractions by name may cost as much as a rebuild would. Others get less, because those by name can overtake only a rebuild. */
+    /**
+     * Returns the limit for one repair. Retractions of accounts or pairs may cost as much as a rebuild would. Those of a range of
+     * time get less, since later retractions would have to wait for their repair.
+     */
     int forRepair(Superstep step, LoopContext context, Lane lane) {
         long byTime = Math.max(LEAST_REPAIR_MILLIS, context.windowMillis()) * SLICE_ENTRIES_PER_MILLI;
         long ofRebuild =
@@ -97,7 +117,7 @@ public record Effort(
         return within(mostForRepair, lane == Lane.QUICK ? Math.max(byTime, ofRebuild) : byTime, step);
     }
 
-    /** The repairs of a {@link Preparation} are bounded by the heap alone. */
+    /** Returns the limit for each repair of a {@link Preparation}. Only the heap bounds it, and not the length of a window. */
     int forPreparation(Superstep step) {
         return within(mostForRepair, Long.MAX_VALUE, step);
     }
@@ -121,13 +141,16 @@ public record Effort(
         return mostMoved * shortWindowsIn(context) / step.headroom().partitionsPerThread();
     }
 
-    /** Returns how many accounts of a partition are worth going through to find all of one piece. Without room for a rebuild, any number is. */
+    /**
+     * Returns how many accounts of a partition a search may explore to find all of one cut-off piece. Without room for a rebuild
+     * there is no limit.
+     */
     int forPiece(Superstep step, LoopContext context) {
         long ofRebuild = step.table(Forest.ACCOUNTS).size() / REBUILT_ACCOUNTS_PER_EXPLORED;
         return Rebuild.wouldFit(step) ? (int) Math.min(ofRebuild, forMove(step, context)) : Integer.MAX_VALUE;
     }
 
-    /** Returns how many accounts or links a part of a {@link Move} takes. A pass may have up to twice that. */
+    /** Returns how many accounts or links one part of a {@link Move} handles. A pass may handle up to twice as many. */
     int forPart(Superstep step) {
         return Math.min(Math.max(mostForSlice, mostForSearching), Math.ceilDiv(fitting(step), 2));
     }
@@ -137,8 +160,9 @@ public record Effort(
     }
 
     /**
-     * Returns by how much preparing the retractions by name would cost this partition more than a rebuild. All later ones wait for either. Those by time are
-     * left out, since they can be overtaken, and a rebuild for each expiry would fill the disk.
+     * Estimates how much this partition would save by a rebuild, compared with searching from each link that retractions of accounts
+     * and pairs have removed. Retractions of a range of time are left out: later retractions need not wait for their search, and a
+     * rebuild for each expiry would fill the disk.
      */
     static long savedByRebuild(Superstep step) {
         return (long) REBUILT_ACCOUNTS_PER_NOTE * Removed.countByName(step)
@@ -146,7 +170,10 @@ public record Effort(
                 - FIXED_ACCOUNTS_OF_REBUILD;
     }
 
-    /** A few partitions have the longest searches, and may use heap that the others on their node leave. */
+    /**
+     * Returns the limit on entries for the few partitions with the longest searches. They may use heap that the node's other
+     * partitions leave.
+     */
     static long forBusiest(Superstep step, long forRepair) {
         return Math.clamp(
                 step.headroom().nodeHeapBytes() / HEAP_BYTES_PER_ENTRY / 2, forRepair, SHARES_OF_BUSIEST * forRepair);
@@ -161,12 +188,15 @@ public record Effort(
                 step);
     }
 
-    /** Returns how many links the heap lets a partition join at once, or how many rings compare. */
+    /** Returns how many links a partition can join at once, or how many rings it can compare, with the heap that it has. */
     static int fitting(Superstep step) {
         return Math.clamp(step.headroom().heapBytes() / HeapCosts.BYTES_PER_LINK, 1, Integer.MAX_VALUE);
     }
 
-    /** Returns for how many entries some links count while they wait to be joined anew: one each, and more for their kinds. */
+    /**
+     * Returns how many entries some links count for while they wait to be joined again: one each, and more for the bytes of their
+     * kinds.
+     */
     static long entriesOf(Rows links) {
         int count = links.size();
         return count

@@ -30,30 +30,45 @@ import java.util.stream.Stream;
  * last repair has the anchors as its ends, and reading has made the neighbours firm.
  */
 public final class Preparation {
-    /** The address of the anchor of each tree that counted in a ring while a proof asked for it. */
+    /**
+     * The addresses of the anchors of all trees of heights that the slices have relied on. The last repair checks that they are
+     * still connected.
+     */
     static final ArchiveSpec ANCHORS = new ArchiveSpec("staged-anchors", 1);
 
-    /** The slot of each staged account that has been read, and the address of the root that it had then. */
+    /** For each staged account whose links have been read: its slot, and the address of its root at that time. */
     static final ArchiveSpec LEAVERS = new ArchiveSpec("staged-leavers", 2);
 
-    /** The same as rows of {@link Losses#sum}, slice by slice. */
+    /** The {@link #LEAVERS} of each slice, added up by root as {@link Losses#sum} does. */
     static final ArchiveSpec SUMS = new ArchiveSpec("staged-sums", Losses.SUM_WIDTH);
 
-    /** Their links as rows of {@link LinksLeft}, with the accounts in any order. Some are there several times. */
+    /**
+     * The staged accounts' remaining links, as rows of {@link LinksLeft} with the accounts in any order. A link may be there several
+     * times.
+     */
     static final ArchiveSpec LINKS = new ArchiveSpec("staged-links", LinksLeft.WIDTH);
 
-    /** A last repair that is given up leaves the next one less to do. After so many, a rebuild takes over. */
+    /**
+     * How often the last repair may find more work and go back to reading, before a rebuild takes over. Each try leaves the next
+     * less to do.
+     */
     private static final int MOST_LAST_REPAIRS = 16;
 
-    /** It gets so many of each window. Each may take three times as long as without it, so with many more a late cluster would not catch up. */
+    /**
+     * A preparation gets this many supersteps in each window even if the cluster is behind. Each may take three times as long as an
+     * ordinary one, so with many more the cluster would not catch up.
+     */
     private static final int SUPERSTEPS_PER_WINDOW = 4;
 
-    /** Further ones count for up to so many later windows. So a cluster that it has made late catches up without it. */
+    /**
+     * Supersteps beyond a window's share are charged to up to this many later windows, in which a cluster that the preparation has
+     * delayed can catch up.
+     */
     private static final int MOST_WINDOWS_AHEAD = 2;
 
     private static final long NEVER = Long.MAX_VALUE;
 
-    /** The order is part of the stored format. */
+    /** The ordinals are stored, so the order must not change. */
     public enum Phase {
         IDLE,
         SEARCHING,
@@ -80,7 +95,7 @@ public final class Preparation {
         return phase(phase) != Phase.IDLE;
     }
 
-    /** Returns the retractions that will have taken effect with it. */
+    /** Returns the retractions that will be in effect once the prepared removal is applied. */
     public static Cut cut(LoopPhase phase) {
         Cut applied = Retractions.applied(phase);
         return new Cut(
@@ -117,7 +132,7 @@ public final class Preparation {
         return Register.PREPARATION_SERVED.get(phase) >= (window + 1) * SUPERSTEPS_PER_WINDOW;
     }
 
-    /** Counts one towards that share. What it has missed in earlier windows is not made up for. */
+    /** Counts one superstep towards the preparation's guaranteed share. A share that earlier windows did not use is not carried over. */
     public static void countSuperstep(LoopPhase phase, long window) {
         Register.PREPARATION_SERVED.set(
                 phase,
@@ -127,7 +142,7 @@ public final class Preparation {
                         (window + 1 + MOST_WINDOWS_AHEAD) * SUPERSTEPS_PER_WINDOW));
     }
 
-    /** Forgets all that is prepared. */
+    /** Ends the preparation, if there is one, and deletes all that it has stored. */
     public static void end(LoopPhase phase) {
         if (!isUnderWay(phase)) {
             return;
@@ -146,7 +161,10 @@ public final class Preparation {
         enter(phase, Phase.IDLE);
     }
 
-    /** Takes on the retractions of a repair that was too large. If that was to overtake others, all now take effect together. */
+    /**
+     * Starts preparing the retractions in {@code cut}, which were too many for one repair. If a preparation is already under way,
+     * the two are merged and take effect together.
+     */
     static void takeOn(LoopPhase phase, Cut cut, long window) {
         boolean mayBeOvertaken = cut.slow() > Retractions.applied(phase).slow();
         Register.PREPARED_QUICK.set(phase, cut.quick());
@@ -157,21 +175,27 @@ public final class Preparation {
         enter(phase, Phase.SEARCHING);
     }
 
-    /** The slices have the rest of this window to themselves. */
+    /**
+     * Notes that later retractions have taken effect ahead of the preparation. No more may do so in this window, so that the
+     * preparation advances too.
+     */
     static void noteOvertaken(LoopPhase phase, long window) {
         Register.NOTES_SEARCHED_QUICK.set(phase, 0);
         Register.OVERTAKING_FROM.set(phase, window + 1);
         Register.SLICES_SINCE_OVERTAKEN.set(phase, 0);
     }
 
-    /** Goes back to reading after a last repair that has found more to stage, and tells whether another may follow. */
+    /**
+     * Goes back to reading links, because the last repair has found more accounts that must leave. Returns false if that has
+     * happened too often.
+     */
     static boolean readMore(LoopPhase phase) {
         Register.LAST_REPAIRS.add(phase, 1);
         enter(phase, Phase.READING);
         return Register.LAST_REPAIRS.get(phase) < MOST_LAST_REPAIRS;
     }
 
-    /** Returns the register with how many rows of a lane's notes this partition's slices have gone through. */
+    /** Returns the register that counts how many of a lane's removed links this partition's slices have searched from. */
     static Register notesSearched(Lane lane) {
         return lane == Lane.QUICK ? Register.NOTES_SEARCHED_QUICK : Register.NOTES_SEARCHED_SLOW;
     }

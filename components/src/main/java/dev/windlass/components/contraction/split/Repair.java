@@ -54,7 +54,7 @@ public final class Repair {
     private static final Aggregate SPENT = Aggregate.sum("entries-spent");
     private static final Aggregate SAVED_BY_REBUILD = Aggregate.sum("saved-by-rebuild");
 
-    /** What its stages send, apart from the proof and the loop that joins anew. */
+    /** The channels and aggregates that a repair's stages use, apart from those of the {@link Proof} and of the loop that joins links. */
     public static final List<Declaration> DECLARATIONS = List.of(
             SPENT,
             SAVED_BY_REBUILD,
@@ -81,75 +81,82 @@ public final class Repair {
     private static final long MOVES_TOO_MANY = HAS_MORE_SLICES << 1;
     private static final long CANNOT_REBUILD = MOVES_TOO_MANY << 1;
 
-    /** The lowest bit of the signals that a repair does not use. */
+    /** The lowest signal bit that a repair does not use, so that other stages can define theirs from here on. */
     public static final long NEXT_SIGNAL = CANNOT_REBUILD << 1;
 
-    /** A search takes about one for each link of its longest path. */
+    /** The highest limit on a repair's supersteps. A search takes about one superstep for each link of its longest path. */
     private static final int MAX_SUPERSTEPS = 2_500;
 
-    /** Later removals wait for a repair, so beyond this it gets only what fits a window on a slow cluster, or what a rebuild would take. */
+    /**
+     * A repair may always take this many supersteps. Later removals wait for it, so it gets more only if they fit a window on a slow
+     * cluster, or if a rebuild would take longer.
+     */
     private static final int LEAST_SUPERSTEPS = 400;
 
     private static final int MILLIS_PER_SUPERSTEP = 50;
 
-    /** A rebuild takes the time of a superstep for about so many accounts of a partition. */
+    /** A rebuild handles about this many accounts of a partition in the time of one superstep. */
     private static final int ACCOUNTS_PER_SUPERSTEP = 500;
 
-    /** Work that takes no heap may be this many times the entries that do. */
+    /** A repair may do this many times as much work that takes no heap as it may keep entries in the heap. */
     private static final int WORK_PER_ENTRY = 2;
 
-    /** Two extra rows, with their index. */
+    /** The bytes that moving one account takes: two extra rows, with their index. */
     private static final int BYTES_PER_MOVE = 128;
 
-    /** The same, and a row of the {@link Move}'s own. */
+    /** The bytes that a staged account needs: {@link #BYTES_PER_MOVE}, and a row in which the {@link Move} keeps its old root. */
     private static final int BYTES_PER_STAGED = 160;
 
-    /** A slice aims at this part of the entries that it may take, and of those of a rebuild's slice. */
+    /** A slice aims to use its limit on entries divided by this, which leaves a margin for a slice that turns out larger. */
     private static final int SHARE_OF_SLICE = 4;
 
-    /** So many moves in a partition need no spare room, since a budget leaves more slack than that. */
+    /** This many accounts of a partition may be moved even without spare room, since the budgets leave more slack than they take. */
     private static final int FREE_MOVES = 512;
 
-    /** A failure costs a repair all its work, and a rebuild only a slice. */
+    /**
+     * After this many repairs in a row have been lost to failures, a rebuild takes over. A failure costs a repair all its work, and
+     * a rebuild only a slice.
+     */
     private static final int MOST_LOSSES = 8;
 
     private static final int FIRST_SUPERSTEPS_OWED = 12;
 
-    /** A lack of room is no passing one once a repair is this old, by both measures. */
+    /** A repair that lacks room gives way to a rebuild once it has lasted both this many windows and {@link #LASTING_MILLIS}. */
     private static final int LASTING_WINDOWS = 4;
 
     private static final int LASTING_MILLIS = 30_000;
 
-    // The fields of a leaving account, after its slot.
+    // The fields of a row of "leaving", after the slot: the account's root, and 1 if its whole ring leaves.
     static final int OLD_ROOT = 1;
     static final int WHOLE_RING = 2;
 
-    // The fields of a ring that loses accounts, after its root's node. The last two are that one's row at the time.
+    // The fields of a row of "rings", after the root's node. VALUE and STATE are a copy of the root's row when it was
+    // first told of a loss.
     static final int SIZE = 1;
     static final int LOST = 2;
     static final int LOSES_LABEL = 3;
     static final int VALUE = 4;
     static final int STATE = 5;
 
-    /** How many of its accounts have been reported to leave. */
+    /** The field with how many of the ring's accounts have been reported to leave. */
     static final int REPORTED = 6;
 
     public enum Task {
-        /** All stages, for all links that its retractions remove. */
+        /** An ordinary repair: all stages, for all links that its retractions remove. */
         WHOLE,
-        /** Only the search, for some of those. */
+        /** A slice of a {@link Preparation} that only searches, from some of the removed links. */
         SEARCHING,
-        /** Only the check, for some staged accounts, and beside any windows' links. */
+        /** A slice of a {@link Preparation} that only reads and checks the links of some staged accounts, while windows go on. */
         READING,
-        /** The stages before any change, for what the slices have left. A {@link Move} makes the change. */
+        /** The last repair of a {@link Preparation}. It checks what the slices have left, but changes nothing: a {@link Move} does that. */
         LAST
     }
 
     /** How a repair has ended. */
     public enum Outcome {
-        /** Its retractions have taken effect, or are on their way there. */
+        /** The retractions have taken effect, or their {@link Preparation} goes on. */
         DONE,
-        /** A rebuild would serve them better, but another repair may be tried if that turns out to lack room. */
+        /** A rebuild should apply the retractions. If there is no room for one, another repair may be tried. */
         REBUILD_PREFERRED,
         REBUILD_NEEDED
     }
@@ -162,7 +169,7 @@ public final class Repair {
         LABEL_CHOICE,
         REJOINING,
         INHERITANCE,
-        /** It ends a slice, once all partitions are known to have that still. */
+        /** Stores a slice's results. It is a stage of its own to make sure that no partition has lost its share of them. */
         KEEPING,
         GIVING_UP
     }
@@ -191,7 +198,7 @@ public final class Repair {
         FROM_SLOW,
         TO_QUICK,
         TO_SLOW,
-        /** For the average partition. */
+        /** The limit on the entries that the average partition may keep in the heap. */
         ENTRIES_ALLOWED,
         ENTRIES_FOR_BUSIEST,
         MOST_FOR_SLICE,
@@ -210,7 +217,7 @@ public final class Repair {
         IS_URGENT,
         /** No way may use a link that the slow lane removes up to this. */
         SEARCHED_SLOW,
-        /** Those that the end of a slice has raised. */
+        /** The signal bits, such as {@code HAS_MORE_SLICES}, that this partition has raised for the decision at the end of a stage. */
         SIGNALS,
         OUTCOME
     }
@@ -221,10 +228,10 @@ public final class Repair {
     final KeyedRows rings;
     final Rows triedLabels;
 
-    /** Rows of {@link LabelSearch#WANTED}, if those are too many to try. */
+    /** The rows of {@link LabelSearch#WANTED}, if there were too many rings to try ids for each. */
     final Rows untriedLabels;
 
-    /** A label and its root's node. */
+    /** For each ring that loses its label: the new label, and the root's node. */
     final Rows newLabels;
 
     private final LoopContext context;
@@ -255,13 +262,16 @@ public final class Repair {
         terms = new Variables<>(context, "repair-terms");
     }
 
-    /** Returns how long a pass goes on for the live forest's repair, though windows wait. Once no rebuild can take over, each loss doubles that. */
+    /**
+     * Returns for how many supersteps a pass must go on for the live forest's repair, even though windows wait. That is 0 unless
+     * many repairs have been lost to failures, and then doubles with each further loss.
+     */
     public static long superstepsOwed(LoopPhase phase) {
         long beyond = Register.LIVE_REPAIRS_LOST.get(phase) - MOST_LOSSES;
         return beyond < 0 ? 0 : (long) FIRST_SUPERSTEPS_OWED << Math.min(Short.SIZE, beyond);
     }
 
-    /** Prepares to take a forest from one cut to a later one. */
+    /** Starts a repair that takes a forest from the retractions in {@code from} to those in {@code to}, and returns its first stage. */
     public Stage begin(Superstep step, Task task, Cut from, Cut to) {
         terms.set(Term.TASK, TASKS.indexOf(task));
         terms.set(Term.IS_URGENT, task != Task.WHOLE && Preparation.holdsUpOthers(step));
@@ -299,9 +309,11 @@ public final class Repair {
     }
 
     /**
-     * Returns the next stage, or null after the last. In the live forest it makes the running window the retractions' own.
+     * Returns the next stage, or null after the last. In the live forest, the retractions may take effect in the running window
+     * during this call.
      *
-     * @param standsStill whether the forest will get no link until the repair lets it. The live one must have had none in this window.
+     * @param standsStill whether the forest will get no link until the repair lets it. The live one must have had none in this
+     *     window.
      */
     public @Nullable Stage after(Stage ended, long signals, ForestPhase forest, boolean standsStill) {
         Stage next = choose(ended, signals, forest, standsStill);
@@ -346,7 +358,7 @@ public final class Repair {
         };
     }
 
-    /** {@code rejoining} makes the loop that joins the {@link #links}. */
+    /** Returns the loop that runs a stage. {@code rejoining} makes the loop that joins the leaving accounts' {@link #links} again. */
     public Loop loopOf(Stage stage, LoopContext own, Supplier<Loop> rejoining) {
         Loop loop = switch (stage) {
             case SEARCH -> survey().searching();
@@ -376,7 +388,7 @@ public final class Repair {
                 | (IntStream.range(0, rings.size()).anyMatch(this::needsLabel) ? NEEDS_LABEL : 0);
     }
 
-    /** Tells whether this partition waits for room, for heights or for the accounts that it has to move. */
+    /** Tells whether this partition is waiting for memory or disk, either for heights or for the accounts that it has to move. */
     public boolean lacksRoom() {
         return lackingMemory() + lackingDisk() > 0;
     }
@@ -389,7 +401,7 @@ public final class Repair {
         return terms.get(Term.LACKING_DISK);
     }
 
-    /** Returns rows of {@link LinksLeft}, with the two accounts in any order. */
+    /** Returns the leaving accounts' remaining links, as rows of {@link LinksLeft} with the two accounts in any order. */
     public Rows links() {
         return links;
     }
@@ -398,7 +410,7 @@ public final class Repair {
         return TASKS.get((int) terms.get(Term.TASK));
     }
 
-    /** It is known after the last stage. */
+    /** Returns how the repair has ended. It is valid only after the last stage. */
     public Outcome outcome() {
         return OUTCOMES.get((int) terms.get(Term.OUTCOME));
     }
@@ -411,7 +423,10 @@ public final class Repair {
         return new Cut(terms.get(Term.TO_QUICK), terms.get(Term.TO_SLOW));
     }
 
-    /** Returns the time from which stored links may still be on their way into the forest. The second one is given none while it is repaired. */
+    /**
+     * Returns the time before which all stored links are in the forest. The forest of a rebuild gets no links while it is repaired,
+     * so its time stays fixed.
+     */
     public long joinedBefore() {
         return isLive ? startOfWindow() : beganAt();
     }
@@ -425,17 +440,20 @@ public final class Repair {
                 terms.is(Term.IS_URGENT));
     }
 
-    /** Returns how many accounts may leave from this partition, apart from the bound on the entries. */
+    /**
+     * Returns how many accounts of this partition may leave their rings in this repair. Only an ordinary repair of the live forest
+     * has such a limit.
+     */
     long mostLeaving() {
         return isLive && task() == Task.WHOLE ? effort.leavingAtOnce(context) : Integer.MAX_VALUE;
     }
 
-    /** Returns how many accounts of each partition one piece may have, before it is left to a rebuild. */
+    /** Returns how many accounts of each partition a cut-off piece may have. A larger piece is left to a rebuild. */
     int mostOfPiece() {
         return (int) terms.get(Term.MOST_OF_PIECE);
     }
 
-    /** Returns how many entries a slice should take in the busiest partition. */
+    /** Returns how many entries of the link store a slice should aim to use in its busiest partition. */
     long entriesOfSlice() {
         return Math.ceilDiv(Math.min(entriesAllowed(), terms.get(Term.MOST_FOR_SLICE)), SHARE_OF_SLICE);
     }
@@ -456,7 +474,7 @@ public final class Repair {
         terms.set(Term.NOTES, notes);
     }
 
-    /** Counts work that keeps nothing, and tells whether the repair goes on. */
+    /** Counts work that keeps nothing in the heap, and gives the repair up if it is too much. Tells whether the repair goes on. */
     boolean work(long entries) {
         terms.add(Term.WORK, entries);
         if (terms.get(Term.WORK) > WORK_PER_ENTRY * terms.get(Term.ENTRIES_ALLOWED)) {
@@ -465,7 +483,7 @@ public final class Repair {
         return !terms.is(Term.IS_GIVEN_UP);
     }
 
-    /** Counts entries that are kept in the heap, and tells whether the repair goes on. */
+    /** Counts entries that are kept in the heap, and gives the repair up if they are too many. Tells whether the repair goes on. */
     boolean spend(long entries) {
         terms.add(Term.ENTRIES_SPENT, entries);
         if (entriesLeft() < 0) {
@@ -491,7 +509,10 @@ public final class Repair {
         log.note(obstacle);
     }
 
-    /** The check is spared this, since its links take little heap. */
+    /**
+     * Gives the repair up if the average partition keeps more entries in the heap than allowed. The checking stage skips this, since
+     * its links take little heap.
+     */
     void requireHeap(Superstep step) {
         step.contribute(SPENT, entriesSpent());
         if (step.aggregated(SPENT) / context.partitions() > terms.get(Term.ENTRIES_ALLOWED)) {
@@ -499,7 +520,10 @@ public final class Repair {
         }
     }
 
-    /** Only the supersteps that long thin rings cost are counted, since a rebuild would do those faster. Without room for that there is no limit. */
+    /**
+     * Counts a superstep, and gives the repair up after too many. Only those spent following long chains count, since a rebuild
+     * handles chains faster. If there is no room for a rebuild, the live forest's repair has no limit.
+     */
     void countSuperstep(Superstep step, boolean isSlowedByWork, long longestSearch) {
         terms.add(Term.SUPERSTEPS_SPENT, isSlowedByWork || (Stages.signalsIn(step) & LACKS_ROOM) != 0 ? 0 : 1);
         if (Math.max(terms.get(Term.SUPERSTEPS_SPENT), longestSearch) > terms.get(Term.SUPERSTEPS_ALLOWED)
@@ -517,7 +541,10 @@ public final class Repair {
                 Math.max(0, bytes - step.headroom().diskBytes()));
     }
 
-    /** Keeps the stage from ending until there is room, or for a while if a rebuild has enough. The second forest cannot wait, since it gets no links meanwhile. */
+    /**
+     * Records the room that is lacking, and keeps the stage going until there is enough. After a while it gives up instead, if a
+     * rebuild would fit. A repair of the second forest gives up at once, since that forest gets no links meanwhile.
+     */
     void requireRoom(Superstep step, long lackingMemory, long lackingDisk) {
         terms.set(Term.LACKING_MEMORY, lackingMemory);
         terms.set(Term.LACKING_DISK, lackingDisk);
@@ -530,7 +557,10 @@ public final class Repair {
         }
     }
 
-    /** A staged account that is listed already is in the sums of the slices. */
+    /**
+     * Adds an account to those that leave their rings. The last repair skips a staged account that an earlier slice has already
+     * counted.
+     */
     void addLeaving(LoopPhase phase, int slot, long root, boolean wholeRing) {
         if (task() == Task.LAST && new Staged(phase).isListed(slot)) {
             return;
@@ -544,13 +574,16 @@ public final class Repair {
         spend(leaving.size() - next);
     }
 
-    /** Returns a test of whether an own account stays in its ring. */
+    /** Returns a test of whether the account in a slot of this partition stays in its ring. */
     IntPredicate staying(LoopPhase phase) {
         Staged staged = new Staged(phase);
         return slot -> leaving.find(slot) == KeyedRows.ABSENT && (task() == Task.WHOLE || !staged.has(slot));
     }
 
-    /** Tells whether the members of a ring that ends have to be gone through. A {@link Move} has no need of that if it knows them all. */
+    /**
+     * Tells whether the members of a ring that loses all its accounts still have to be listed. A {@link Move} can skip that if all
+     * of them are already known to leave.
+     */
     boolean hasToList(int ring) {
         return task() == Task.WHOLE || rings.get(ring, REPORTED) < rings.get(ring, SIZE);
     }
@@ -570,12 +603,12 @@ public final class Repair {
         return label;
     }
 
-    /** Says whether this partition has more for further slices of the same phase. */
+    /** Records whether this partition has work left for further slices of the preparation's present phase. */
     void noteMoreSlices(boolean hasMore) {
         terms.set(Term.SIGNALS, (terms.get(Term.SIGNALS) & ~HAS_MORE_SLICES) | (hasMore ? HAS_MORE_SLICES : 0));
     }
 
-    /** Has the check run again, since a root is not what the leavers took it for. */
+    /** Makes the checking stage run again, since a ring has changed after its leaving accounts were counted. */
     void noteOutdated() {
         terms.set(Term.IS_OUTDATED, true);
     }
@@ -597,7 +630,10 @@ public final class Repair {
         return Stage.CHECK;
     }
 
-    /** The last repair first checks beside the windows, which finds what else has to be staged. */
+    /**
+     * Chooses the stage after the search. A preparation's last repair first checks while windows go on, to find any further accounts
+     * that must be staged.
+     */
     private Stage afterSearch(boolean standsStill) {
         if (task() == Task.SEARCHING) {
             return Stage.KEEPING;
@@ -700,7 +736,8 @@ public final class Repair {
 
     private void takeEffect(ForestPhase forest) {
         if (isLive && Preparation.isUnderWay(forest)) {
-            // Its leavers lose the heights by which earlier slices have found them firm.
+            // This repair overtakes a preparation. Its leaving accounts lose the heights that earlier slices relied on,
+            // so stage them there too.
             survey().slice().keepFindings(forest);
             Preparation.noteOvertaken(forest, window);
         }
@@ -715,7 +752,10 @@ public final class Repair {
         Removed.forgetUsed(forest);
     }
 
-    /** A piece has only accounts that have moved, so one of those is its root. */
+    /**
+     * Reports the roots of the new rings, and the accounts that are gone. A new ring has only accounts that have moved, so its root
+     * is among those.
+     */
     private void announcePieces(Superstep step) {
         Inheritance.begin(step);
         TableView accounts = step.table(Forest.ACCOUNTS);

@@ -14,29 +14,38 @@ import dev.windlass.components.contraction.store.Staged;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
-/** What one {@link Repair} takes from the {@link Preparation}, and what it stores there once it has ended. */
+/**
+ * One step of a large removal: the share of the {@link Preparation}'s work that one {@link Repair} takes on, and the results that it
+ * stores when it ends.
+ */
 final class Slice {
-    /** What a first slice reckons with for each note or account. Later ones go by what the last has spent. */
+    /**
+     * The first slice of a phase expects this many entries for each removed link or account. Later slices go by what the previous
+     * one used.
+     */
     private static final int FIRST_ENTRIES_PER_ITEM = 4;
 
     private static final int SUMS_PER_READ = 4_096;
     private static final int MOST_GROWTH = 8;
     private static final int SHRINKING = 4;
 
-    /** The last repair takes over while the accounts that are left to read, or that it finds, are this part of a slice's entries. */
+    /** The last repair takes over once the accounts that are left to read are fewer than a slice's entries divided by this. */
     private static final int ENTRIES_PER_LEFT_OVER = 8;
 
-    /** If new links come so fast that each account has been read this often, the last repair has to catch up with them. */
+    /**
+     * If new links make the staged accounts be read more than this many times each, on average, the slices stop, and the last repair
+     * reads the rest.
+     */
     private static final int MOST_READINGS = 4;
 
-    /** In a row of the {@link #rings}, the proof's number for that ring. */
+    /** The field of {@link #rings} with the number by which the proof knows that ring. */
     private static final int RING = Losses.SUM_WIDTH;
 
     private enum Count {
-        /** How many rows of each lane's notes will be done. */
+        /** For each lane, how many notes of removed links will have been searched from once this slice has ended. */
         QUICK_NOTES,
         SLOW_NOTES,
-        /** How many places of the queue it has taken, and how many accounts those were. */
+        /** How many places of the {@link Staged} queue this slice has taken, and how many of them held an account that is still staged. */
         PLACES,
         ACCOUNTS
     }
@@ -46,7 +55,7 @@ final class Slice {
     private final PreparedShare share;
     private final Variables<Count> counts;
 
-    /** In the last repair, the {@link Preparation#SUMS} by the root that they name. */
+    /** For the last repair: the {@link Preparation#SUMS} of all slices, added up by root. */
     private final KeyedRows rings;
 
     Slice(LoopContext context, Repair repair, Proof proof) {
@@ -74,7 +83,7 @@ final class Slice {
         return notes;
     }
 
-    /** Comes after each later superstep of that search. */
+    /** Updates the estimate of progress. Call it after each superstep of a searching slice but the first. */
     void noteSearched(Superstep step) {
         if (step.number() == 1) {
             share.beginSearching(step, repair.size());
@@ -82,7 +91,10 @@ final class Slice {
         share.advance(step, proof.shareDone());
     }
 
-    /** Has the proof read the next accounts of the queue. One that an overtaking retraction has taken away is staged no more. */
+    /**
+     * Has the proof read the links of the next accounts in the {@link Staged} queue. An account that a later retraction has already
+     * deleted is unstaged.
+     */
     void readNext(Superstep step) {
         Staged staged = new Staged(step);
         counts.set(Count.PLACES, Math.min(size(step), staged.queued()));
@@ -97,7 +109,10 @@ final class Slice {
         share.beginReading(step, counts.get(Count.PLACES), staged.queued());
     }
 
-    /** Comes after each superstep of that. */
+    /**
+     * Updates the estimate of progress, and notes whether another reading slice is needed. Call it after each superstep of a reading
+     * slice.
+     */
     void noteLeftToRead(Superstep step) {
         share.advance(step, proof.shareDone());
         Staged staged = new Staged(step);
@@ -105,7 +120,10 @@ final class Slice {
         repair.noteMoreSlices(left > leftOver() && staged.passed() <= (long) MOST_READINGS * staged.size());
     }
 
-    /** Has the last repair's proof begin with the anchors, and with the rings of the accounts that have been read. */
+    /**
+     * Starts the last repair: has its proof check the anchors that the slices relied on, and find the present roots of the staged
+     * accounts' rings.
+     */
     void beginLast(Superstep step) {
         ArchiveView anchors = step.archive(Preparation.ANCHORS);
         ArchiveView sums = step.archive(Preparation.SUMS);
@@ -125,7 +143,7 @@ final class Slice {
         IntStream.range(0, rings.size()).forEach(row -> rings.set(row, RING, proof.askAbout(step, rings.get(row, 0))));
     }
 
-    /** Has the last repair's check read all that is left in the queue. */
+    /** Has the last repair read the links of all accounts that are still in the {@link Staged} queue, or gives up if they are too many. */
     void readRest(Superstep step) {
         Staged staged = new Staged(step);
         if (staged.queued() > repair.entriesLeft() + proof.leavers()) {
@@ -139,12 +157,18 @@ final class Slice {
         });
     }
 
-    /** Comes after each superstep of that. */
+    /**
+     * Notes whether the last repair has found so many more leaving accounts that reading slices should go on. Call it after each
+     * superstep of its check.
+     */
     void noteLeftToStage() {
         repair.noteMoreSlices(repair.leaving.size() > 2 * leftOver() + 1);
     }
 
-    /** Returns the {@link Preparation#SUMS} by the roots that their rings have now. */
+    /**
+     * Returns the {@link Preparation#SUMS} added up by their rings' present roots, since rings may have merged after the sums were
+     * stored.
+     */
     KeyedRows presentSums(LoopPhase phase) {
         Rows sums = new Rows(rings.width());
         sums.addRange(rings.rows(), 0, rings.size());
@@ -156,7 +180,10 @@ final class Slice {
         return present;
     }
 
-    /** Returns each root that those name and that has been attached since, with the root that is above it now. */
+    /**
+     * Returns a row for each root in the {@link Preparation#SUMS} whose ring has since been merged into another: that root, and the
+     * present one.
+     */
     Rows attachedRoots() {
         Rows attached = new Rows(2);
         for (int row = 0; row < rings.size(); row++) {
@@ -168,13 +195,19 @@ final class Slice {
         return attached;
     }
 
-    /** Stores the accounts that the proof has found cut off, and its anchors. Since any account may leave, that is safe at any point of it. */
+    /**
+     * Stages the accounts that the proof has found cut off, and stores its anchors. That is safe even for an unfinished proof, since
+     * any account may leave.
+     */
     void keepFindings(LoopPhase phase) {
         new Staged(phase).addAll(IntStream.range(0, proof.leavers()).map(proof::slotOfLeaver));
         phase.archive(Preparation.ANCHORS).append(proof.anchors());
     }
 
-    /** {@code hasMore} is of all partitions, and {@code mostSpent} of the busiest. */
+    /**
+     * Stores how far a searching slice has got. {@code hasMore} tells whether any partition has removed links left, and
+     * {@code mostSpent} how many entries the busiest one used.
+     */
     void endSearching(LoopPhase phase, boolean hasMore, long mostSpent) {
         for (Lane lane : Lane.values()) {
             Preparation.notesSearched(lane).set(phase, counts.get(notesOf(lane)));
@@ -194,14 +227,17 @@ final class Slice {
         end(phase, hasMore, mostSpent, Preparation.Phase.READY);
     }
 
-    /** Makes the next slice smaller than this one, which was given up, and tells whether that is possible. */
+    /** Makes the next slice smaller, after this one was given up as too large. Returns false if it cannot get any smaller. */
     boolean shrink(LoopPhase phase) {
         long size = size(phase);
         Register.SLICE_SIZE.set(phase, Math.ceilDiv(size, SHRINKING));
         return size > 1;
     }
 
-    /** Adds those of some staged accounts, each with its root, that are not among the {@link Preparation#LEAVERS} yet. */
+    /**
+     * Adds staged accounts, each given as a slot and a root, to {@link Preparation#LEAVERS} and its sums, unless they are there
+     * already.
+     */
     static void list(LoopPhase phase, Rows accounts) {
         Staged staged = new Staged(phase);
         Rows added = new Rows(Preparation.LEAVERS.width());
@@ -225,7 +261,7 @@ final class Slice {
         }
     }
 
-    /** Returns how many notes or accounts it takes. */
+    /** Returns how many removed links or staged accounts this slice takes on. */
     private int size(LoopPhase phase) {
         long stored = Register.SLICE_SIZE.get(phase);
         return (int) (stored == 0 ? Math.ceilDiv(repair.entriesOfSlice(), FIRST_ENTRIES_PER_ITEM) : stored);

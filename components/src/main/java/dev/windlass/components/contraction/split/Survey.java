@@ -13,14 +13,17 @@ import dev.windlass.components.contraction.stages.LocalStage;
 import dev.windlass.components.contraction.stages.Variables;
 import java.util.function.Consumer;
 
-/** The stages of a {@link Repair} that only read, done by a {@link Proof}. It tells the rings' roots who leaves, and keeps the proof within the repair's effort. */
+/**
+ * The stages of a {@link Repair} that change no ring. It runs a {@link Proof}, tells the rings' roots which accounts leave, and
+ * gives the repair up if the proof exceeds its {@link Effort}.
+ */
 final class Survey {
     static final Aggregate NOTES = Aggregate.sum("removed-links");
 
     private static final int FIRST_VISITS = 1_024;
     private static final int MOST_VISITS = 1 << 17;
 
-    /** Running searches may take one part in so many of the repair's entries. */
+    /** Running searches may use the repair's limit on entries divided by this. */
     private static final int SHARE_OF_SEARCHES = 2;
 
     private static final int ROWS_PER_ENTRY = 2;
@@ -30,7 +33,7 @@ final class Survey {
 
     private enum Count {
         ENTRIES,
-        /** The proof's leavers that are in the repair's list. */
+        /** How many of the proof's leaving accounts have been copied to {@link Repair#leaving}. */
         LEAVERS_LISTED
     }
 
@@ -69,7 +72,7 @@ final class Survey {
                 : stage(this::beginChecking, this::check);
     }
 
-    /** Returns the nodes of the own roots whose rings have lost a link. */
+    /** Returns the nodes of this partition's roots whose rings have lost a link. */
     int[] roots() {
         return proof.roots();
     }
@@ -101,7 +104,10 @@ final class Survey {
         }
     }
 
-    /** Returns none if it gives the repair up. */
+    /**
+     * Returns the notes of all links that the repair removes. If they are too many or incomplete, it gives the repair up and returns
+     * none.
+     */
     private Rows allNotes(Superstep step) {
         long most = Math.min(
                 repair.entriesLeft() / Effort.ENTRIES_PER_REMOVED_LINK, repair.mostLeaving() / Effort.LEAVERS_PER_NOTE);
@@ -142,7 +148,10 @@ final class Survey {
         account(step);
     }
 
-    /** It counts the leavers by the roots that they had. If any has changed since, the stage is run again. */
+    /**
+     * Starts the checking stage, which counts the leaving accounts by root. If one of those rings changes meanwhile, the stage is
+     * run again.
+     */
     private void beginChecking(Superstep step) {
         losses.startAgain();
         counts.set(Count.LEAVERS_LISTED, 0);

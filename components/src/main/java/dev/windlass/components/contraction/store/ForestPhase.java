@@ -19,9 +19,12 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Shows a loop one {@link Generation}, with its accounts as {@link Nodes}, and tells a {@link ForestWriter} in which {@link Era} it writes. */
+/**
+ * Wraps a loop's phase so that its tables are those of one {@link Generation} of the forest, with the accounts as {@link Nodes}. It
+ * also tells a {@link ForestWriter} in which {@link Era} it writes.
+ */
 public final class ForestPhase extends ForwardingPhase {
-    /** The key of row 0 of the repaired roots, which counts the hooks and the extra rows after the repair. */
+    /** The key of row 0 in the table of repaired roots. That row holds the numbers of hooks and of extra rows after the repair. */
     private static final long FIRST_HOOK = -1;
 
     /** Marks a {@linkplain #memo memo} that does not depend on the forest. */
@@ -45,7 +48,7 @@ public final class ForestPhase extends ForwardingPhase {
         return new ForestPhase(phase, liveIn(phase), new Era(window, 0));
     }
 
-    /** Returns the live forest, for a repair before those. */
+    /** Returns the live forest, for a repair that runs before a window's own links. */
     public static ForestPhase repairing(LoopPhase phase, long window) {
         return repairing(phase, window, 1);
     }
@@ -60,7 +63,7 @@ public final class ForestPhase extends ForwardingPhase {
         return new ForestPhase(phase, liveIn(phase).other(), new Era(0, (int) Register.BUILD_ROUND.get(phase) + 1));
     }
 
-    /** Returns a loop that runs another in a forest. */
+    /** Wraps a loop so that each of its calls sees the forest that {@code forest} selects. */
     public static Loop in(Function<LoopPhase, ForestPhase> forest, Loop loop) {
         return new Loop() {
             @Override
@@ -80,12 +83,12 @@ public final class ForestPhase extends ForwardingPhase {
         };
     }
 
-    /** Returns the accounts of a phase that is in a forest. */
+    /** Returns the table of accounts of a phase, which must be a {@link ForestPhase}. */
     public static NodeTable nodes(LoopPhase phase) {
         return (NodeTable) phase.table(Forest.ACCOUNTS);
     }
 
-    /** Empties the archives, and frees the extra nodes. Each row of the tables has to be reset too. */
+    /** Empties this forest's archives, and frees its extra nodes. The caller still has to reset each row of its tables. */
     public void beginToClear() {
         Generation.ARCHIVES.forEach(spec -> archive(spec).clear());
         Stream.of(generation.extra, generation.listed, generation.gone).forEach(register -> register.set(this, 0));
@@ -93,7 +96,7 @@ public final class ForestPhase extends ForwardingPhase {
         Register.SHRINKS.add(this, 1);
     }
 
-    /** Comes after links have been joined anew. Whatever follows then takes the forest for that of an earlier window. */
+    /** Ends a round of joining links anew. The links that follow then treat the forest as if an earlier window had left it so. */
     public void endEra() {
         if (isBuilding()) {
             Register.BUILD_ROUND.add(this, 1);
@@ -135,7 +138,7 @@ public final class ForestPhase extends ForwardingPhase {
         return stored.archive(generation.own(spec));
     }
 
-    /** Of the accounts, it shows the roots as this window's repair has left them. */
+    /** Returns a table as it was before this window. For the accounts, it shows the roots as this window's repair has left them. */
     @Override
     public TableView tableBefore(TableSpec spec) {
         if (!spec.equals(Forest.ACCOUNTS)) {
@@ -191,7 +194,7 @@ public final class ForestPhase extends ForwardingPhase {
         return era;
     }
 
-    /** Returns the first row of the {@link Joins} that an edge of this era may displace. */
+    /** Returns the first row of the {@link Joins} whose hook may still be replaced by an earlier link of this era. */
     int firstOpenHook(int firstOfWindow) {
         if (era.isAnew()) {
             return Integer.MAX_VALUE;
@@ -200,17 +203,17 @@ public final class ForestPhase extends ForwardingPhase {
         return repaired.size() == 0 ? firstOfWindow : (int) repaired.get(0, 1);
     }
 
-    /** The roots in the slots from this one on are left out of the {@link SizeIndex}, until a rebuild counts them. */
+    /** Returns the slot from which roots are not in the {@link SizeIndex} yet, because a rebuild has still to count them. */
     int firstUncountedSlot() {
         return isBuilding() ? (int) Register.BUILD_CURSOR.get(this) : Nodes.FIRST_EXTRA;
     }
 
-    /** Extra nodes from this one on are not in the {@link SizeIndex} yet. */
+    /** Returns the first extra node that is not in the {@link SizeIndex} yet. */
     int firstNewNode() {
         return Nodes.FIRST_EXTRA + (int) generation.listed.get(this);
     }
 
-    /** Notes that they are now, and returns the node after the last. */
+    /** Notes that all extra nodes are now in the {@link SizeIndex}, and returns the node after the last. */
     int noteListed() {
         generation.listed.set(this, nodes.extraRows());
         return firstNewNode();

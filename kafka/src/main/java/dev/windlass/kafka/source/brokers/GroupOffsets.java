@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
 public record GroupOffsets(SourceTopic topics, SourceSettings settings) {
     private static final Logger LOG = LoggerFactory.getLogger(GroupOffsets.class);
 
-    /** Three calls in a row must fit in the 10 s that Prometheus gives a scrape. */
+    /** The time allowed for each call that measures lag. Three calls in a row must fit in the 10 s that Prometheus gives a scrape. */
     private static final Duration LAG_PATIENCE = Duration.ofSeconds(2);
 
     /**
@@ -72,7 +72,10 @@ public record GroupOffsets(SourceTopic topics, SourceSettings settings) {
         }
     }
 
-    /** Kafka refuses this if the group has members: a source that has just started it, or one of another topic. */
+    /**
+     * Sets the group's offsets, and returns false if Kafka refuses because the group has members: a source that has just started it,
+     * or a source of another topic.
+     */
     private boolean commitUnlessInUse(Map<TopicPartition, OffsetAndMetadata> offsets)
             throws InterruptedException, ExecutionException {
         try {
@@ -105,7 +108,7 @@ public record GroupOffsets(SourceTopic topics, SourceSettings settings) {
                                 place.offset())));
             }
         } catch (ExecutionException | KafkaException _) {
-            // The source meets the same failure, and reports it.
+            // Ignored: the source meets the same failure, and reports it.
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
         }

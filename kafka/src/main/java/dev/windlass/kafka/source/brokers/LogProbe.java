@@ -30,7 +30,7 @@ import org.apache.kafka.common.errors.RetriableException;
 
 /** Asks a partition's leader about its log, through consumers that are in no group. */
 public final class LogProbe implements AutoCloseable {
-    /** The other partitions wait meanwhile. */
+    /** How long a probe may wait. It is short, since the other partitions wait meanwhile. */
     private static final Duration PATIENCE = Duration.ofSeconds(5);
 
     private final Consumer<byte[], byte[]> consumer;
@@ -38,7 +38,7 @@ public final class LogProbe implements AutoCloseable {
     private final SourceTopic topics;
     private final Commits commits;
 
-    /** Past the end of any log, and new for each question, so that a late answer is not taken for that of the next. */
+    /** An offset past the end of any log. It is new for each question, so that a late answer is not taken for the answer to the next. */
     private long farOffset = Long.MAX_VALUE;
 
     public LogProbe(SourceSettings settings, SourceTopic topics, Commits commits) {
@@ -80,7 +80,10 @@ public final class LogProbe implements AutoCloseable {
                 .toList();
     }
 
-    /** A consumer renews what it knows of a topic only while it has a question to ask. */
+    /**
+     * Makes the consumer find these partitions' leaders. It refreshes its metadata only while it has a request to make, so this
+     * makes one.
+     */
     private void findLeaders(Set<Integer> partitions) {
         try {
             var _ = consumer.beginningOffsets(

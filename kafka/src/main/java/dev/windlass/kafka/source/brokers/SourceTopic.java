@@ -48,13 +48,13 @@ public final class SourceTopic implements AutoCloseable {
 
     public static final Duration END_OFFSET_PATIENCE = Duration.ofSeconds(1);
 
-    /** What the manual advises. It stands in for a setting that the source has no right to read. */
+    /** The value of min.insync.replicas that the manual advises. It is assumed if the source has no right to read the setting. */
     private static final int USUAL_MIN_IN_SYNC = 2;
 
     private final SourceSettings settings;
     private volatile Admin admin;
 
-    /** It only grows, since the next broker that is asked may not know of a new partition yet. */
+    /** The partitions seen so far. The set only grows, since the next broker that is asked may not know of a new partition yet. */
     private final Set<TopicPartition> sighted = new HashSet<>();
 
     private int minInSync = USUAL_MIN_IN_SYNC;
@@ -140,7 +140,10 @@ public final class SourceTopic implements AutoCloseable {
         }
     }
 
-    /** Compaction leaves the same gaps in offsets as transactions do, so a reader cannot tell what it has missed. */
+    /**
+     * Warns about a compacted topic. Compaction leaves the same gaps in offsets as transactions do, so a reader cannot tell what it
+     * has missed.
+     */
     private void warnIfCompacted() throws InterruptedException {
         if (setting(TopicConfig.CLEANUP_POLICY_CONFIG, Clients.ANSWER_PATIENCE)
                 .orElse("")
@@ -299,7 +302,7 @@ public final class SourceTopic implements AutoCloseable {
                 .orElseThrow(() -> new LeaderNotAvailableException("The leader of " + partition + " does not answer"));
     }
 
-    /** A partition that cannot be reached may hold anything. */
+    /** Returns a partition's end, or nothing if the partition cannot be reached just now. */
     static Optional<Position> reachable(Future<Position> end) throws InterruptedException {
         try {
             return Optional.of(end.get());

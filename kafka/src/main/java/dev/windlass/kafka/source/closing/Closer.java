@@ -39,10 +39,10 @@ public final class Closer {
     /** A longer time between two looks is a pause of this source, in which it could read nothing. */
     private static final Duration MAX_COUNTED_INTERVAL = Duration.ofSeconds(2);
 
-    /** A status takes longer than all the rest of a look. */
+    /** How long a status is reused, since fetching one takes longer than all the rest of a look. */
     private static final Duration MAX_STATUS_AGE = Duration.ofMillis(500);
 
-    /** Longer than a change of coordinator takes. */
+    /** After this long without a sure status, the cluster counts as lost. It is longer than a change of coordinator takes. */
     private static final Duration CLUSTER_PATIENCE = Duration.ofSeconds(15);
 
     private final WindlassClient client;
@@ -74,7 +74,7 @@ public final class Closer {
     /** The end of the last look, or of a later outage. */
     private volatile long countedFromNanos = System.nanoTime();
 
-    /** While it is under way, the fields below are its own. */
+    /** The running look, if any. While it runs, only its thread uses the fields below. */
     private @Nullable Future<Boolean> look;
 
     private long lookedAtNanos = System.nanoTime();
@@ -116,7 +116,10 @@ public final class Closer {
         tagMarks = new TagMarks(client, keys.prefix());
     }
 
-    /** A node that is starting or cut off answers too, but leaves out what only the coordinator knows. */
+    /**
+     * Tells whether a status is complete. A node that is starting or cut off answers too, but leaves out what only the coordinator
+     * knows.
+     */
     public static boolean isSure(Status status) {
         return status.firstOpenWindow() != null && status.clusterTime() != null;
     }
@@ -159,7 +162,10 @@ public final class Closer {
         return hasLostCluster;
     }
 
-    /** Until then, the group's writer may not exist, and a commit that must stop the source may be unseen. */
+    /**
+     * Tells whether a first look has ended. Until then, the group's writer may not exist, and a commit that must stop the source may
+     * not have been seen.
+     */
     public boolean hasLooked() {
         return hasLooked;
     }
@@ -308,7 +314,10 @@ public final class Closer {
         return true;
     }
 
-    /** An outage of the cluster, or of all of Kafka, must not use up a lagging partition's time. */
+    /**
+     * Restarts the count of waiting time, since an outage of the cluster, or of all of Kafka, must not use up the time allowed to a
+     * lagging partition.
+     */
     public void noteOutage() {
         countedFromNanos = System.nanoTime();
         statusDueNanos = countedFromNanos;

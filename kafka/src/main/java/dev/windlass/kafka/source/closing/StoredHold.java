@@ -15,7 +15,7 @@ final class StoredHold {
     private final String key;
     private final Watermark watermark;
 
-    /** What the key held when this source last had to do with it. */
+    /** What the key held when this source last read or wrote it. */
     private @Nullable Hold known;
 
     private long dueNanos = System.nanoTime();
@@ -35,7 +35,7 @@ final class StoredHold {
         }
     }
 
-    /** Call it often: it asks the cluster only while there is a hold, or has just been one. */
+    /** Stores the hold if it has changed. Call it often: it asks the cluster only while there is a hold, or has just been one. */
     void store() {
         Hold own = Hold.parse(watermark.hold().word());
         if (own.equals(known) || System.nanoTime() - dueNanos < 0) {

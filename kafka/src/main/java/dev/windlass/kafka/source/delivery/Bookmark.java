@@ -98,7 +98,7 @@ public record Bookmark(
                 reach);
     }
 
-    /** Takes in the verdict on the batch. */
+    /** Returns this bookmark after the verdict on its batch. */
     public Bookmark settled(LinkTimes reached, List<Span> rejected) {
         return new Bookmark(
                 turn,

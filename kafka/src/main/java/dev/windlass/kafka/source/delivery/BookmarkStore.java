@@ -25,13 +25,13 @@ import java.util.stream.IntStream;
  * the latest bookmark again.
  */
 public final class BookmarkStore {
-    /** The turns go round so many keys, which spreads a partition's links over the nodes. Part of the stored format. */
+    /** A partition's turns cycle through so many keys, which spreads its links over the nodes. Part of the stored format. */
     static final int KEYS = 32;
 
-    /** Pages of rejections go round so many keys. Part of the stored format. */
+    /** Pages of rejections cycle through so many keys. Part of the stored format. */
     private static final int PAGE_KEYS = 4_096;
 
-    /** The other keys are for the pages of a turn that is under way. */
+    /** How many pages of rejections are kept. The remaining keys are for the pages of a turn that is under way. */
     public static final int KEPT_PAGES = PAGE_KEYS - Delivery.MAX_BATCH_RECORDS / Rejections.SPANS_PER_PAGE - 1;
 
     private final LastingKeys keys;
@@ -42,7 +42,7 @@ public final class BookmarkStore {
         prefix = keys.prefix() + partition + "-";
     }
 
-    /** Sends a turn's links, or its changes, which must all go the same way. */
+    /** Sends a turn's links, or its changes of a tag, which must be all additions or all removals. */
     LastingKeys.Reply send(Turn turn, List<CompactLinks> links, List<TagChange> changes, UnaryOperator<Batch> placing) {
         return keys.send(prefix + turn.number() % KEYS, turn, links, changes, placing);
     }
@@ -68,14 +68,17 @@ public final class BookmarkStore {
         keys.offer(prefix + name, turn);
     }
 
-    /** Takes in the windows that a bookmark's batch has gone to. It must come before the next turn. */
+    /** Records the windows that a bookmark's batch has gone to. Call it before the next turn. */
     public Bookmark noteWindows(Bookmark stored, Delivery.Judgement judgement) {
         Supplier<String> place = () -> placeBefore(stored);
         return noteChosenWindow(stored, judgement.chosenWindow())
                 .reaching(add(stored.reach(), "reach-", Milestones.REACH_KEYS, judgement.reachedWindow(), place));
     }
 
-    /** Takes in a window that has been chosen for a bookmark's batch. If that is yet to be sent, none of its links goes to an earlier one. */
+    /**
+     * Records the window that has been chosen for a bookmark's batch. If the batch is yet to be sent, none of its links goes to an
+     * earlier window.
+     */
     public Bookmark noteChosenWindow(Bookmark bookmark, long window) {
         return bookmark.with(
                 add(bookmark.milestones(), "milestone-", Milestones.KEYS, window, () -> placeBefore(bookmark)));
@@ -86,7 +89,7 @@ public final class BookmarkStore {
         return before.number() == bookmark.turn() - 1 ? BackupPlace.wordIn(before.memo()) : BackupPlace.UNKNOWN;
     }
 
-    /** Does the same for records of which it is known only that the cluster has chosen no later window for them. */
+    /** Like {@link #noteChosenWindow}, for records of which it is known only that their window is not after {@code lastWindow}. */
     public Bookmark noteUnknownWindows(Bookmark stored, long lastWindow) {
         return stored.with(
                 add(stored.milestones(), "milestone-", Milestones.KEYS, lastWindow, () -> BackupPlace.UNKNOWN));

@@ -32,7 +32,7 @@ public record Commits(String topic, String topicId, String group, String cluster
      * @param isByTool whether another program has set the offset, which is then all that it tells
      */
     public record Commit(long offset, Position read, boolean isSending, LinkTimes times, boolean isByTool) {
-        /** Returns one that no reader of the partition stands behind. */
+        /** Returns a bare commit at an offset, which no reader of the partition has made. */
         public static Commit at(long offset) {
             return new Commit(offset, Position.at(offset), false, LinkTimes.NONE, false);
         }

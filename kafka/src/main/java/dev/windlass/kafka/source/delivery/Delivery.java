@@ -75,7 +75,7 @@ public record Delivery(
                 && (call.status() == KEY_REUSED || call.status() == HttpURLConnection.HTTP_CONFLICT);
     }
 
-    /** A proxy may take less than a node does. */
+    /** Tells whether a batch was refused as too large. A proxy may accept less than a node does. */
     public static boolean isTooLarge(RuntimeException failure) {
         return failure instanceof WindlassException call && call.status() == HttpURLConnection.HTTP_ENTITY_TOO_LARGE;
     }
@@ -161,7 +161,7 @@ public record Delivery(
                 cluster.windowOf(latestCountedTime(entries, letters)));
     }
 
-    /** The letters must be in order. */
+    /** Returns the latest time among the records that count. The letters must be in order. */
     private static long latestCountedTime(List<ParsedRecord> entries, List<Letter> letters) {
         long latest = 0;
         int next = 0;
@@ -175,7 +175,7 @@ public record Delivery(
         return latest;
     }
 
-    /** A record gets one letter, however many of its links are rejected. */
+    /** Returns the dead letter for a record. It gets one, however many of its links are rejected. */
     private Letter letterFor(ParsedRecord entry, List<Rejection> rejected, int end, long time) {
         if (rejected.size() == entry.linkCount()) {
             return new Letter(

@@ -73,7 +73,7 @@ public final class EarlierBookmark {
             long offset = delivery.bookmarkStore().get("earlier").number();
             return offset == 0 ? Optional.empty() : Optional.of(Bookmark.startingAt(Position.at(offset)));
         }
-        // No commit tells which later batches may still be on their way, so their turns are taken away.
+        // No commit tells which later batches may still be on their way, so their turns are used up with empty batches.
         for (long turn = stored.turn() + 1; turn <= stored.turn() + MAX_UNDER_WAY; turn++) {
             var _ = delivery.judge(new Turn(turn, latest.memo()), List.of());
         }
@@ -169,7 +169,10 @@ public final class EarlierBookmark {
                 Milestones.NONE);
     }
 
-    /** After a reset, that release read on both sides of offsets that it had skipped. */
+    /**
+     * Returns where the last unbroken stretch of read offsets starts. After a reset, the earlier release read on both sides of
+     * offsets that it had skipped.
+     */
     private static long startOfLastStretch(List<Range> read) {
         long start = read.getLast().from();
         for (Range range : read.reversed()) {

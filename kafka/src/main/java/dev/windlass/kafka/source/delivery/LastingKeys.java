@@ -21,10 +21,10 @@ import org.jspecify.annotations.Nullable;
 /** The cluster's keys that last, as one group uses them for one topic. Those of tags are apart from those of links. For any thread. */
 public final class LastingKeys {
     /**
-     * What the cluster has said to a turn.
+     * The cluster's reply to a turn.
      *
-     * @param rejected in order
-     * @param changedWindow that of its changes of a tag, or 0
+     * @param rejected the rejected links, in order
+     * @param changedWindow the window of its changes of a tag, or 0
      * @param restampedTo the time that its late links got, or 0
      */
     record Reply(List<Rejection> rejected, long changedWindow, long restampedTo) {
@@ -81,7 +81,7 @@ public final class LastingKeys {
         }
     }
 
-    /** Sends a turn's links, or its changes, which must all go the same way. */
+    /** Sends a turn's links, or its changes of a tag, which must be all additions or all removals. */
     Reply send(String key, Turn turn, List<CompactLinks> links, List<TagChange> changes, UnaryOperator<Batch> placing) {
         if (tag != null) {
             List<String> accounts = changes.stream().map(TagChange::account).toList();

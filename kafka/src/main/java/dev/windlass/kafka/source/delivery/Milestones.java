@@ -10,13 +10,16 @@ package dev.windlass.kafka.source.delivery;
 public record Milestones(long count, long window) {
     public static final Milestones NONE = new Milestones(0, 0);
 
-    /** Those of a release that set none. */
+    /** The milestones of a bookmark from a release that kept none. */
     public static final Milestones NOT_KEPT = new Milestones(-1, 0);
 
-    /** They go round so many keys, which is over a day of the shortest windows. Part of the stored format. */
+    /** Milestones cycle through so many keys, which covers over a day of the shortest windows. Part of the stored format. */
     static final int KEYS = 1 << 17;
 
-    /** Those of a partition's reach only guard against a reset that is too late, and every window has one. Part of the stored format. */
+    /**
+     * The milestones of a partition's reach cycle through so many keys. Every window has one, but they only guard against a reset to
+     * too late an offset. Part of the stored format.
+     */
     static final int REACH_KEYS = 1 << 12;
 
     String word() {

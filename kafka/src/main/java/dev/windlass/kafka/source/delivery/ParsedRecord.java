@@ -97,7 +97,8 @@ public record ParsedRecord(
 
     public static long bytesOf(ConsumerRecord<byte[], byte[]> record) {
         long bytes = (long) Math.max(0, record.serializedKeySize()) + Math.max(0, record.serializedValueSize());
-        // Until both parts of a header are asked for, it keeps the whole buffer that it came in.
+        // Reading both the key and the value of each header also frees the whole fetch buffer, which the header keeps
+        // until then.
         for (Header header : record.headers()) {
             bytes += bytesOf(header);
         }

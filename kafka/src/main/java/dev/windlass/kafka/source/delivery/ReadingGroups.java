@@ -31,7 +31,7 @@ public final class ReadingGroups {
         while (listedPartitions <= partition) {
             Turn entry = keys.get(KEY + slot);
             if (entry.number() == 0) {
-                // With a higher turn, it could take the place from a group that has just got it.
+                // Offer turn 1 only: a higher turn could take the slot from a group that has just got it.
                 keys.offer(KEY + slot, new Turn(1, own));
             } else if (!entry.memo().equals(own)) {
                 slot++;

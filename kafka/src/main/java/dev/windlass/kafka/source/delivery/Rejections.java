@@ -16,10 +16,10 @@ import java.util.stream.Stream;
 public record Rejections(long pages, List<Span> latest) {
     public static final Rejections NONE = new Rejections(0, List.of());
 
-    /** They take up to 2,700 bytes of a memo. */
+    /** The spans of rejections in one page, which take up to 2,700 bytes of a memo. */
     public static final int SPANS_PER_PAGE = 128;
 
-    /** A reason is stored as its place here. */
+    /** The reasons for a rejection. Each is stored as its index in this list. */
     public static final List<String> REASONS =
             List.of(Letter.INVALID, "late", "future", "denied", Letter.UNCONFIRMED, LetterHeaders.PARTIAL);
 
@@ -82,7 +82,7 @@ public record Rejections(long pages, List<Span> latest) {
                     .append(':')
                     .append(Long.toString(span.until() - span.from(), Character.MAX_RADIX))
                     .append(':')
-                    // A later cluster may know more reasons.
+                    // A later release of the cluster may give unknown reasons, which are stored as the first.
                     .append(Math.max(0, REASONS.indexOf(span.reason())))
                     .append(',');
             before = span;

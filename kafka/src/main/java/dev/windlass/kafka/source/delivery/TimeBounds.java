@@ -23,7 +23,10 @@ public record TimeBounds(long beginning, List<BackedUp> backups, List<BackedUp> 
 
     /** A backup has those links of the records before a position that are before a time, unless they were rejected. */
     public record BackedUp(Position until, long time) {
-        /** A later leader's record has taken the place of one that was lost. */
+        /**
+         * Tells whether a record is one of those before the position. One of a later epoch is not: it has taken the place of a
+         * record that was lost.
+         */
         boolean covers(ParsedRecord entry) {
             return entry.record().offset() < until.offset() && entry.epoch() <= until.epoch();
         }
@@ -42,7 +45,10 @@ public record TimeBounds(long beginning, List<BackedUp> backups, List<BackedUp> 
         return floor;
     }
 
-    /** The cluster itself rejects a link from before the beginning, unless it is to restamp that. */
+    /**
+     * Returns these bounds without the group's beginning. The cluster itself rejects a link from before that, unless it is asked to
+     * restamp.
+     */
     TimeBounds withoutBeginning() {
         return new TimeBounds(LinkTimes.UNKNOWN, backups, ceilings);
     }

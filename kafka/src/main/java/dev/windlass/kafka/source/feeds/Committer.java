@@ -20,12 +20,12 @@ import org.jspecify.annotations.Nullable;
  * one's offsets. So the topic's id is checked before each commit, and between the fetch of a record and its batch.
  */
 public final class Committer {
-    /** A broker must fit all of a commit into one message, and each partition takes up to 300 bytes. */
+    /** The most partitions in one commit. A broker must fit all of a commit into one message, and each partition takes up to 300 bytes. */
     private static final int PARTITIONS_PER_COMMIT = 64;
 
     private final Takeover.Means means;
 
-    /** It returns how far each feed had fetched when it began. */
+    /** The running check, if any. Its result is how far each feed had fetched when it began. */
     private @Nullable Future<Map<Feed, Long>> check;
 
     private int unanswered;
@@ -39,7 +39,10 @@ public final class Committer {
         return check != null || unanswered > 0;
     }
 
-    /** Takes the next step without waiting, or throws why the last one has failed. Answers come with the consumer's polls. */
+    /**
+     * Takes the next step of committing without waiting, or throws the failure of the last step. Kafka's answers arrive during the
+     * consumer's polls.
+     */
     public void tend(Collection<Feed> feeds, ExecutorService background) {
         Exception refusal = failure;
         failure = null;

@@ -45,19 +45,19 @@ import org.jspecify.annotations.Nullable;
  * may still be on its way.
  */
 public final class Feed implements OwnPartition {
-    /** Its share of the heap has room for so many fetches that are not compressed. */
+    /** A feed's share of the heap has room for so many uncompressed fetches. */
     public static final int FETCHES = 4;
 
-    /** A batch then fits the smallest node's limit of 4 MiB. */
+    /** The most bytes in a batch, so that it fits the smallest node's limit of 4 MiB. */
     private static final long MAX_BATCH_BYTES = 3_500_000;
 
     /** About what a record and its link take of the heap, besides the record's bytes. */
     static final int HEAP_PER_RECORD = 250;
 
-    /** Fewer records are parsed at once, which saves them a round. */
+    /** Fewer records than this are parsed at once on the calling thread, which saves them waiting for another round. */
     private static final int RECORDS_WORTH_A_THREAD = 500;
 
-    /** Of a record's links, {@link #HEAP_PER_RECORD} covers so many bytes. */
+    /** So many bytes of a record's links are included in {@link #HEAP_PER_RECORD}. */
     private static final int BYTES_OF_A_LINK = 64;
 
     /** One record in so many is parsed at once, to tell how much room the links of the others will take. */
@@ -169,7 +169,10 @@ public final class Feed implements OwnPartition {
         committed = commit;
     }
 
-    /** It sends no record before that, since a successor believes no epoch that is later than the commit's. */
+    /**
+     * Tells whether the feed has made its first commit. It sends no record before that, since a successor trusts no epoch that is
+     * later than the commit's.
+     */
     @Override
     public boolean hasCommitted() {
         return committed != null;
@@ -297,8 +300,9 @@ public final class Feed implements OwnPartition {
     }
 
     /**
-     * A batch stays within one epoch, so that its records can be told in any later log. It takes more than its share only while all
-     * its links are for one window, since a window needs room for whatever later links its batches bring along. It gives a tag or takes it, never both.
+     * Returns how many records go into the next batch. A batch stays within one leader epoch, so that its records can be recognised
+     * in any later log. It exceeds {@code share} only while all its links are for one window, since a window needs room for whatever
+     * later links its batches bring along. It adds a tag or removes it, never both.
      */
     private int recordsOfNextBatch(int share, Status cluster, Predicate<ParsedRecord> isDue) {
         int count = 0;
@@ -363,13 +367,13 @@ public final class Feed implements OwnPartition {
         return pendingBatch == null && !isAtRest && !owed.fills(bookmark.rejections());
     }
 
-    /** Takes a time that the partition has reached by what its undelivered records show. */
+    /** Records a time that the partition has reached, judging by its undelivered records. */
     void noteReached(long time, @Nullable Leap leap) {
         firmTime.raise(time, leap);
         takeFirmTime();
     }
 
-    /** Takes what the check of a leap has found. */
+    /** Records what the check of a leap in time has found. */
     void noteChecked(RecordsAfterLeap.Findings found) {
         firmTime.endCheck(found);
         takeFirmTime();

@@ -47,7 +47,7 @@ public final class Feeds implements ConsumerRebalanceListener {
     /** Bounds how long a verdict goes unnoticed. */
     private static final Duration BUSY_POLL = Duration.ofMillis(2);
 
-    /** A poll unpacks its records before a feed can refuse them. */
+    /** The most records in one poll. It is small, since a poll unpacks its records before a feed can refuse them. */
     public static final int RECORDS_PER_POLL = 1_000;
 
     private static final int POLLS_PER_BATCH = Delivery.MAX_BATCH_RECORDS / RECORDS_PER_POLL;
@@ -60,15 +60,18 @@ public final class Feeds implements ConsumerRebalanceListener {
     private final Reconnections reconnections;
     private final Committer committer;
 
-    /** As the callbacks have told it. Other threads count it. */
+    /** The assigned partitions, as the rebalance callbacks have reported them. Other threads read its size. */
     private final Set<TopicPartition> assigned = ConcurrentHashMap.newKeySet();
 
     private final Map<TopicPartition, Feed> feeds = new HashMap<>();
 
-    /** With the bookmark at which a feed has ended, unless the cluster must be asked for it. */
+    /**
+     * The partitions that wait for a feed, each with the bookmark at which its last feed ended, or nothing if the cluster must be
+     * asked for it.
+     */
     private final Map<TopicPartition, Optional<Bookmark>> waiting = new HashMap<>();
 
-    /** The latest epoch among each partition's fetched records, of which a deposed leader knows nothing. */
+    /** The latest leader epoch among each partition's fetched records. A deposed leader does not know that epoch. */
     private final Map<TopicPartition, Integer> fetchedEpochs = new HashMap<>();
 
     /** The partitions that need an operator. The source stops once it has found them all, so that one reset can answer for all. */
@@ -101,7 +104,7 @@ public final class Feeds implements ConsumerRebalanceListener {
         return losses.get();
     }
 
-    /** Any thread may call this. */
+    /** Returns the number of assigned partitions. Any thread may call this. */
     public int assignedCount() {
         return assigned.size();
     }
@@ -207,7 +210,7 @@ public final class Feeds implements ConsumerRebalanceListener {
         park(partition);
     }
 
-    /** A position that is missing, or that the consumer finds fault with, would fail the polls of all partitions. */
+    /** Pauses a partition and gives it a dummy position. A position that is missing or invalid would fail the polls of all partitions. */
     private void park(TopicPartition partition) {
         consumer.pause(List.of(partition));
         consumer.seek(partition, 0);

@@ -17,7 +17,7 @@ import java.util.function.Consumer;
 
 /** Starts background reads of the {@link RecordsAfterLeap} for each {@link Leap}, a sudden jump ahead in a partition's times. */
 public final class LeapChecks {
-    /** Each has a consumer of its own. */
+    /** The most checks at once. Each has a consumer of its own. */
     private static final int MAX_CHECKS = 4;
 
     private final Takeover.Means means;
@@ -31,7 +31,7 @@ public final class LeapChecks {
         closer = means.closer();
     }
 
-    /** A check that has failed is made again, unless {@code onFailure} throws. */
+    /** Collects finished checks and starts new ones. A check that has failed is made again, unless {@code onFailure} throws. */
     public void tend(Collection<Feed> feeds, Consumer<RuntimeException> onFailure) {
         Map.copyOf(underWay).forEach((feed, check) -> {
             if (check.state() == Future.State.SUCCESS) {

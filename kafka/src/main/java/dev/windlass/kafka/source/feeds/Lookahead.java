@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 public final class Lookahead {
     private static final Duration INTERVAL = Duration.ofSeconds(1);
 
-    /** Each has a consumer of its own. */
+    /** The most looks ahead at once. Each has a consumer of its own. */
     private static final int MAX_TRIPS = 4;
 
     private static final int OFFSETS_PER_STEP = 20_000;

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A partition's next batch with the bookmark behind it, and the latest attempt to deliver them. */
 public final class PendingBatch {
-    /** Each record is accepted by the cluster, or its dead letter is written or owed. */
+    /** The result of a batch. Each of its records is either accepted by the cluster, or its dead letter is written or still owed. */
     public record Outcome(Bookmark stored, Judgement judgement, DeadLetters.Posting posting) {}
 
     private final Bookmark bookmark;
@@ -47,7 +47,8 @@ public final class PendingBatch {
                         .shelve(delivery.bookmarkStore().noteChosenWindow(bookmark, earliestWindow));
                 Judgement judgement = delivery.judge(stored, entries);
                 Bookmark noted = delivery.bookmarkStore().noteWindows(stored, judgement);
-                // Only now, so that an outage of the cluster does not write the same letters at every attempt.
+                // The letters are posted only now, so that an outage of the cluster does not write the same letters at
+                // every attempt.
                 return new Outcome(noted, judgement, deadLetters.post(judgement.letters()));
             });
         }

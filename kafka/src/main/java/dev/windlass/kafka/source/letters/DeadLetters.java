@@ -34,12 +34,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes rejected records to the dead-letter topic, with their reason and origin in headers. For any thread. */
 public final class DeadLetters implements AutoCloseable {
-    /** With this much of a key, a value and a detail, a letter fits Kafka's default limits. */
+    /** A letter keeps at most this much of the key, of the value and of the detail, so that it fits Kafka's default limits. */
     private static final int MAX_PART_BYTES = 256 << 10;
 
     private static final int MAX_HEADER_BYTES = 64 << 10;
 
-    /** The next batches wait meanwhile, and so do windows. */
+    /** How long a batch waits for its letters to be written. It is short, since the next batches wait meanwhile, and so do windows. */
     private static final Duration PATIENCE = Duration.ofSeconds(2);
 
     /** What came of writing a batch's letters. If they are still owed, an attempt may be going on, which ends with the offset after the last. */
@@ -76,7 +76,7 @@ public final class DeadLetters implements AutoCloseable {
                 throw Futures.failureOf(attempt);
             }
         } catch (java.util.concurrent.TimeoutException _) {
-            // The attempt goes on.
+            // The attempt goes on in the background.
         }
         isStalled = true;
         return new Posting(true, attempt);
@@ -105,7 +105,7 @@ public final class DeadLetters implements AutoCloseable {
         List<Future<RecordMetadata>> writes = new ArrayList<>();
         for (Letter letter : letters) {
             writes.add(producer.send(encode(letter, limit)));
-            // Each further letter would wait just as long for the topic.
+            // Stop after a time-out, since each further letter would wait just as long for the topic.
             if (hasTimedOut(writes.getLast())) {
                 break;
             }
@@ -180,7 +180,7 @@ public final class DeadLetters implements AutoCloseable {
 
     @Override
     public void close() {
-        // Whatever is still unwritten belongs to offsets that are not committed.
+        // Unwritten letters can be dropped: their offsets are not committed, so they will be written again.
         background.shutdownNow();
         producer.close(Duration.ZERO);
     }

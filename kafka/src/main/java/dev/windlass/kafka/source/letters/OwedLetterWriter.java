@@ -23,12 +23,12 @@ import org.slf4j.Logger;
 
 /** Writes {@link OwedLetters}. It reads their records again, so that an outage of any length takes no memory. */
 public record OwedLetterWriter(SourceSettings settings, RecordParser parser, DeadLetters deadLetters, Logger logger) {
-    /** The group's offset moves on after each payment. */
+    /** The most owed letters that are written in one go. The group's offset moves on after each such payment. */
     private static final int LETTERS_PER_PAYMENT = 50_000;
 
     private static final int LETTERS_PER_WRITE = 100;
 
-    /** A new fetch takes about as long as reading past so many records. */
+    /** Gaps of more offsets than this are skipped by a seek. A new fetch takes about as long as reading past so many records. */
     private static final int OFFSETS_WORTH_A_SEEK = 20_000;
 
     /** Starts on the letters between two offsets. The result is the offset up to which it has written them. */
@@ -105,7 +105,7 @@ public record OwedLetterWriter(SourceSettings settings, RecordParser parser, Dea
                 passGapUntil(record.offset());
                 if (next < owed.size() && offsetOf(next) == record.offset()) {
                     Span span = owed.get(next++).span();
-                    // In another epoch, the offset holds a record that has its own verdict.
+                    // In another epoch, the offset holds a different record, which has its own verdict.
                     if (span.epoch() == Position.NO_EPOCH
                             || span.epoch() == Position.after(record).epoch()) {
                         letters.add(new Letter(record, span.reason(), detailOf(record, span.reason())));

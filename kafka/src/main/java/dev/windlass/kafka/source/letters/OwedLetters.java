@@ -65,7 +65,10 @@ public final class OwedLetters {
         }
     }
 
-    /** Takes off what has been written, and starts to write more if nothing is under way. It throws why an attempt has failed. */
+    /**
+     * Removes the letters that have been written from those owed, and starts to write more if no attempt is running. It throws the
+     * failure of an attempt.
+     */
     public void pay(Payment payment) {
         if (!payments.stream().allMatch(Future::isDone)) {
             return;

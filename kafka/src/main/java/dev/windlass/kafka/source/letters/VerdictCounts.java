@@ -15,7 +15,7 @@ import org.slf4j.Logger;
 
 /** Counts records by their verdict, and logs the first dead letter of each kind. */
 public final class VerdictCounts {
-    /** A kind of dead letter that goes on is logged again after this long. */
+    /** A kind of dead letter that keeps occurring is logged again after this long. */
     static final Duration REMINDER = Duration.ofHours(1);
 
     /** Details quote records, so a broken producer can make any number of different ones. */
@@ -43,7 +43,7 @@ public final class VerdictCounts {
         }
         for (Letter letter : letters) {
             records.merge(letter.reason(), 1L, Long::sum);
-            // An administrator has asked for denials.
+            // Denied links are not logged, since an administrator has asked for them to be denied.
             if (!letter.reason().equals("denied") && isFirstOfItsKind(letter)) {
                 log.warn(
                         "Record {} is {}, and goes to topic '{}' with any others like it: {}",
@@ -60,7 +60,7 @@ public final class VerdictCounts {
         return kinds.size() < MAX_KINDS_PER_REASON && kinds.add(LogText.withoutNumbers(letter.detail()));
     }
 
-    /** Any thread may call this. */
+    /** Returns the count of records for each verdict. Any thread may call this. */
     public Map<String, Long> records() {
         return Map.copyOf(records);
     }

@@ -22,7 +22,7 @@ public record LeaderLog(int leaderEpoch, Position firstUnread, List<Position> ep
         Position atOrBefore(int epoch);
     }
 
-    /** The log does not go on from what has been read. To go on from any place could skip records. */
+    /** Thrown if the log does not continue from what has been read. Carrying on from any offset could skip records. */
     public static final class Gap extends Exception {
         private static final long serialVersionUID = 1;
 
@@ -76,7 +76,10 @@ public record LeaderLog(int leaderEpoch, Position firstUnread, List<Position> ep
         return position;
     }
 
-    /** None of the log has been read. A position before its start means that records were deleted unread. */
+    /**
+     * Returns where to start in a log of which nothing has been read. A position before the log's start means that records were
+     * deleted unread.
+     */
     private static Position wholeLog(ReadProgress progress, long logStart) {
         Position position = progress.position();
         if (progress.reached().isEmpty()) {

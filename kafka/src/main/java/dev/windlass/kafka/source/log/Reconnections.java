@@ -11,7 +11,7 @@ public final class Reconnections {
 
     private double knownOpened;
 
-    /** As of the last new connection. */
+    /** The number of closed connections as of the last new connection. */
     private double knownClosed;
 
     public Reconnections(Consumer<?, ?> consumer) {

@@ -35,7 +35,7 @@ public final class Rereading implements AutoCloseable {
                 partition);
     }
 
-    /** Whoever lends its consumer in this way closes that itself. */
+    /** Reads with a borrowed consumer, which the caller must close. */
     public Rereading(Consumer<byte[], byte[]> consumer, TopicPartition partition) {
         this.consumer = consumer;
         this.partition = partition;
@@ -52,7 +52,7 @@ public final class Rereading implements AutoCloseable {
                 consumer.endOffsets(List.of(partition), Clients.ANSWER_PATIENCE).get(partition));
     }
 
-    /** Hands over the records between two offsets, some at a time. */
+    /** Passes the records between two offsets to {@code reader}, some at a time. */
     public void read(long from, long until, Reader reader) throws InterruptedException {
         readWhile(() -> true, from, until, reader);
     }

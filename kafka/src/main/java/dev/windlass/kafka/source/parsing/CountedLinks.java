@@ -18,7 +18,10 @@ import org.apache.kafka.common.header.Header;
 public final class CountedLinks {
     public static final String HEADER = "windlass-counted";
 
-    /** The cluster keeps only a record's reason, so a letter that is written later cannot name the links. */
+    /**
+     * Stands for links that are not known. The cluster keeps only a record's reason, so a letter that is written later cannot name
+     * them.
+     */
     public static final String UNKNOWN = "?";
 
     private CountedLinks() {}
@@ -58,7 +61,10 @@ public final class CountedLinks {
         return rest;
     }
 
-    /** A link's place among its record's would change with the options, or when the record is mended. */
+    /**
+     * Returns a digest that identifies a link. Its index within its record would not do, since that changes with the options, or
+     * when the record is corrected.
+     */
     private static String digestOf(Link link) {
         String words = String.join("\0", link.src(), link.dst(), Objects.requireNonNullElse(link.kind(), ""));
         return HexFormat.of()

@@ -26,7 +26,7 @@ public interface LinkParser extends RecordParser {
         return record.value();
     }
 
-    /** A dead letter that is tried again has the timestamp of the record that it copies. */
+    /** Returns a record's timestamp. For a dead letter that is tried again, that is the timestamp of the original record. */
     static @Nullable Long timestampOf(ConsumerRecord<?, ?> record) {
         Header original = record.headers().lastHeader(LetterHeaders.TIMESTAMP);
         if (original != null && original.value() != null) {

@@ -13,7 +13,10 @@ public final class NamedField {
      */
     public static final int OFFSETS_WITHOUT_PROOF = 1_000;
 
-    /** Unlike an invalid record, this one gets no verdict. */
+    /**
+     * Thrown for a record that lacks a named field which no record has had yet, so that the name may be wrong. Unlike an invalid
+     * record, it gets no verdict.
+     */
     public static final class Unseen extends RuntimeException {
         private static final long serialVersionUID = 1;
 
@@ -44,14 +47,14 @@ public final class NamedField {
         return isSeen;
     }
 
-    /** A null shows just as well that the name is right. */
+    /** Notes that a record has this field, which shows that the name is right, even if its value is null. */
     public void noteSeen() {
         if (!isSeen) {
             isSeen = true;
         }
     }
 
-    /** A parser calls this before it gives links without what the field holds. */
+    /** Throws unless some record has had this field. A parser calls it before it returns links that lack the field's value. */
     public void requireSeen() {
         if (!isSeen) {
             wasMissed = true;

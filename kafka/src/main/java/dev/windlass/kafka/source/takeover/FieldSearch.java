@@ -36,7 +36,7 @@ public final class FieldSearch {
 
     static final String KEY = "fields";
 
-    /** Their digests fit a memo. A parser has up to 128. */
+    /** The most fields that are remembered, whose digests fit a memo. One parser has up to 128. */
     private static final int MAX_REMEMBERED = 200;
 
     private final SourceSettings settings;
@@ -123,7 +123,7 @@ public final class FieldSearch {
                 var _ = parser.parse(record);
                 searched++;
             } catch (NamedField.Unseen | IllegalArgumentException _) {
-                // The fields have noted what there was to see.
+                // Ignored: the record is parsed only so that the fields note having been seen.
             }
         }
     }

@@ -178,7 +178,7 @@ public final class FirstBookmark {
         return firstUnread(place).equals(Optional.of(place.position()));
     }
 
-    /** The backup of a restored cluster lacks every record of a partition that had not been read. */
+    /** Checks that a restored cluster skips no records: its backup lacks every record of a partition that had not been read. */
     private void requireNoneSkipped(long offset, boolean isByTool) throws InterruptedException {
         if (!cluster.restored()) {
             return;
@@ -202,7 +202,7 @@ public final class FirstBookmark {
                 + 1);
     }
 
-    /** It comes after any question about the reset, since one consent answers both. */
+    /** Asks for consent to go on without deleted records. Call it after any question about the reset, since one consent answers both. */
     private void requireConsentToDeletion(long firstLacked, long logStart) {
         if (firstLacked < logStart) {
             requireConsent(
@@ -250,7 +250,7 @@ public final class FirstBookmark {
         return until;
     }
 
-    /** Returns nothing if the log is not the one that was read. */
+    /** Returns the first position after a backup's place, or nothing if the log is not the one that was read. */
     private Optional<Position> firstUnread(BackupPlace place) throws InterruptedException {
         Position read = place.position();
         int leaderEpoch =
@@ -324,7 +324,7 @@ public final class FirstBookmark {
         return new TimeBounds(Math.max(earliest, Long.parseLong(began.memo())), List.of());
     }
 
-    /** It tells when the group began, if that was under an earlier release or before a restore. */
+    /** Returns the first partition's place, which tells when the group began, if that was under an earlier release or before a restore. */
     private Optional<BackupPlace> placeOfFirstPartition() throws InterruptedException {
         Turn latest = new BookmarkStore(keys, 0).latest();
         return latest.number() > 0 && !EarlierBookmark.isOne(latest.memo())

@@ -53,7 +53,7 @@ import org.slf4j.LoggerFactory;
 public final class Takeover {
     private static final Logger LOG = LoggerFactory.getLogger(Takeover.class);
 
-    /** Only an operator can say how the partition goes on. The message names the offsets and the remedy. */
+    /** Thrown when only an operator can decide how the partition goes on. The message names the offsets and the remedy. */
     public static final class Halt extends KafkaException {
         private static final long serialVersionUID = 1;
 
@@ -164,7 +164,10 @@ public final class Takeover {
         return startAt(log, first, first.progress(), knownFrom, knownFrom, /* hasLostRecords= */ false);
     }
 
-    /** Only clusters that were created before release 0.5.0 have a UUID of version 4 as their id. */
+    /**
+     * Tells whether an earlier release may have sent links that no bookmark covers. Only clusters that were created before release
+     * 0.5.0 have a version 4 UUID as their id.
+     */
     private static boolean mayHaveUnaccountedLinks(Status cluster) {
         return !cluster.restored() && String.valueOf(cluster.clusterId()).matches(".{8}-.{4}-4.*");
     }
@@ -350,7 +353,7 @@ public final class Takeover {
                                                 + log.firstUnread().offset()));
     }
 
-    /** Takes an offset to be one of the log as it is now. */
+    /** Surveys the log from an offset, which is assumed to belong to the log as it is now. */
     private LeaderLog surveyFrom(long offset) throws InterruptedException {
         return means.probe()
                 .survey(partition, ReadProgress.upTo(Position.at(offset)), leaderEpoch)

@@ -14,12 +14,12 @@ public final class FirmTime {
     private final long graceMillis;
     private final RecentTimes recent = new RecentTimes();
 
-    /** For the start of each window that checks have found undelivered links for, the offset of the last. */
+    /** For the start of each window for which checks have found undelivered links, the offset of the last such link. */
     private final NavigableMap<Long, Long> awaited = new TreeMap<>();
 
     private long shown;
 
-    /** As much of the shown time as rests on no unchecked leap. */
+    /** The part of the shown time that does not depend on an unchecked leap. */
     private long trusted;
 
     /** What will be trusted after the check that is under way. */
@@ -32,7 +32,10 @@ public final class FirmTime {
     private @Nullable Leap inCheck;
     private int failedChecks;
 
-    /** Each check that fails lets one batch pass, since the group's consumer may work where a new one cannot connect. */
+    /**
+     * Whether one batch may go although a check has failed. Each failure allows one, since the group's consumer may work where a new
+     * one cannot connect.
+     */
     private boolean letsBatchPass;
 
     public FirmTime(LinkTimes committed, long graceMillis) {
@@ -42,7 +45,7 @@ public final class FirmTime {
         shown = committed.links() > 0 ? Math.max(0, trusted) : trusted;
     }
 
-    /** Takes no later time without a look at the records behind it, until such a look has come to the log's end. */
+    /** From now on, accepts no later time without checking the records behind it, until such a check has reached the log's end. */
     public void replayFrom(long time) {
         foreseenUntil = time;
     }
@@ -50,7 +53,7 @@ public final class FirmTime {
     /** Takes the times of delivered links. A median that has yet to come says nothing of unread links. */
     public void add(long[] times, long nowMillis) {
         letsBatchPass = false;
-        // A longer step than the links that the median is taken from would look like a leap.
+        // Add the times in steps: a step longer than the sample that the median is taken from would look like a leap.
         for (int from = 0; from < times.length; from += RecentTimes.WITNESSES) {
             recent.add(Arrays.copyOfRange(times, from, Math.min(times.length, from + RecentTimes.WITNESSES)))
                     .filter(median -> median.time() <= nowMillis)
@@ -59,7 +62,7 @@ public final class FirmTime {
         }
     }
 
-    /** Takes a time that undelivered links show, and any leap on the way to it. */
+    /** Records a time that undelivered links show, and any leap on the way to it. */
     public void raise(long time, @Nullable Leap leap) {
         if (time > shown) {
             show(time, leap);

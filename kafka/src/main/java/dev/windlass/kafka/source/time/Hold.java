@@ -15,10 +15,10 @@ import java.util.stream.Collectors;
 public record Hold(long window, Duration held, Set<Integer> leftBehind) {
     static final Hold NONE = new Hold(0, Duration.ZERO, Set.of());
 
-    /** Their bits fit a memo. A later partition gets its time again from the next source. */
+    /** The most partitions whose bits fit a memo. A partition with a higher number gets its waiting time anew from the next source. */
     private static final int MAX_PARTITIONS = 20_000;
 
-    /** Nearly every window is held for less than a second, which is not worth a write. */
+    /** Returns the stored form. It is empty for a hold of under a second, which nearly every window has and which is not worth a write. */
     public String word() {
         BitSet partitions = new BitSet();
         leftBehind.stream().filter(partition -> partition < MAX_PARTITIONS).forEach(partitions::set);

@@ -16,7 +16,7 @@ public record LinkTimes(long firm, long tip, long last, long links, long recover
     public static final long UNKNOWN = Long.MIN_VALUE;
     public static final LinkTimes NONE = new LinkTimes(UNKNOWN, UNKNOWN, UNKNOWN, 0, UNKNOWN, UNKNOWN);
 
-    /** It takes two links in a row to move the tip, either way. */
+    /** Returns these times after further links. It takes two links in a row to move the tip, forward or back. */
     public LinkTimes after(long... linkTimes) {
         long nextTip = tip;
         long previous = last;

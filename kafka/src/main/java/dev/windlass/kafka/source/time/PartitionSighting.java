@@ -31,7 +31,10 @@ public record PartitionSighting(
         this(partition, read, times, end, hidesRecords, sending, /* refusesWrites= */ false);
     }
 
-    /** Under another leader, the same offsets may hold other records. */
+    /**
+     * Tells whether the partition has been read to its end. The epochs must match too, since under another leader the same offsets
+     * may hold other records.
+     */
     public boolean isCaughtUp() {
         return read.equals(end) && !hidesRecords;
     }

@@ -17,10 +17,13 @@ import org.jspecify.annotations.Nullable;
  * moment before the failure, until they have had time to send them, and all that Kafka had by then is read.
  */
 public final class PartitionTime {
-    /** Kafka's producers wait this long for a leader that has gone silent, and others up to 10 s before they connect again. */
+    /**
+     * How long producers may need to recover from a broker's failure. Kafka's producers wait this long for a silent leader, and
+     * others up to 10 s before they connect again.
+     */
     static final Duration RECOVERY = Duration.ofSeconds(30);
 
-    /** Healthy followers copy a record within milliseconds. */
+    /** How long a record may wait to be replicated before that counts as a failure. Healthy followers copy it within milliseconds. */
     private static final Duration REPLICATION_PATIENCE = Duration.ofSeconds(1);
 
     /** A source counts as keeping up if it has read all that the partition held this long ago. */

@@ -9,7 +9,7 @@ public final class RecentTimes {
 
     private static final int KEPT = 2 * WITNESSES;
 
-    /** A sort for each small batch would take most of a source's time. */
+    /** The times are sorted once in so many links, since a sort for each small batch would take most of a source's time. */
     private static final int LINKS_PER_SORT = 2_000;
 
     /** The median lags by eight times as many links, so a clock that leads by fewer makes nothing late. */

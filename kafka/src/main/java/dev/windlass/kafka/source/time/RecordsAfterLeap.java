@@ -35,10 +35,16 @@ public final class RecordsAfterLeap {
 
     private static final int OFFSETS_PER_STEP = 10_000;
 
-    /** Nothing bounds the leap to a partition's first time. Without this limit, no window of a history would close until all of it is read. */
+    /**
+     * The longest leap that is assumed before a partition's first time, where nothing else bounds it. Without this limit, no window
+     * of a history would close until all of it is read.
+     */
     private static final Duration MAX_UNSEEN_LEAP = Duration.ofHours(1);
 
-    /** A source cannot know the grace of a cluster that is gone. This is far more than any that publishes in time. */
+    /**
+     * The grace that is assumed for a cluster that is gone, since a source cannot know it. This is far more than any cluster has
+     * that publishes in time.
+     */
     private static final Duration CLUSTER_GRACE = Duration.ofMinutes(5);
 
     /**
@@ -58,10 +64,10 @@ public final class RecordsAfterLeap {
     /** How far a link may be behind the grace and still hold its window by itself. */
     private final long straggleMillis;
 
-    /** Earlier links are late whatever the leap was. */
+    /** Links before this time are late whatever the leap was. */
     private final long lowestTime;
 
-    /** Earlier links fall into the span that was leapt. */
+    /** Links before this time fall into the span that the leap skipped. */
     private final long leaptUntil;
 
     /** The reading goes on at least until the links have come so far. */
@@ -70,7 +76,7 @@ public final class RecordsAfterLeap {
     private final Map<Long, Long> lastOffsets = new HashMap<>();
     private final Map<Long, Long> stragglers = new HashMap<>();
 
-    /** Earlier links would be late if the leap were taken. */
+    /** Links before this time would be late if the leap were accepted. */
     private long endangeredBefore = LinkTimes.UNKNOWN;
 
     private long endangeredInARow;

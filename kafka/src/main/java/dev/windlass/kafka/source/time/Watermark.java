@@ -26,7 +26,7 @@ public final class Watermark {
     private final SourceSettings settings;
     private final Map<Integer, PartitionTime> partitionTimes = new HashMap<>();
 
-    /** The time that each partition had reached when it was given up. */
+    /** For each partition that windows no longer wait for, the time that it had reached when it was given up. */
     private final Map<Integer, Long> leftBehind = new HashMap<>();
 
     private long firstOpenWindow;
@@ -201,7 +201,10 @@ public final class Watermark {
         return cluster.windowOf(Math.max(time, 0) - settings.grace().toMillis());
     }
 
-    /** A busy partition may never be seen with nothing to read, so it is enough that it has moved into an open window. */
+    /**
+     * Tells whether a partition that was given up has caught up. A busy one may never be seen with nothing to read, so it is enough
+     * that it has moved into an open window.
+     */
     private boolean isBack(int partition, Status cluster) {
         PartitionTime partitionTime = partitionTimeOf(partition);
         return partitionTime.isCaughtUp()

@@ -58,7 +58,7 @@ public final class LateLinks {
     /** The batches under way are neighbours in time. */
     private static final int KEPT_WINDOWS = 4;
 
-    /** Each takes a few round trips, and a large one much memory. */
+    /** How many windows are handled at once. Each takes a few round trips, and a large one takes much memory. */
     private static final int WINDOWS_AT_ONCE = 8;
 
     private final Semaphore windowsUnderWay = new Semaphore(WINDOWS_AT_ONCE);
@@ -68,7 +68,7 @@ public final class LateLinks {
     private final long emptyBefore;
     private final LoadingCache<Long, KnownLinks> known;
 
-    /** A link's new time may be past a retraction that is made while the file is sent, so this is kept fresh. */
+    /** The known retractions. They are kept fresh, since a retraction that is made while the file is sent may cover a link's new time. */
     private final Supplier<RetractedRows> retractions;
 
     private final LateRows lateRows;
@@ -79,10 +79,16 @@ public final class LateLinks {
     /** The earliest time that a link gets. It is past every retracted range. */
     private final long earliestTime;
 
-    /** If not, the first open window would be too early, and links are sent with that time. */
+    /**
+     * Whether the cluster picks the new times. If not, its first open window would be too early, and links are sent with
+     * {@link #earliestTime}.
+     */
     private final boolean isLeftToCluster;
 
-    /** If so, no link is restamped: to publish it, the command would close all windows up to that time for good. */
+    /**
+     * Whether the new time would be too far ahead. If so, no link is restamped: to publish it, the command would close all windows
+     * up to that time for good.
+     */
     private final boolean isTooFarAhead;
 
     public LateLinks(
@@ -169,7 +175,7 @@ public final class LateLinks {
         return Optional.empty();
     }
 
-    /** All links of a batch get the same time. */
+    /** Returns the new time that a verdict gave its links. All links of a batch get the same one. */
     private long timeGivenBy(Verdict verdict) {
         return verdict.restamped().isEmpty()
                 ? earliestTime

@@ -52,12 +52,12 @@ public final class RetractedRows {
     /** At the end, gives the times of a link in the open windows. */
     private final @Nullable Function<Pair, Collection<Long>> unpublished;
 
-    /** The one that reaches furthest, for each digest. */
+    /** For each account's digest, the retraction of it that reaches furthest in time. */
     private final Map<Long, Match> accounts = new HashMap<>();
 
     private final Map<Long, Match> pairs = new HashMap<>();
 
-    /** Those that remove only some of the links in their time, in the order in which they take effect. */
+    /** The retractions of ranges of time, in the order in which they take effect. */
     private final List<Match> ranges = new ArrayList<>();
 
     private volatile boolean mayRead = true;
@@ -92,7 +92,7 @@ public final class RetractedRows {
         ranges.sort(Comparator.comparingLong(Match::until));
     }
 
-    /** Returns one that also knows the retractions that have been made since. */
+    /** Returns a copy that also knows the retractions that have been made since. */
     RetractedRows renewed() {
         return new RetractedRows(client, firstTime, this, unpublished);
     }
@@ -103,8 +103,8 @@ public final class RetractedRows {
     }
 
     /**
-     * A range of time is retracted with its right links, which a corrected file brings back. What was named is to stay away, and so is a file
-     * whose range is retracted while it is sent.
+     * Tells whether a retracted row may be sent again. Retracting a range of time removes its correct links too, and a corrected
+     * file brings those back. Named accounts and links must stay away, and so must a file whose range is retracted while it is sent.
      */
     boolean mayReturnAfter(Match match) {
         return match.by().equals(SEEN) && earlier.contains(match.retraction());
@@ -129,12 +129,15 @@ public final class RetractedRows {
                 .orElse(0);
     }
 
-    /** Returns the latest {@code until} of those that were not applied before the file was sent, or the least time of all. */
+    /**
+     * Returns the latest {@code until} of the retractions that were not yet applied when the file was sent, or the least long if
+     * there are none.
+     */
     long endOfRecent() {
         return endOfRecent;
     }
 
-    /** Tells whether one of those may remove a row. */
+    /** Tells whether a retraction that was not yet applied when the file was sent may remove a row. */
     boolean isReachedByRecent(Rows rows, int row, Sighting sighting) {
         return sighting.earliest() < endOfRecent
                 && around(Pair.of(rows, row), sighting).anyMatch(this::isRecent);

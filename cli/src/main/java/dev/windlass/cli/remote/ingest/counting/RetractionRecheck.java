@@ -31,7 +31,7 @@ public final class RetractionRecheck {
     /** Of one batch: the rows that counted, and those that the cluster had called late. */
     private record Sent(BitSet counting, BitSet late) {}
 
-    /** The rows of a batch that such a retraction may remove, with the cluster's verdict on them. */
+    /** The rows of a batch that a recent retraction may remove, with the cluster's verdict on them. */
     private record Reached(Rows rows, Verdict verdict, long firstWindow) {}
 
     private final WindlassClient client;

@@ -54,7 +54,7 @@ public final class LastingBatches {
     /** A {@link #WITHOUT} memo with an empty list. It leaves no row out, and so just moves all rows to the key that is derived from it. */
     static final String SEND_UNDER_NEXT_KEY = WITHOUT;
 
-    /** A memo can hold a bit for each of so many. */
+    /** The most rows for which a key's memo can hold one bit each. */
     private static final int ROWS_PER_MEMO = 24_000;
 
     private static final int KEY_REUSED = 422;
@@ -80,10 +80,10 @@ public final class LastingBatches {
     private final BiFunction<Batch, Turn, Verdict> sender;
     private final Predicate<Rows> mayBeInOtherFile;
 
-    /** The memo of this run's verdicts. */
+    /** A random id of this run, stored as the memo of its verdicts. */
     private final String run = UUID.randomUUID().toString();
 
-    /** The size of the smallest rows that have got a 413. Larger ones are not sent in vain. */
+    /** The size of the smallest batch that was refused as too large (413). Larger ones are then not even tried. */
     private final AtomicLong tooManyBytes = new AtomicLong(Long.MAX_VALUE);
 
     public static LastingBatches ofLinks(WindlassClient client, SendLog log) {
@@ -93,7 +93,7 @@ public final class LastingBatches {
                 client, FileBatches::encode, log::send, _ -> false, LateRows.rejected(), /* areLinks= */ true);
     }
 
-    /** The {@code encoder} gets a key and rows. */
+    /** {@code encoder} makes a batch from a key and rows. */
     public static LastingBatches ofRecords(
             WindlassClient client,
             BiFunction<String, Rows, Batch> encoder,
@@ -289,7 +289,10 @@ public final class LastingBatches {
         }
     }
 
-    /** A verdict without a turn stands, since it expires and would leave no trace of a second judgement. */
+    /**
+     * Tells whether a key's verdict was stored by an earlier run. A verdict without a turn does not count, since it expires and
+     * would leave no trace of a second judgement.
+     */
     private boolean isOfEarlierRun(String key) {
         Turn stored = client.turnOf(key);
         return stored.number() > 0 && !stored.memo().equals(run);

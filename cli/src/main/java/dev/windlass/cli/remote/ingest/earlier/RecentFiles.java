@@ -12,10 +12,10 @@ import java.util.stream.Stream;
 
 /** The {@link Landmarks} of the last files that a cluster has been sent. Any row may be one, so they share a key instead of each being one. */
 final class RecentFiles {
-    /** The number is the version of its memo. */
+    /** The key under which the list is stored. The number is the version of its memo's format. */
     private static final String KEY = "file-landmarks-1";
 
-    /** So many fit into a memo. */
+    /** The most files that are remembered, which is as many as fit into a memo. */
     private static final int MOST = 60;
 
     private static final int BYTES_PER_FILE = 6 * Long.BYTES;

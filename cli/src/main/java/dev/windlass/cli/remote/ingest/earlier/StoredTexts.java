@@ -29,7 +29,10 @@ public record StoredTexts(WindlassClient client, BiConsumer<String, Turn> sendEm
         return client.turnOf(key).memo();
     }
 
-    /** Returns the memo from before the change, which is empty at first. A change that is made twice must change nothing more. */
+    /**
+     * Applies {@code change} to the text stored under a key, and returns the text from before, which is empty at first. Applying
+     * {@code change} twice must give the same as applying it once.
+     */
     public String update(String key, UnaryOperator<String> change) {
         Turn turn = client.turnOf(key);
         while (true) {

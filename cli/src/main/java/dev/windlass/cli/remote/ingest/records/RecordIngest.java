@@ -47,7 +47,7 @@ public final class RecordIngest {
         this.file = file;
     }
 
-    /** Leaves the last window open. */
+    /** Sends all records, and leaves the last window open. */
     public void run(Optional<LongConsumer> watermark) throws InterruptedException {
         try (RecordUpload upload = new RecordUpload(
                 client,

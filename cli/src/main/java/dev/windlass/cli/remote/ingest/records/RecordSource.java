@@ -44,7 +44,7 @@ record RecordSource(String keys, String mark, List<String> fileKeys) {
                 .anyMatch(turn -> turn.number() > 0 && !turn.memo().equals(mark));
     }
 
-    /** A pipe has no name that lasts. */
+    /** Returns a file's real path, or nothing for a pipe, which has no lasting name. */
     private static String realPath(String file) {
         try {
             return Files.isRegularFile(Path.of(file))

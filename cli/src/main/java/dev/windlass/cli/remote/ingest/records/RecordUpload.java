@@ -28,7 +28,10 @@ import java.util.stream.Stream;
  * source and the windows' length, so a second run sends the very same, and the cluster knows which it has.
  */
 public final class RecordUpload implements AutoCloseable {
-    /** As text, rows take at most about three times as much, which stays well under a request's 16 MiB. */
+    /**
+     * The size of a batch as rows. As text it takes at most about three times as much, which stays well under a request's limit of
+     * 16 MiB.
+     */
     private static final int BATCH_BYTES = 1 << 20;
 
     private static final int MAX_WINDOWS = 1_024;
@@ -88,7 +91,7 @@ public final class RecordUpload implements AutoCloseable {
         return new StoredTexts(client, this::sendEmpty);
     }
 
-    /** Takes the next window that has records. */
+    /** Adds the records of the next window that has any. */
     public void add(long window, List<Rows> records) {
         lastWindow = OptionalLong.of(window);
         for (Rows rows : records) {
@@ -146,7 +149,8 @@ public final class RecordUpload implements AutoCloseable {
                                 .forEach(rejection ->
                                         onRejection.accept(describe(input, full, rejection.index()), rejection));
                     });
-            // A file that has grown must meet the keys of its earlier form before any of its new ones is sent.
+            // Wait for this batch's verdict: for a file that has grown, the keys of its earlier form must be checked
+            // before any new key is sent.
             if (!isSourceKnown) {
                 pipeline.finish(firstWindowOfBatch);
             }
@@ -160,7 +164,7 @@ public final class RecordUpload implements AutoCloseable {
         try {
             sendEmpty(key, new Turn(1, source.mark()));
         } catch (WindlassException e) {
-            // Under --as-new, an earlier source may have it.
+            // With --as-new, an earlier source may have used this key.
             if (e.status() != KEY_REUSED) {
                 throw e;
             }

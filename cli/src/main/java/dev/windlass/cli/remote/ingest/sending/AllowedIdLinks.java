@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 
 /** The links beside one batch that only {@code --allow-id} or {@code --literal-ids} lets in. They are grouped by that id, so allowing one more changes no other's batch. */
 final class AllowedIdLinks {
-    /** They wait in memory, and keep their windows open. */
+    /** The most links that are set aside. They wait in memory, and keep their windows open. */
     static final int MOST = 1 << 18;
 
     /** Bounds the requests, if each link has a doubtful id of its own. */

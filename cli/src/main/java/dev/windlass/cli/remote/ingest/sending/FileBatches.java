@@ -30,7 +30,7 @@ public final class FileBatches {
     private static final int MAX_LINKS = 1 << 15;
     public static final int MAX_WINDOWS = 1_024;
 
-    /** With quotes doubled and a last step added, this stays well under a request's 16 MiB. */
+    /** The most text in a batch. Even with quotes doubled and a last step added, it stays well under a request's limit of 16 MiB. */
     private static final int MAX_TEXT_BYTES = 2 << 20;
 
     private static final int STEP_LINKS = 2_048;
@@ -55,7 +55,10 @@ public final class FileBatches {
         setsAside = links.vouchedFor() > 0 && links.vouchedFor() <= Math.min(AllowedIdLinks.MOST, links.size() - 1);
     }
 
-    /** Release 0.5.0 set no links aside. If it has sent any batch of these files, they keep its cuts and its keys. */
+    /**
+     * Release 0.5.0 set no links aside. If it has sent any batch of these files, they are cut into the same batches, with the same
+     * keys, as it used.
+     */
     public static void followEarlierRelease(SortedRows links, WindlassClient client) {
         if (links.vouchedFor() > 0 && isAnyFirstKeyUsed(links.fingerprintOfAll(), links, client)) {
             links.treatVouchedAsPlain();
@@ -90,7 +93,7 @@ public final class FileBatches {
             return setAside.remove();
         }
         Rows rows = new Rows(FileLinks.WIDTH, MAX_LINKS);
-        // Growing to that size would copy the text five times.
+        // Reserve a little more than the last batch took, since growing to that size would copy the text five times.
         rows.reserveBytes(lastTextBytes + lastTextBytes / 8);
         long first = links.nextWindow();
         AllowedIdLinks vouched = new AllowedIdLinks();
@@ -108,7 +111,8 @@ public final class FileBatches {
         lastTextBytes = rows.bytesOffset(rows.size());
         String key = keyOf(links.fingerprint(), count++);
         setAside.addAll(vouched.cuts(key, first));
-        // The fingerprint does not cover them.
+        // The fingerprint does not cover the links with allowed ids, so a batch that may have some gets a key that
+        // does.
         return new Cut(links.vouchedFor() > 0 && !setsAside ? AllowedIdLinks.keyOf(key, rows) : key, rows, first, last);
     }
 

@@ -33,7 +33,7 @@ import java.util.stream.Stream;
  * links, and the earliest time that they can have got. The key also tells which of those were rejected, so one write adds the links and makes them known.
  */
 public final class KnownLinks {
-    /** So many hashes fit into a memo. */
+    /** The most link hashes for one key, which is as many as fit into its memo. */
     public static final int PER_KEY = 380;
 
     /** In a memo, this ends the hashes, and the earliest time follows. Release 0.5.0 wrote neither. */
@@ -133,7 +133,10 @@ public final class KnownLinks {
         });
     }
 
-    /** Hands over the links that a window has accepted so far, anew after a broken export, and returns false if they cannot be read. */
+    /**
+     * Passes the links that a window has accepted so far to {@code consumer}, from the start again after a broken export. Returns
+     * false if they cannot be read.
+     */
     public static boolean readAccepted(
             WindlassClient client, long window, Consumer<Stream<dev.windlass.client.Link>> consumer) {
         return tryToRead(() -> {
@@ -156,7 +159,7 @@ public final class KnownLinks {
         }
     }
 
-    /** The client waits for a node at the start of each export, so this needs no pause. */
+    /** Repeats a read until its export is complete. It needs no pause, since the client waits for a node at the start of each export. */
     private static void runUntilWhole(Runnable read) {
         for (int attempt = 1; ; attempt++) {
             try {

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * one, and never further. So a file's own rows are never late, wherever a run stops.
  */
 public final class Pipeline implements AutoCloseable {
-    /** A batch of text ids takes about a third of this while it is under way. */
+    /** The heap allowed for each batch under way. A batch of text ids takes about a third of this. */
     private static final long HEAP_BYTES_PER_BATCH = 32 << 20;
 
     static final int MOST_EVER_UNDER_WAY = 32;
@@ -34,7 +34,10 @@ public final class Pipeline implements AutoCloseable {
     private static final int MAX_UNDER_WAY =
             Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_BATCH, 1, MOST_EVER_UNDER_WAY);
 
-    /** Well within the year by which a watermark may pass the latest accepted link. */
+    /**
+     * The longest jump of the watermark into the future. It is well within the year by which a watermark may pass the latest
+     * accepted link.
+     */
     private static final Duration MAX_STEP_INTO_FUTURE = Duration.ofDays(180);
 
     public interface Sender {
@@ -132,7 +135,7 @@ public final class Pipeline implements AutoCloseable {
         senders.shutdownNow();
     }
 
-    /** Takes verdicts until few enough batches are under way, and keeps the watermark just behind them. */
+    /** Collects verdicts until few enough batches are under way, and keeps the watermark just behind the oldest of those. */
     private void followVerdicts(IntSupplier maxUnderWay, long firstUnsentWindow) throws InterruptedException {
         while (!underWay.isEmpty()) {
             UnderWay oldest = underWay.getFirst();

@@ -95,7 +95,7 @@ public final class Verdicts {
                 && IntStream.rangeClosed(1, id.length()).anyMatch(end -> isAmong(digests, id.substring(0, end)));
     }
 
-    /** Returns one that rejects the rows at some places for a reason, and accepts the others. */
+    /** Returns a verdict that rejects the rows at {@code places} for a reason, and accepts the others. */
     public static Verdict rejecting(List<Integer> places, String reason, Rows rows) {
         return new Verdict(
                 rows.size() - places.size(),

@@ -26,7 +26,7 @@ public final class WatermarkLimit {
     private static final String PAST_THE_REST =
             "its time is far past the rest of the file, and would close all windows between. If that is meant, send it in a file of its own";
 
-    /** A gap is a leap if it is this many times as long as any before it. */
+    /** A gap between rows' times counts as a leap if it is this many times as long as any gap before it. */
     private static final int GAPS_PER_LEAP = 10;
 
     /** Rows that wait lose nothing, so more of a file may be taken for strays. */
@@ -34,7 +34,7 @@ public final class WatermarkLimit {
 
     private static final Duration LEAST_LEAP_TO_REFUSE = Duration.ofDays(1);
 
-    /** Beyond this, a time in a file that starts in the past is a mistake. */
+    /** In a file that starts in the past, a time that is further in the future than this is taken for a mistake. */
     private static final Duration MAX_REPLAY_AHEAD = Duration.ofDays(1);
 
     private static final int FEW_ROWS = 10;
@@ -167,7 +167,10 @@ public final class WatermarkLimit {
         return refusesAfterLeap() ? PAST_THE_REST : TOO_FAR_AHEAD;
     }
 
-    /** With nothing to follow, no row may wait, since the command ends with all its links published. */
+    /**
+     * Tells whether rows after a leap in time are refused. With no traffic to follow they cannot wait in open windows, since the
+     * command ends with all its links published.
+     */
     private boolean refusesAfterLeap() {
         return hasLeapt && !moreFollows;
     }
@@ -176,7 +179,7 @@ public final class WatermarkLimit {
         long gap = window - lastWindow;
         long rowsLeft = rowsInFile - rowsNoted;
         if (rowsNoted <= rowsInFile / ROWS_PER_WAITING_STRAY) {
-            // The first rows may be strays too.
+            // The first rows may have stray times too, so gaps among them are not judged.
             firstWindow = window;
         } else if (gap / GAPS_PER_LEAP >= longestGap
                 && gap > cluster.futureWindows()
@@ -196,7 +199,10 @@ public final class WatermarkLimit {
         lastWindow = window;
     }
 
-    /** Such rows cannot be refused, so they must be published. A file that has grown has them after its old ones. */
+    /**
+     * Tells whether the cluster accepts a window's rows whatever the watermark. Such rows cannot be refused, so they must be
+     * published. A file that has grown has them after its old rows.
+     */
     private boolean isAcceptedAnyway(long window) {
         return window - cluster.futureWindows() <= Objects.requireNonNullElse(cluster.firstOpenWindow(), 0L);
     }
@@ -210,7 +216,7 @@ public final class WatermarkLimit {
                                         lastWindow - firstWindow, LEAST_LEAP_TO_REFUSE.toMillis() / cluster.windowMs());
     }
 
-    /** If it is not, the file goes on with a replay. */
+    /** Tells whether the window of the present time is still open. If not, the file continues a replay. */
     private boolean isPresentOpen() {
         return Objects.requireNonNullElse(cluster.firstOpenWindow(), 0L) <= cluster.windowOf(nowMillis);
     }

@@ -16,7 +16,10 @@ record FieldIds(String field, String prefix, LiteralIds literal) {
         return unlessRefused(value, refusalOfEnd(value));
     }
 
-    /** A placeholder that the cluster can see is left to the cluster, which may have been told to take it. */
+    /**
+     * Returns why a value cannot be an account's id, if so. A placeholder that the cluster can recognise too is left to the cluster,
+     * which may have been told to accept it.
+     */
     private Optional<String> refusalOfEnd(String value) {
         return doubtAbout(value)
                 .filter(doubt ->

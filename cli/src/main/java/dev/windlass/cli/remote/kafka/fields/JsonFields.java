@@ -21,18 +21,18 @@ final class JsonFields {
     private static final int NO_FIELD = -1;
 
     interface Reader {
-        /** Takes a value, and the place of its field among the names. */
+        /** Receives one field's value. {@code field} is the index of its name. */
         void read(int field, JsonParser value);
     }
 
-    /** One of the fields, or an object that has some inside. */
+    /** A node in the tree of wanted fields: either one of the fields, or an object that contains some. */
     private record Place(int field, Map<String, Place> inner) {}
 
     private final Map<String, Place> root = new HashMap<>();
     private final List<String> names;
     private final ConnectSchemas schemas;
 
-    /** Takes each as a field's name, or if it starts with a slash, as a JSON Pointer through objects. None may overlap another. */
+    /** Each name is a field's name or, if it starts with a slash, a JSON Pointer through objects. No two may overlap. */
     JsonFields(List<String> names) {
         this.names = List.copyOf(names);
         schemas = new ConnectSchemas(names);
@@ -56,7 +56,10 @@ final class JsonFields {
         return next.field() == NO_FIELD && add(next.inner(), path.tail(), field);
     }
 
-    /** Hands over the fields that are there and not null. If another field marks the record as a deletion, it returns a refusal that says so. */
+    /**
+     * Passes the fields that are present and not null to {@code reader}. If another field marks the record as a deletion, it returns
+     * a refusal that says so.
+     */
     Optional<String> read(byte[] bytes, Reader reader) {
         return readWithNulls(bytes, (field, value) -> {
             if (value.currentToken() != JsonToken.VALUE_NULL) {
@@ -65,7 +68,7 @@ final class JsonFields {
         });
     }
 
-    /** Like {@link #read}, and also hands over the fields that are null. */
+    /** Like {@link #read}, but also passes on the fields that are null. */
     Optional<String> readWithNulls(byte[] bytes, Reader reader) {
         byte[] json = withoutSchemaId(bytes);
         int start = Encoding.textStart(json);
@@ -93,7 +96,10 @@ final class JsonFields {
         }
     }
 
-    /** No JSON starts with two zeros, and no registry has 16 million schemas. */
+    /**
+     * Tells whether a value starts with a schema registry's header. That begins with two zero bytes, since no registry has 16
+     * million schemas, and no JSON does.
+     */
     private static boolean hasSchemaId(byte[] value) {
         return value.length > SCHEMA_ID_BYTES && value[0] == 0 && value[1] == 0;
     }

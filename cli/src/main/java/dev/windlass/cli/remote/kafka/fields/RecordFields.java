@@ -24,7 +24,7 @@ import tools.jackson.core.JsonToken;
 
 /** The options that say where a Kafka record has its links, or the account of a tag. */
 public final class RecordFields {
-    /** Thirteen digits are a date in no other unit, which spares nearly all records a look at the clock. */
+    /** A number of 13 digits is a likely date only as milliseconds, so nearly all records need no comparison with the clock. */
     private static final long FIRST_PLAIN_MILLIS = 1_000_000_000_000L;
 
     private static final Pattern WHOLE_NUMBER = Pattern.compile("[0-9]{1,19}");
@@ -170,7 +170,8 @@ public final class RecordFields {
         if (millis >= FIRST_PLAIN_MILLIS && millis < 10 * FIRST_PLAIN_MILLIS) {
             return millis;
         }
-        // A replay that counts milliseconds from 0 has such numbers too, so the unit is not guessed.
+        // A replay that counts milliseconds from 0 has such small numbers too, so they are refused and the unit is not
+        // guessed.
         if (value.currentToken().isNumeric() || isWholeNumber(value)) {
             Optional<String> advice = TimeScale.adviceOnUnlikelyMillis(millis);
             if (advice.isPresent()) {

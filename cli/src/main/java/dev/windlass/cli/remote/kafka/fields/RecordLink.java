@@ -27,7 +27,8 @@ record RecordLink(
                 field.requireSeen();
             }
         }
-        // A batch that is sent again must have the same bytes, and those have no field for a missing kind.
+        // An empty kind is sent as null: a batch that is sent again must have the same bytes, and a missing kind has no
+        // field in those.
         return List.of(new Link(
                 sources.end(link.src().toString()),
                 targets.end(link.dst().toString()),

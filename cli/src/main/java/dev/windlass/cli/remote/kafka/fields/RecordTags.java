@@ -23,13 +23,16 @@ final class RecordTags implements RecordParser {
 
     private static final String BEFORE = "/before/";
 
-    /** Anything else may be a record in a form that is not read, and could mark a deletion. */
+    /** Matches a value that is plain text. Anything else may be a record in a format that is not understood, and could mark a deletion. */
     private static final Pattern PLAIN_TEXT = Pattern.compile("(?!\\s*null\\s*$)[^{\\p{Cc}\ufffd]*+\\s*");
 
-    /** How a key begins that is a JSON array, or a row that Kafka Connect has printed. An IPv6 address in brackets is neither. */
+    /**
+     * Matches the start of a key that is a JSON array, or a row that Kafka Connect has printed. An IPv6 address in brackets does not
+     * match.
+     */
     private static final Pattern WRAPPED = Pattern.compile("\\[\\s*([\"{]|-?[0-9.]+\\s*[,\\]])|Struct\\{");
 
-    /** Kafka Connect may wrap a tombstone, and this is then null. */
+    /** Kafka Connect may wrap a tombstone in an envelope, whose payload is then null. */
     private static final JsonFields PAYLOAD = new JsonFields(List.of("payload"));
 
     private final String tag;
@@ -127,7 +130,10 @@ final class RecordTags implements RecordParser {
         return PLAIN_TEXT.matcher(new String(bytes, UTF_8)).matches();
     }
 
-    /** A key in JSON or in binary would give the tag to an id that no link has. */
+    /**
+     * Returns a record's key as an account id. A key in JSON or in binary is refused, since it would give the tag to an id that no
+     * link has.
+     */
     private String textOf(byte[] key) {
         String refusal =
                 "The key is not an account's id as plain text. Give --account if the record has it in a JSON field";
