@@ -12,14 +12,16 @@ public interface Finish extends LoopPhase {
     Aggregate WORK_AT_STAKE = Aggregate.sum("work-at-stake");
 
     /**
-     * While a job publishes this above 0, somebody waits for large work of its own. Its {@link Headroom} then has supersteps to spare even if
-     * they make windows late by about 2 s, and for a third of each window's length however late that is. Each of those stands for 10 ms.
+     * A job publishes a value above 0 here while somebody is waiting for large background work, such as a removal. Its {@link
+     * Headroom} then offers spare supersteps even if they make windows late by about 2 s, and for a third of each window's length
+     * however late windows are. Each of those supersteps stands for 10 ms.
      */
     Aggregate URGENT_WORK = Aggregate.sum("urgent-work");
 
     /**
-     * The bytes of memory by which a partition may yet have to grow for work that frees room. The cluster refuses input that would take them,
-     * and they stay in the job's {@link Headroom}. It holds until the next pass, and the largest of all partitions counts for each.
+     * Publish here the bytes of memory that a partition may still need for work that frees room, such as expiry. The cluster refuses
+     * input that would use them, and they stay in the job's {@link Headroom}. The value holds until the next pass, and the largest of
+     * all partitions is reserved for each.
      */
     Aggregate RESERVED_MEMORY = Aggregate.max("reserved-memory");
 

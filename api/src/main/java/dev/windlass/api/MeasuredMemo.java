@@ -1,7 +1,7 @@
 package dev.windlass.api;
 
-/** A {@linkplain LoopPhase#memo memo} that is large enough to count in its node's account of memory. */
+/** A {@linkplain LoopPhase#memo memo} that is large enough for its node to track its size in the memory account. */
 public interface MeasuredMemo {
-    /** Any thread may call this, even while a loop uses the memo. */
+    /** Returns the heap that the memo takes. Any thread may call this, even while a loop uses the memo. */
     long heapBytes();
 }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record FoundLink(
         String src, String dst, long time, @Nullable String kind, Boolean binds) {
-    /** A node leaves {@code binds} out where it is true. */
+    /** A server omits {@code binds} from its reply when it is true, so null means true. */
     public FoundLink {
         binds = Objects.requireNonNullElse(binds, true);
     }

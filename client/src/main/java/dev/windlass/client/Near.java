@@ -14,11 +14,12 @@ import org.jspecify.annotations.Nullable;
  */
 public record Near(boolean complete, Map<String, List<Integer>> tags, List<Account> accounts) {
     /**
-     * An account at its least distance.
+     * An account that the search has reached.
      *
+     * @param hops its shortest distance from the start
      * @param busy whether it has too many neighbours for the search to go on from it
-     * @param tags its own
-     * @param via a link between it and an account that is one hop nearer. The start has none.
+     * @param tags the tags of the account itself, not of its ring
+     * @param via a link between it and an account that is one hop nearer, or null for the start account
      */
     public record Account(
             String account,

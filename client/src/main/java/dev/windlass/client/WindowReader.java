@@ -117,11 +117,12 @@ public final class WindowReader {
     }
 
     /**
-     * A path with the fewest links.
+     * A path with the fewest links between two accounts.
      *
-     * @param connected whether the links that were followed connect the two, whatever their components. It and {@code links} are null if the search
-     *     gave up, with over 100,000 accounts or a million links in reach, or after 1,000 hops.
-     * @param unseen the ends that do not exist in the window
+     * @param connected whether the links that the search followed connect the two, even if they are in different components. This
+     *     and {@code links} are null if the search gave up, which it does with over 100,000 accounts or a million links in reach, or
+     *     after 1,000 hops.
+     * @param unseen those of the two accounts that do not exist in the window
      */
     public record ShortestPath(
             @Nullable Boolean connected, @Nullable List<FoundLink> links, List<String> unseen) {

@@ -17,7 +17,7 @@ import java.util.stream.LongStream;
  * </ol>
  */
 public final class Giant {
-    /** The account that has the keystone's links in {@link Kind#HUB}. */
+    /** The number of the hub account in a graph of {@link Kind#HUB}. */
     public static final int HUB = 0;
 
     private static final int RING_ACCOUNTS = 30;
@@ -26,7 +26,7 @@ public final class Giant {
     /** A prime above any number of links, so that multiplying by it shuffles them. */
     private static final long STRIDE = 2_654_435_761L;
 
-    /** The shape. */
+    /** The shape of the graph. */
     public enum Kind {
         /** Random links, with a mean degree of 3. */
         RANDOM,
@@ -52,7 +52,7 @@ public final class Giant {
     private final int loaded;
     private long draws;
 
-    /** It has up to {@code spare} spare links. */
+    /** Generates a graph, with up to {@code spare} spare links that can be sent later. */
     public Giant(Kind kind, int accounts, int spare, long seed) {
         this.kind = kind;
         this.accounts = accounts;
@@ -87,7 +87,7 @@ public final class Giant {
         return kind;
     }
 
-    /** Returns the bound on the accounts' numbers. Some of them have no link. */
+    /** Returns the number of accounts, which are numbered from 0. Some of them have no link. */
     public int accounts() {
         return accounts;
     }
@@ -96,12 +96,12 @@ public final class Giant {
         return links[number];
     }
 
-    /** Counts the ordinary links. The keystone's follow. */
+    /** Counts the ordinary links. The keystone's links have the next numbers. */
     public int ordinary() {
         return ordinary;
     }
 
-    /** Counts the links that are not spare. */
+    /** Counts the links that are sent at the start: the ordinary ones and the keystone, but not the spare ones. */
     public int loaded() {
         return loaded;
     }
@@ -110,7 +110,7 @@ public final class Giant {
         return links.length;
     }
 
-    /** Returns the number of the link that is removed after so many others. Each ordinary link comes once, whenever it was sent. */
+    /** Returns the number of the link to remove after {@code earlier} removals. The order is shuffled, and has each ordinary link once. */
     public int removed(int earlier) {
         return (int) (earlier * STRIDE % ordinary);
     }
@@ -190,7 +190,10 @@ public final class Giant {
         return distinct(ofHub.build());
     }
 
-    /** Returns the account of a range that most links name, which is in that range's giant. */
+    /**
+     * Returns the account with the most links among those numbered from {@code from} up to {@code to}. It is in that range's giant
+     * component.
+     */
     private int busiest(long[] among, int from, int to) {
         int[] degrees = new int[accounts];
         for (long ends : among) {

@@ -212,7 +212,8 @@ public final class WholeCommand extends TargetCommand {
         new WholeBenchmark(target, cluster, schedule, share, fromMs)
                 .run(
                         ownCluster == null ? null : new Drumbeat(ownCluster, every, length),
-                        // A node that is killed takes its counters with it.
+                        // Measure the cost only if no node will be struck, since a node that is killed takes its
+                        // counters with it.
                         target.pids().isEmpty()
                                         || (stacksFile == null
                                                 && phases.getFirst().fault() != Drumbeat.Kind.NONE)
@@ -227,7 +228,7 @@ public final class WholeCommand extends TargetCommand {
                         progress);
     }
 
-    /** Their links are kept for half of a phase. */
+    /** Returns the extra login traffic. Its links expire after half of a phase. */
     private Logins logins() {
         return Logins.of(logins * window.toMillis() / 1000, Math.ceilDiv(windows, 2) * window.toMillis());
     }

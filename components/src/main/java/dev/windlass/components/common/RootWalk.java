@@ -26,13 +26,16 @@ import org.jspecify.annotations.Nullable;
 final class RootWalk {
     private static final int NEXT = 0;
 
-    /** With the row's bytes: the account's id at the start, and the label at the end. */
+    /** The field with the key of the account's id at the start, and of the label at the end. The row's bytes have the text. */
     private static final int ID = 1;
 
     private static final int ACCOUNT = 2;
     private static final int ROOT = 3;
 
-    /** At the start, 1 if the account's own address is wanted. Without it, all rows for a parent are the same, and nodes remember their end. */
+    /**
+     * At the start, 1 if the account's own address is wanted. Without that address, all rows for one parent are identical, so nodes
+     * can cache their result.
+     */
     private static final int WANTS_ADDRESS = ROOT;
 
     private static final int SIZE = 4;
@@ -41,7 +44,7 @@ final class RootWalk {
 
     private static final int WIDTH = 6;
 
-    /** The account's address until it is found. */
+    /** Stands in place of the account's address until it is found. */
     private static final long NOWHERE = -1;
 
     /** A flag in a row's {@code ACCOUNT} field, which says that the account is full, that is, over its cap. */

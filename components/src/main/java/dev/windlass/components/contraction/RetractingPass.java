@@ -43,14 +43,16 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The repair and the rebuild run in the {@link Background}, and make the pass longer only by the time that it has to spare. The
  * exception is a <em>hold</em>: a repair can change the forest only before a window's links, so the window's first pass keeps those
- * waiting for the repair's last few supersteps. For a removal that had to be {@linkplain Preparation prepared}, the engine keeps
- * them waiting until its {@link Move} has ended.
+ * waiting for the repair's last few supersteps. For a removal that had to be {@linkplain Preparation prepared}, the engine keeps them
+ * waiting until its {@link Move} has ended.
  *
- * <p>Windows come first. Once they are <em>late</em>, no pass holds or begins such work for a while. So a cluster catches up after a failure or a burst
- * before it removes anything, and one that stays late serves all removals of that while with one hold. The supersteps of a preparation are
- * long, so it pauses as soon as a pass has no time left to spare. But it always gets its {@linkplain Preparation#hasHadItsShare share} of the links' supersteps, at a low pace.
- * One that all later retractions wait for is {@linkplain Preparation#isUrgent urgent}, and the engine lets it make windows somewhat late. Such a one
- * shares all supersteps, since most of its own are short, and leaves only its reading for those with time to spare.
+ * <p>Windows come first. Once they are <em>late</em>, no pass holds or begins such work for a while. So a cluster catches up after a
+ * failure or a burst before it removes anything, and a cluster that stays late applies all removals of that time with one hold.
+ *
+ * <p>A preparation's supersteps are long, so it pauses as soon as a pass has no time to spare. But it always gets a {@linkplain
+ * Preparation#hasHadItsShare few supersteps} in each window. A preparation that all later retractions wait for is {@linkplain
+ * Preparation#isUrgent urgent}: the engine lets it make windows somewhat late. An urgent preparation runs in every superstep, since
+ * most of its steps are short, and puts off only its reading of links until there is time to spare.
  */
 final class RetractingPass implements Loop {
     /** The flags below, ORed over all partitions. */
@@ -85,10 +87,16 @@ final class RetractingPass implements Loop {
     /** While windows are late, their links wait for a repair only once in this many milliseconds of the windows' time. */
     private static final int LATE_PAUSE_MILLIS = 20_000;
 
-    /** A cluster has so long to catch up after an urgent preparation, before its move makes a window wait. */
+    /**
+     * After an urgent preparation has made windows late, the cluster gets this long to catch up before the move makes a window wait
+     * again.
+     */
     private static final int PAUSE_BEFORE_MOVE_MILLIS = 3_000;
 
-    /** Without time to spare, a repair shares only so many of a window's passes, since each has to copy its state and perhaps to save it. */
+    /**
+     * Without time to spare, a repair runs in only this many of a window's passes, since each pass has to copy the repair's state and
+     * perhaps save it.
+     */
     private static final int BUSY_PASSES = 2;
 
     /** A repair that is at most this many windows old loses little if it has to start again, so partitions may be moved during it. */

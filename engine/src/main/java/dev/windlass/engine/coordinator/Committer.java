@@ -26,12 +26,16 @@ import org.jspecify.annotations.Nullable;
 final class Committer {
     private static final int BATCH_GROWTH = 4;
 
-    /** A batch's changes wait in the heap, and those of a job with work of its own do not follow its records. */
+    /**
+     * The most windows in a batch while the job has work of its own. A batch's changes wait in the heap, and their size then cannot
+     * be told from its records.
+     */
     private static final int MAX_AWAKE_WINDOWS = 8;
 
     /**
-     * A shared loop costs mostly its barriers, so a backlog shrinks the faster the more windows share one. This many batches' records
-     * keep a member busy for well under a second. Members with small heaps end the batch sooner, by their reports.
+     * If windows share one loop, a batch may hold this many times the usual records for each node. Such a loop costs mostly its
+     * barriers, so a backlog shrinks faster the more windows share one, and this much keeps a node busy for well under a second.
+     * Nodes with small heaps report a lower limit.
      */
     private static final int SHARED_BATCHES_PER_MEMBER = 4;
 
@@ -202,13 +206,19 @@ final class Committer {
         return commitEmptyBelow(control, waiting.getFirst().window(), clusterTime);
     }
 
-    /** A pass that is resumed takes only the input that it had, so like any other it may leave some for the next. */
+    /**
+     * Tells whether a window's passes have begun. A resumed pass takes only the input that it had, so like any other it may leave
+     * some for the next.
+     */
     private static boolean hasBegun(Control control, long window) {
         var cut = control.plan().resume();
         return control.passes().count() > 0 || (cut != null && cut.window() == window);
     }
 
-    /** A window that may need several passes ends its batch. So does one whose pass may ask for the empty window after it. */
+    /**
+     * Chooses the windows of the next batch. A window that may need several passes ends its batch. So does one whose pass may ask
+     * for the empty window after it.
+     */
     private long[] firstBatchOf(List<WindowCount> waiting, int maxWindows, Control control, List<Report> reports) {
         long firstThatMayAsk = empty.firstThatMayAsk(control);
         // The windows in the middle of a batch get no spare time.
@@ -239,8 +249,8 @@ final class Committer {
     }
 
     /**
-     * A large window is not kept waiting for its successors. Those that share a loop or loop side by side also share their barriers, which cost
-     * more the more nodes there are.
+     * Returns how many records a batch may have, so that a large window is not kept waiting for its successors. Windows that share a
+     * loop, or loop side by side, get more, since they also share their barriers, which cost more the more nodes there are.
      */
     private long batchRecords(int members) {
         if (catalog.job().sharesLoops()) {

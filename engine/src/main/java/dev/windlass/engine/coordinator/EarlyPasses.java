@@ -20,7 +20,7 @@ import java.util.List;
  * is done once it is sealed and the passes have taken as many records as it holds.
  */
 final class EarlyPasses {
-    /** A smaller cluster waits for as many records as one of this size. */
+    /** A smaller cluster waits for as many records before an early pass as a cluster of this many nodes. */
     private static final int MIN_NODES = 5;
 
     /** By this long after a window's end, punctual clients have sent their last records for it. */
@@ -29,34 +29,43 @@ final class EarlyPasses {
     /** How long before the close a pass may start when the grace is shorter. */
     private static final long MIN_LEAD_MILLIS = 1_500;
 
-    /** A hundredth of a window takes about as long as nothing at all, so it is a small remainder. */
+    /** Input of up to a hundredth of a window counts as a small remainder, since it takes about as long as none at all. */
     private static final int LEFT_OVER_DIVISOR = 100;
 
-    /** While input keeps coming, the close needs a loop anyway. Less than this part of a full pass adds little to that loop. */
+    /**
+     * Less than 1/200 of a full pass is not worth an early pass while input keeps coming, since the close needs a loop anyway, and
+     * this adds little to it.
+     */
     private static final int RELIEF_DIVISOR = 200;
 
-    /** From this part on, starting early gains more than a further pass costs, whenever it ends. */
+    /** From a tenth of a full pass on, starting early gains more than the further pass costs, whenever it ends. */
     private static final int SURE_RELIEF_DIVISOR = 10;
 
-    /** A long window gets a pass whenever input has gathered for this many times as long as is left: a minute at 50 s and at 58.3 s. */
+    /**
+     * A long window gets a pass whenever input has gathered for this many times as long as is left until it is due. A one-minute
+     * window gets them at about 50 s and 58.3 s.
+     */
     private static final int GATHERED_PER_MILLI_LEFT = 5;
 
-    /** Later passes are full ones, since their number limits how large the window can get. */
+    /** The most small passes in a window. Later passes are full ones, since the number of passes limits how large a window can get. */
     private static final int MAX_SMALL_PASSES = LoopContext.MAX_PASSES / 4;
 
     /** Passes that the job has asked for stop at this many in a window, and leave the rest to its input. */
     private static final int MAX_SPARE_PASSES = LoopContext.MAX_PASSES / 4;
 
-    /** Such a pass ends with its spare time, so it may be far shorter than the last. But its input takes about so many supersteps. */
+    /**
+     * About how many supersteps the shortest pass takes. An extra pass that the job asks for may be that short, since it ends when
+     * its spare time does.
+     */
     private static final int SUPERSTEPS_OF_SHORT_PASS = 8;
 
     /** A pass has a fixed cost, so while input pours in the next one waits as long as the last one took, up to this. */
     private static final long MAX_REST_MILLIS = 500;
 
-    /** The job's own work may delay a window that has closed by this part of its length. */
+    /** The job's own work may delay a closed window by up to a quarter of the window's length. */
     private static final int CLOSED_SPARE_DIVISOR = 4;
 
-    /** A loaded cluster with short windows always has a few waiting, and would otherwise never have time to spare. */
+    /** The job still gets spare time with this many windows waiting, since a loaded cluster with short windows always has a few. */
     private static final int MAX_WAITING_WITH_SPARE = 3;
 
     /** On the manual clock no window is due, so the job's own work has this long unless input waits. */
@@ -64,10 +73,16 @@ final class EarlyPasses {
 
     private static final long LEAST_SPARE_WITHOUT_INPUT_MILLIS = 2_000;
 
-    /** A pass whose supersteps took longer was slow for its input, or for a failure. */
+    /**
+     * The estimate of a superstep's time is capped at this. A pass whose supersteps took longer was slow because of its input, or of
+     * a failure.
+     */
     private static final long MAX_SUPERSTEP_MILLIS = 200;
 
-    /** A record that comes between a close and its seal costs a second pass, so for this many windows the seal is awaited. */
+    /**
+     * For this many windows after a record has arrived between a window's close and its seal, passes wait for the seal, since such a
+     * record costs a second pass.
+     */
     private static final int WINDOWS_AFTER_STRAGGLER = 200;
 
     private final NodeContext node;
@@ -87,7 +102,7 @@ final class EarlyPasses {
 
     private long firstToPassAtClose;
 
-    /** The last window that got a large pass shortly before its close, and how long that took. */
+    /** The last window that got a large early pass shortly before its close, and how long that pass took. */
     private long relieved = Long.MIN_VALUE;
 
     private long reliefMillis = Integer.MAX_VALUE;
@@ -148,13 +163,16 @@ final class EarlyPasses {
                 || (isWall
                         && window + MAX_WAITING_WITH_SPARE < control.watermark().firstOpen());
         long millis = isWall ? node.settings().window().toMillis() / CLOSED_SPARE_DIVISOR : MANUAL_SPARE_MILLIS;
-        // All its passes together have that long.
+        // The spare time is for all of a window's passes together, so only the first gets it.
         boolean hasHadIt = window == lastClosedWithSpare;
         lastClosedWithSpare = window;
         return new SpareTime(isBehind || hasHadIt ? 0 : millis, superstepMillis);
     }
 
-    /** A window without input runs only for the job's own work. Small work should end in it, as it would have if no others were waiting. */
+    /**
+     * Returns the spare time for a window without input, which runs only for the job's own work. Small work should end in it, as it
+     * would if no other windows were waiting.
+     */
     SpareTime spareWithoutInput(Control control, long window) {
         long least = Math.min(
                 LEAST_SPARE_WITHOUT_INPUT_MILLIS, node.settings().window().toMillis() / CLOSED_SPARE_DIVISOR);
@@ -228,8 +246,9 @@ final class EarlyPasses {
     }
 
     /**
-     * A pass over a small remainder spares the close its loop if nothing comes after it. It must be over by then, or a later
-     * straggler would wait for two passes. Each one waits out half of the time that is left, so there are only a few.
+     * Tells whether there is time for a pass over a small remainder, which spares the close its loop if nothing comes after it. It
+     * must be over by then, or a later record would wait for two passes. Each such pass waits out half of the time that is left, so
+     * there are only a few.
      */
     private boolean hasTimeForRemainder(long untilDueMillis) {
         long spareMillis = untilDueMillis - lastPassMillis * 3 / 2;
@@ -273,8 +292,9 @@ final class EarlyPasses {
     }
 
     /**
-     * A cluster that keeps up takes a fraction of a second for each second of input. So these passes end in time whatever its speed, and
-     * leave a failure just before the close little to undo.
+     * Tells whether input has gathered for long enough, compared with the time left, for another pass. A cluster that keeps up takes
+     * a fraction of a second for each second of input. So these passes end in time whatever its speed, and leave a failure just
+     * before the close little to undo.
      */
     private boolean hasGatheredLong(long window, long clusterTime) {
         long untilEnd = node.settings().startOf(window + 1) - clusterTime;
@@ -301,7 +321,10 @@ final class EarlyPasses {
                         && (!isGrid || untilDueMillis > lastPassMillis));
     }
 
-    /** An earlier pass would leave more to the close, and a later one would keep it waiting. */
+    /**
+     * Tells whether a pass that starts now would end just before the close. An earlier one would leave more to do then, and a later
+     * one would delay it.
+     */
     private boolean endsJustInTime(long untilDueMillis) {
         return untilDueMillis > lastPassMillis && untilDueMillis <= 2 * lastPassMillis + Coordinator.TICK_MILLIS;
     }

@@ -6,25 +6,32 @@ import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.protocol.SpareTime;
 
 /**
- * Gives a job's {@linkplain Finish#URGENT_WORK urgent work} more time than the windows have to spare. A loaded cluster with short windows
- * has none while it is on time, since it fills each window with small passes. With a fixed lag it needs one pass for each, and has the rest free.
+ * Gives a job's {@linkplain Finish#URGENT_WORK urgent work} more time than the windows have to spare, by letting them be a little
+ * late. A loaded cluster with short windows has no spare time while it is on time, since it fills each window with small passes.
+ * Once it lags by a fixed amount, it needs only one pass for each window, and the rest of the time is free.
  */
 final class Overtime {
-    /** The work stops when a batch's first window has been due for so long. */
+    /** Urgent work stops once a batch's first window has been due for this long. */
     private static final long MOST_OVERDUE_MILLIS = 1_500;
 
-    /** A failure undoes the running pass, so it stays short in a long window too. */
+    /** The most overtime for one batch. A failure undoes the running pass, so a pass stays short even if windows are long. */
     private static final long MOST_MILLIS = 2_500;
 
-    /** However late a window is, the work gets this part of its length. */
+    /** However late a window is, urgent work gets a third of the window's length. */
     private static final int LATE_SHARE_DIVISOR = 3;
 
-    /** The work's own supersteps are long. If they were the measure, it would seem to have ever less time. */
+    /**
+     * The cost that is assumed for a superstep. The work's own supersteps are long, and measuring those would make it seem to have
+     * ever less time.
+     */
     private static final long SUPERSTEP_MILLIS = 10;
 
     private Overtime() {}
 
-    /** Returns the time for each of a batch's windows, which would have {@code usual} without such work. */
+    /**
+     * Returns the spare time for each of a batch's windows: the overtime if the job has urgent work and that is longer, or else
+     * {@code usual}.
+     */
     static SpareTime orElse(
             SpareTime usual, EngineSettings settings, Control control, long[] windows, long clusterTime) {
         if (!control.results().hasUrgentWork()) {

@@ -49,7 +49,7 @@ final class InputWriter {
         append(List.of(submission), record, node.fibers().compute(() -> InputRecord.FORMAT.encode(record)), () -> {});
     }
 
-    /** Must be followed by a {@link #flush} in the same turn. Neither waits. */
+    /** Adds a small submission to the next record. Call {@link #flush} before the fiber yields. Neither call waits. */
     void gather(Judged submission, long bytes) {
         gathered.add(submission);
         gatheredBytes += bytes;

@@ -13,7 +13,10 @@ public enum Use {
     NETWORK("frames between nodes", Urgency.VITAL, 10, 1_000),
     /** A voter's copy of the metadata, which is counted as it is found. */
     METADATA("a voter's metadata", Urgency.VITAL, 0, 1_000),
-    /** One for each copy of a partition, with the memos of its job. They grow with its data, and are counted as they are found. */
+    /**
+     * One for each copy of a partition: the indexes of its sets, and its job's memos. They grow with its data, so they are measured
+     * from time to time and not reserved beforehand.
+     */
     INDEXES("indexes of sets", Urgency.VITAL, 0, 1_000),
     INTAKE("batches that wait for a verdict", Urgency.PEER, 10, 250),
     ANSWERS("answers to other nodes", Urgency.PEER, 10, 200),

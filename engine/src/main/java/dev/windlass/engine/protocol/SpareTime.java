@@ -1,10 +1,11 @@
 package dev.windlass.engine.protocol;
 
 /**
- * How long a pass may last for the sake of work that the job has taken on by itself.
+ * How long a pass may last for the sake of the job's own background work.
  *
  * @param superstepMillis what a superstep has lately cost, at least 1
- * @param isOvertime whether it may make windows late. Each window of a batch then has it, from its entry on.
+ * @param isOvertime whether this time may make windows late. If so, each window of a batch gets it, counted from when that window
+ *     starts to run.
  */
 public record SpareTime(long millis, long superstepMillis, boolean isOvertime) {
     public SpareTime(long millis, long superstepMillis) {

@@ -42,24 +42,36 @@ public final class LatestWindow {
      */
     private static final int CROWD_MILLIS = 50;
 
-    /** A round turns to the next relay after so long, to a third after four times as long, and to the voters after nine times. Slow rounds wait longer. */
+    /**
+     * A round that gets no answer asks the next relay after this time, a third relay after four times as long, and the voters after
+     * nine times. When rounds are slow, it waits longer.
+     */
     private static final int RELAY_MILLIS = 10;
 
     private static final int RELAYS_TRIED = 3;
 
-    /** About half a second. Counting ticks and not time means that a pause of this node refuses nobody. */
+    /**
+     * A round counts as stalled after so many ticks, about half a second. Ticks are counted and not time, so that a pause of this
+     * node does not make it refuse reads.
+     */
     private static final int STALLED_AFTER_TICKS = 50;
 
-    /** For so long after its own relay was late, a node begins with the next. By then that one has answered a ping, or is passed over. */
+    /**
+     * After its own relay was late, a node starts its rounds with the next relay for this long. By then the late one has answered a
+     * ping, or is skipped.
+     */
     private static final int DETOUR_MILLIS = 50;
 
-    /** In a large cluster, the voters that answered first are the only ones asked for so long. */
+    /** In a large cluster, rounds ask only the voters that answered first, for this long. */
     private static final int QUORUM_MILLIS = 50;
 
-    /** The others are asked too at the first tick after so long. */
+    /** If only the quickest voters were asked and they have not answered after this time, the next tick asks the others too. */
     private static final int QUORUM_LATE_MILLIS = 5;
 
-    /** Even where rounds are slow, all relays and voters are tried before lookups are refused. */
+    /**
+     * The longest wait before a round asks again. It is short enough that all relays and voters are tried before lookups are
+     * refused, even when rounds are slow.
+     */
     private static final int LATEST_REPEAT_MILLIS = 120;
 
     private static final int ALL_VOTERS = -1;
@@ -78,7 +90,7 @@ public final class LatestWindow {
     /** The round after the running one, if any read waits for that. */
     private @Nullable Next next;
 
-    /** The voters that have ended the last round that asked them all, as one bit each. */
+    /** The voters whose answers formed the quorum in the last round that asked all of them, as one bit each. */
     private int promptVoters;
 
     private long promptUntil = Long.MIN_VALUE;
@@ -101,7 +113,7 @@ public final class LatestWindow {
         }
     }
 
-    /** What a voter knows, the question included. */
+    /** A voter's answer: the latest publication that it knows, after learning the one in the question. */
     public record Answer(long round, Publication known) implements Message {
         @Override
         public boolean isLight() {
@@ -127,13 +139,16 @@ public final class LatestWindow {
     private static final class Next {
         final CompletableFuture<Outcome> outcome = new CompletableFuture<>();
 
-        /** The same, unless the round before stalls. */
+        /** Completes like {@code outcome}, but fails early if the previous round stalls. */
         final CompletableFuture<Outcome> ifSoon = outcome.copy();
 
         int reads;
         boolean servesLookups;
 
-        /** Such a round goes to the voters, since two nodes that take each other for the relay would wait for each other. */
+        /**
+         * Whether other nodes wait for this round. It then asks the voters directly, since two nodes that take each other for the
+         * relay would wait for each other.
+         */
         boolean servesOtherNodes;
     }
 
@@ -230,7 +245,10 @@ public final class LatestWindow {
         });
     }
 
-    /** Has a quorum learn what this node knows, and returns that. It passes over later windows, which could keep coming for ever. */
+    /**
+     * Makes a quorum of voters learn the latest publication that this node knows, and returns that publication. Later windows that
+     * turn up meanwhile are ignored, since they could keep coming for ever.
+     */
     private CompletableFuture<Publication> spread(Reader reader) {
         return nextRound(reader)
                 .thenCompose(outcome -> outcome.reachedQuorum()
@@ -329,7 +347,7 @@ public final class LatestWindow {
         view.learn(question.known());
         Round own = running;
         if (own != null && own.isRelayed && own.hasAskedVoters.compareAndSet(false, true)) {
-            // Its own relay may be waiting for this very answer.
+            // This node's own relay may be waiting for this very answer, so its running round asks the voters directly.
             ask(own.question, ALL_VOTERS);
         }
         var _ = findFor(Reader.OTHER_NODE)
@@ -461,7 +479,7 @@ public final class LatestWindow {
                 "Too few voters have answered this node, so it cannot be sure of the latest window");
     }
 
-    /** The reads that wait for the next round fail too, since that would most likely go the same way. */
+    /** Fails a round. The reads that wait for the next round fail too, since that round would most likely fail as well. */
     private void giveUp(Round round) {
         Next queued;
         synchronized (this) {

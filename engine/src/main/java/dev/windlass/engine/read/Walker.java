@@ -29,7 +29,7 @@ final class Walker {
     /** Ends a walk that goes round in circles after its caller has gone. */
     private static final int MAX_STEPS = 64;
 
-    /** A larger row would hold up the small messages that share its lane. */
+    /** The largest row that a walk may carry. A larger one would hold up the small messages that share its connection. */
     private static final int MAX_ROW_BYTES = 32 << 10;
 
     /**

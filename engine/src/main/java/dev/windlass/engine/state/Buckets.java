@@ -14,7 +14,7 @@ import dev.windlass.engine.page.PagePool;
  * no gap in any probe sequence. Taking out any other row may, and a key that probed past it then moves up.
  */
 final class Buckets implements AutoCloseable {
-    /** As many cache misses as are worth overlapping. */
+    /** How many rows are looked up together, so that their cache misses overlap. */
     static final int PREFETCH_ROWS = 256;
 
     /** Sorting this share of the rows at a time takes 1.5 bytes of heap for each row of the table. */
@@ -29,7 +29,7 @@ final class Buckets implements AutoCloseable {
 
     private final int slotBits;
 
-    /** Only keeps the compiler from dropping loads. */
+    /** Receives the prefetched values, only so that the compiler does not drop those loads. */
     @SuppressWarnings("unused")
     private long prefetched;
 
@@ -51,7 +51,7 @@ final class Buckets implements AutoCloseable {
         this.slotBits = Math.max(Short.SIZE, Integer.SIZE - Integer.numberOfLeadingZeros(count - 1));
     }
 
-    /** Comes before the first probe. */
+    /** Allocates the buckets. Call it before the first probe. */
     void reserve() {
         if (indexed == 0) {
             if (longs.pageBytes() < BucketLine.BYTES) {
@@ -187,7 +187,7 @@ final class Buckets implements AutoCloseable {
         }
     }
 
-    /** Takes out the rows from a slot on. */
+    /** Removes the rows from slot {@code newSize} on. */
     void truncate(int newSize) {
         for (; indexed > newSize; indexed--) {
             takeOut(indexed - 1, /* mayBeProbedPast= */ indexed <= unordered);
@@ -326,7 +326,7 @@ final class Buckets implements AutoCloseable {
         return BucketLine.taken(longs, placeOf(line)) - 1;
     }
 
-    /** Returns the place of that line. */
+    /** Returns the place of the first line, from {@code first} on, that is not full. */
     private long firstWithRoom(int first) {
         int line = first;
         while (BucketLine.allIfFull(longs, placeOf(line)) != 0) {
@@ -343,7 +343,10 @@ final class Buckets implements AutoCloseable {
         return longs.place((long) line * BucketLine.BYTES);
     }
 
-    /** The hash's high bits pick the line, which leaves its low bits to tell the keys in one apart. */
+    /**
+     * Returns the line at which a key's probe starts. The hash's high bits pick it, which leaves the low bits to tell apart the keys
+     * within a line.
+     */
     private int home(int hash) {
         return (int) ((Integer.toUnsignedLong(hash) * lines) >>> Integer.SIZE);
     }

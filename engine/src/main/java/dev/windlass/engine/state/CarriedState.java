@@ -82,7 +82,10 @@ public final class CarriedState implements AutoCloseable {
     private final ReentrantReadWriteLock shape = new ReentrantReadWriteLock();
     private Version latest = Version.EMPTY;
 
-    /** The earliest window whose end state is known. Only later ones can be queried, since that needs their start. */
+    /**
+     * The earliest window whose end state is known. Only later windows can be queried, since a query also needs the state at its
+     * window's start.
+     */
     private volatile long floor = NO_WINDOW;
 
     /**
@@ -106,7 +109,7 @@ public final class CarriedState implements AutoCloseable {
         this.partition = partition;
         this.partitions = partitions;
         job.declared(RowLimit.class).forEach(limit -> rowLimits.put(limit.part(), limit.rowsInOneOf(partitions)));
-        // A change that is refused a page is left half made, and nothing else would tell.
+        // A change that cannot get a page is left half made, so the state must then be marked as damaged.
         this.pool = pages.newAccount(damage::complete);
         try {
             addDeclaredParts(job, folder);
@@ -163,7 +166,7 @@ public final class CarriedState implements AutoCloseable {
         return partitions;
     }
 
-    /** Counts all further changes as those of a pass, which is the current one or a later one. */
+    /** Records all further changes as those of the given pass, which must be the current one or a later one. */
     public synchronized void enter(long window, int pass) {
         requireUsable();
         if (window < latest.window()) {
@@ -218,7 +221,10 @@ public final class CarriedState implements AutoCloseable {
         return type.cast(caches.computeIfAbsent(type, _ -> create.get()));
     }
 
-    /** Returns what the indexes of the sets and the job's measured memos take. It does not wait for a step. */
+    /**
+     * Returns the heap taken by the indexes of the sets and by the job's {@link MeasuredMemo}s. It does not wait for a running
+     * superstep.
+     */
     public long indexBytes() {
         return sets().heapBytes()
                 + caches.values().stream()
@@ -226,7 +232,7 @@ public final class CarriedState implements AutoCloseable {
                         .sum();
     }
 
-    /** A cache knows nothing of the passes that have run elsewhere. */
+    /** Drops the job's caches, which are stale once a pass has run on another node. */
     public synchronized void dropCaches() {
         caches.clear();
     }
@@ -247,7 +253,8 @@ public final class CarriedState implements AutoCloseable {
 
     private WindowChanges changesWith(Function<StoredSets, Stream<WindowChanges.SetsChanges>> changesOfSets) {
         requireUsable();
-        // In a small window most parts have none, and streams over them would cost more than the window.
+        // Plain loops: in a small window most parts have no changes, and streams over them would cost more than the
+        // window.
         List<WindowChanges.TableChanges> ofTables = new ArrayList<>();
         List<WindowChanges.ArchiveChanges> ofArchives = new ArrayList<>();
         List<WindowChanges.SetsChanges> ofSets = new ArrayList<>();
@@ -316,7 +323,7 @@ public final class CarriedState implements AutoCloseable {
         return withoutQueries(() -> parts.stream().anyMatch(Part::spill));
     }
 
-    /** Has an empty state leave its indexes aside while it is filled. Until they are built it can be neither read nor run on. */
+    /** Tells an empty state not to maintain its indexes while it is filled. Until they are built, it can neither be read nor run a pass. */
     public void deferIndexes() {
         indexed = false;
     }
@@ -331,7 +338,7 @@ public final class CarriedState implements AutoCloseable {
         }
     }
 
-    /** Any thread may call this. */
+    /** Tells whether the indexes are built. Any thread may call this. */
     public boolean isIndexed() {
         return indexed;
     }
@@ -559,7 +566,8 @@ public final class CarriedState implements AutoCloseable {
             return reader.apply(new View(window, onLongRead));
         } finally {
             shape.readLock().unlock();
-            // The reader may have met a damaged page, or files that this state's successor has begun to use.
+            // Check again: the reader may have met a damaged page, or files that this state's successor has begun to
+            // use.
             requireUsable();
         }
     }
@@ -728,7 +736,7 @@ public final class CarriedState implements AutoCloseable {
             requireUnbroken();
         }
 
-        /** The job's code may catch the failure, and would otherwise be blamed for it. */
+        /** Rethrows the state's own failure, if any. The job's code may have caught it, and would otherwise be blamed for what follows. */
         void requireUnbroken() {
             if (broken != null) {
                 throw broken;
@@ -773,7 +781,7 @@ public final class CarriedState implements AutoCloseable {
 
         @Override
         public boolean shouldEndPageBefore(int slot) {
-            // The rows of a block share one walk through their old values.
+            // End only between blocks, since the rows of a block share one walk through their old values.
             return longReads >= LONG_READS_IN_A_PAGE && slot % UndoLog.BLOCK_ROWS == 0;
         }
 

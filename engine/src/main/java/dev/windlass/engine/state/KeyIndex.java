@@ -25,7 +25,7 @@ final class KeyIndex implements RowIndex {
 
     static final int MAX_ROWS = rowsAt(LOAD_TO_GROW, MAX_BUCKETS);
 
-    /** Growing goes on each time that this many rows have been added. */
+    /** The index does one step of growing each time that this many rows have been added. */
     private static final int ROWS_PER_STEP = 64;
 
     private final PagePool pool;
@@ -128,7 +128,7 @@ final class KeyIndex implements RowIndex {
         int[] slots = new int[source.size()];
         int[] missed = new int[Math.min(Buckets.PREFETCH_ROWS, slots.length)];
         long[] scratch = new long[missed.length];
-        // A guess needs a row to point at.
+        // A guessed slot must point at an existing row, so in an empty table the first row is placed by itself.
         int first = rows.size() == 0 ? Math.min(1, slots.length) : 0;
         placeEach(source, missed, first, slots, placing);
         for (int from = first; from < slots.length; from += Buckets.PREFETCH_ROWS) {
@@ -204,7 +204,10 @@ final class KeyIndex implements RowIndex {
         }
     }
 
-    /** It also takes the growth as far as that must be by now to end before the buckets are full. */
+    /**
+     * Indexes the rows that were added. It also advances the move to larger buckets far enough that the move ends before the current
+     * ones are full.
+     */
     @Override
     public void catchUp() {
         int size = rows.size();

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A table's rows in pages: their fields, and the text of their keys. Other threads may read earlier rows while one adds more. */
 final class PagedRows implements AutoCloseable {
-    /** Few enough for the processor's first cache. */
+    /** How many rows are copied at a time: few enough for the processor's first-level cache. */
     private static final int ROWS_PER_COPY = 512;
 
     private final int width;
@@ -328,7 +328,7 @@ final class PagedRows implements AutoCloseable {
         }
     }
 
-    /** No later slot may have text. */
+    /** Appends the text of a slot. No later slot may have text yet. */
     private void addText(int slot, byte[] bytes, int offset, int length) {
         text.reserve(textBytes + length);
         text.setBytes(textBytes, bytes, offset, length);

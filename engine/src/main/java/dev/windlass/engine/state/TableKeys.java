@@ -13,7 +13,7 @@ abstract class TableKeys implements TableView {
     final PagedRows rows;
     final RowIndex index;
 
-    /** The text of the first {@link #copiedBytes}, for those who ask for it as one array. */
+    /** A copy of the first {@link #copiedBytes} bytes of text, for callers that need it as one array. */
     private byte[] heapCopy = NO_BYTES;
 
     private int copiedBytes;

@@ -266,7 +266,7 @@ public final class NodeCommand implements Callable<Integer> {
         if (config.isVoter()) {
             new WorkWithoutRoom(backend).keepLogging();
         }
-        // From here on only a signal runs this. A node that fails ends its process at once.
+        // From here on only a signal runs the shutdown hook, since a node that fails ends its process at once.
         Runtime.getRuntime().addShutdownHook(new Thread(() -> node.announceStop(id, LONGEST_ANNOUNCEMENT)));
     }
 
@@ -274,13 +274,19 @@ public final class NodeCommand implements Callable<Integer> {
         return config.known().lineup().nodes().boxed().collect(Collectors.toSet());
     }
 
-    /** Its old connections would keep it a member that no restarted peer can reach. A new start takes a renewed certificate. */
+    /**
+     * Ends the node when its certificate expires. Its old connections would otherwise keep it a member that no restarted peer can
+     * reach. A new start loads a renewed certificate.
+     */
     private static void departOnExpiry(NodeConfig config, NodeSecurity security) {
         Departure expired = new Departure(Departure.START_AGAIN, "its certificate has expired");
         CertificateExpiry.of(security.tls()).whenPast(() -> config.known().depart(expired));
     }
 
-    /** The node may be waiting anywhere in its start by then, so the process is ended from outside. */
+    /**
+     * Ends the process when the node has to leave the cluster. The node may be waiting anywhere in its start by then, so that is
+     * done from another thread.
+     */
     private void endOnDeparture(NodeConfig config, PrintStream console) {
         var _ = config.known()
                 .departure()

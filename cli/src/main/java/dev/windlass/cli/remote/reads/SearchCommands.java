@@ -50,7 +50,10 @@ public final class SearchCommands {
         }
     }
 
-    /** A read whose rows end with whether a link binds, on a cluster where some may not. */
+    /**
+     * A command whose output rows get a last column that says whether each link binds (joins rings), if the cluster has links that
+     * may not.
+     */
     abstract static class Searching extends ReadCommands.Read {
         private boolean mayNotBind;
 

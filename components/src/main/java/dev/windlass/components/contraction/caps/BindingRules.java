@@ -130,7 +130,10 @@ public final class BindingRules {
         return capOfOthers;
     }
 
-    /** Every end of every link comes here. For so few bytes a loop is quicker than {@link Arrays#equals}. */
+    /**
+     * Tells whether the bytes at {@code offset} start with {@code prefix}. It runs for both ends of every link, and for so few bytes
+     * a loop is quicker than {@link Arrays#equals}.
+     */
     private static boolean startsWith(byte[] bytes, int offset, byte[] prefix) {
         int same = 0;
         while (same < prefix.length && prefix[same] == bytes[offset + same]) {

@@ -20,16 +20,17 @@ import java.util.Arrays;
 import java.util.BitSet;
 
 /**
- * Finds out which of one partition's accounts become full in a pass, and in which of its windows. It hears of their sightings from the
- * partitions that have the links, and tells those of each account that is full.
+ * Finds out which of one partition's accounts become full (get more neighbours than their cap) in a pass, and in which of its windows.
+ * It takes these steps:
  *
- * <pre>
- * superstep           what happens
- * 2, and perhaps 3    Sightings are sent.
- * the next, the count Each adds to its account's {@linkplain NeighbourBounds bound}, unless it is known to be a repeat. Only if the
- *                     bound passes the cap are the stored links read.
- * the two after it    Other partitions list what they keep of those accounts, if any do.
- * </pre>
+ * <ol>
+ *   <li>In superstep 2, and perhaps 3, the partitions that have the links report each sighting of a capped account to its owner.
+ *   <li>In the next superstep, the owner counts. Each sighting raises its account's {@linkplain NeighbourBounds bound}, unless it is
+ *       known to be a repeat. Only if the bound passes the cap are the account's stored links read.
+ *   <li>In the two supersteps after that, any other partitions that store links of those accounts list them.
+ * </ol>
+ *
+ * <p>The owner tells the reporting partitions of each account that is full.
  */
 public final class Census {
     /**
@@ -276,7 +277,7 @@ public final class Census {
             return true;
         }
 
-        /** Returns at least how many of these neighbours the account's bound lacks. */
+        /** Returns an upper bound on how many of the current account's reported neighbours are not yet included in its bound. */
         int countNew(NeighbourBounds bounds) {
             int count = 0;
             for (int place = from; place < to; place++) {
@@ -286,7 +287,7 @@ public final class Census {
             return count;
         }
 
-        /** Comes after {@link #windowOfFilling}. */
+        /** Remembers the neighbours that {@link #windowOfFilling} has just collected as counted. */
         void noteCounted(NeighbourBounds bounds) {
             for (int row = neighbours.size() - 1; row >= 0; row--) {
                 bounds.noteCounted(slot, neighbours.get(row, 0));

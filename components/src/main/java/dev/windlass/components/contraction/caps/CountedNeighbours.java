@@ -9,12 +9,12 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 
 /**
- * Remembers some of the neighbours that one partition's {@link NeighbourBounds} have counted, so that a repeated link need not count again. It
- * may forget any of them, but never takes one for another.
+ * A cache of the neighbours that one partition's {@link NeighbourBounds} have counted, so that a repeated link need not raise a
+ * bound again. It may forget a neighbour, but never reports one that was not added.
  *
- * <p>Accounts share buckets. An entry is one number that tells both which of its bucket's accounts it is for, and the neighbour's whole
- * address. That takes 4 bytes with 10 million accounts, and 5 with 2 billion. An entry starts in the middle of its bucket, and moves to the
- * front when it is found. So links that come only once do not push out those that keep coming.
+ * <p>Several accounts share each bucket. An entry is one number that encodes both the account within its bucket and the neighbour's
+ * whole address. That takes 4 bytes with 10 million accounts, and 5 with 2 billion. A new entry is put in the middle of its bucket,
+ * and moves to the front when it is found again. So links that come only once do not push out those that keep coming.
  */
 final class CountedNeighbours implements MeasuredMemo, ForestPhase.OfBothForests {
     private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -23,10 +23,13 @@ final class CountedNeighbours implements MeasuredMemo, ForestPhase.OfBothForests
     private static final int MAX_ENTRY_BYTES = Long.BYTES - 1;
     private static final long EMPTY = 0;
 
-    /** It leaves slots for twice this share of further accounts, and starts anew once three quarters of those are used. */
+    /**
+     * The cache is sized for two eighths more accounts than there are, and is cleared and resized once three quarters of that margin
+     * are used.
+     */
     private static final int ACCOUNTS_PER_SPARE_SLOT = 8;
 
-    /** Partitions with few accounts differ by more than that share. */
+    /** A fixed extra margin, since partitions with few accounts differ in size by more than an eighth. */
     private static final int LEAST_SPARE_SLOTS = 64;
 
     private volatile long heapBytes;
@@ -34,7 +37,7 @@ final class CountedNeighbours implements MeasuredMemo, ForestPhase.OfBothForests
     private int buckets;
     private int partitions;
 
-    /** It has no entry with a slot from this one on, at either end. */
+    /** The limit on slots that entries can encode. A link whose account or neighbour has this slot or a higher one is not cached. */
     private long slots;
 
     private long slotsPerBucket;
@@ -47,7 +50,10 @@ final class CountedNeighbours implements MeasuredMemo, ForestPhase.OfBothForests
         return heapBytes;
     }
 
-    /** Starts anew in so many bytes, unless it has about that size and suits so many accounts in each partition. */
+    /**
+     * Clears the cache and resizes it to {@code bytes}, unless it has about that size already and can encode the slots of
+     * {@code accounts} accounts.
+     */
     void fit(int accounts, int allPartitions, long bytes) {
         int wanted = bytes <= 0 ? 0 : Math.clamp(bytes / BUCKET_BYTES, 1, MAX_BYTES / BUCKET_BYTES);
         long spare = (long) LEAST_SPARE_SLOTS + accounts / ACCOUNTS_PER_SPARE_SLOT;
@@ -65,7 +71,7 @@ final class CountedNeighbours implements MeasuredMemo, ForestPhase.OfBothForests
         heapBytes = entries.length;
     }
 
-    /** Notes an account's neighbour, and returns false if it had that already. */
+    /** Remembers a neighbour of the account at {@code slot}. Returns false if it was already remembered. */
     boolean add(int slot, long neighbour) {
         int neighbourSlot = Keys.addressIndex(neighbour);
         if (buckets == 0 || slot >= slots || Integer.toUnsignedLong(neighbourSlot) >= slots) {

@@ -12,7 +12,8 @@ import dev.windlass.components.contraction.store.Forest;
  * the bits needed for the largest cap plus one, so at least four share a row of 8 bytes. An instance is valid for one call of a
  * loop.
  *
- * <p>A bound also covers its account's {@link CountedNeighbours}, even those whose links have been removed. So they are forgotten whenever it falls.
+ * <p>A bound must include every neighbour that {@link CountedNeighbours} remembers for its account, even those whose links have been
+ * removed. So whenever a bound is lowered, those neighbours are forgotten.
  */
 final class NeighbourBounds {
     static final TableSpec TABLE =
@@ -20,10 +21,10 @@ final class NeighbourBounds {
 
     private static final int BOUNDS = 1;
 
-    /** What the bounds leave of this goes to the counted neighbours. */
+    /** The memory for each account. What its bound does not take of this goes to the cache of counted neighbours. */
     private static final double BYTES_PER_ACCOUNT = 2;
 
-    /** But they take no more than this share of the spare heap. */
+    /** The cache of counted neighbours takes at most an eighth of the spare heap. */
     private static final int SPARE_HEAP_PER_BYTE = 8;
 
     private final CountedNeighbours counted;
@@ -45,14 +46,17 @@ final class NeighbourBounds {
         return row < rows.size() ? (int) (rows.get(row, BOUNDS) >>> shiftOf(slot) & mask) : 0;
     }
 
-    /** Comes before a pass's first {@link #isNew}. */
+    /** Sizes the cache of counted neighbours. Call it before a pass's first {@link #isNew}. */
     void fitMemory(Superstep step, int partitions) {
         int accounts = step.table(Forest.ACCOUNTS).size();
         long bytes = (long) (accounts * (BYTES_PER_ACCOUNT - (double) Long.BYTES / perRow));
         counted.fit(accounts, partitions, Math.min(bytes, step.headroom().heapBytes() / SPARE_HEAP_PER_BYTE));
     }
 
-    /** Tells whether an account's bound may lack a neighbour. If so, the caller must raise or reset the bound within the pass. */
+    /**
+     * Tells whether a neighbour may be missing from an account's bound, and remembers it as counted. If it returns true, the caller
+     * must raise or reset the bound within the pass.
+     */
     boolean isNew(int slot, long neighbour) {
         return counted.add(slot, neighbour);
     }
@@ -61,13 +65,13 @@ final class NeighbourBounds {
         set(slot, bound);
     }
 
-    /** Replaces a bound, and forgets which neighbours it had counted. */
+    /** Replaces an account's bound, and forgets which of its neighbours have been counted. */
     void reset(int slot, int bound) {
         counted.forget(slot);
         set(slot, bound);
     }
 
-    /** Notes a neighbour that is among those which a reset has just counted. */
+    /** Remembers a neighbour as counted. It must be included in the bound that {@link #reset} has just set. */
     void noteCounted(int slot, long neighbour) {
         var _ = counted.add(slot, neighbour);
     }

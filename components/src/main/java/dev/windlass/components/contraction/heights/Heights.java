@@ -51,7 +51,8 @@ public final class Heights {
     private long countedTree = Tree.NONE;
     private long counted;
 
-    // The last slot that was looked for among the sparse rows. Callers mostly ask about one several times in a row.
+    // The last slot that was looked up among the sparse rows, and its row. Callers mostly ask about one slot several
+    // times in a row.
     private int foundSlot = -1;
     private int foundRow;
 

@@ -2,18 +2,27 @@ package dev.windlass.components.contraction.heights;
 
 import dev.windlass.api.Headroom;
 
-/** How much a slice of a large removal does in one superstep. More work makes supersteps longer and so leaves fewer to spare, which regulates it. */
+/**
+ * How much work a slice of a large removal does in one superstep. It grows with the number of spare supersteps. That regulates itself,
+ * since more work makes supersteps longer and so leaves fewer to spare.
+ */
 enum Pace {
-    /** Even the least is 10 to 30 ms of work in each superstep, so such a slice pauses in a pass that has no time. */
+    /**
+     * The pace of a removal that is not urgent. Even its minimum is 10 to 30 ms of work in each superstep, so its slice pauses in a
+     * pass that has no time to spare.
+     */
     STEADY(2, 16),
 
-    /** It has time in every window, and does much at once then, since large reads cost less for each account. Otherwise it does next to nothing. */
+    /**
+     * The pace of an urgent removal, which gets spare time in every window. It then does much at once, since large reads cost less
+     * for each account. Without spare time it does almost nothing.
+     */
     URGENT(0, 96);
 
-    /** The usual amount is for so many spare supersteps. */
+    /** With this many spare supersteps, a slice does exactly the usual amount of work. */
     private static final int USUAL_SPARE = 16;
 
-    /** Without time to spare, it still does this part of the usual amount. */
+    /** Without time to spare, a slice still does 1/64 of the usual amount. */
     private static final int LEAST_DIVISOR = 64;
 
     private final int leastSpare;
@@ -24,7 +33,7 @@ enum Pace {
         this.mostSpare = mostSpare;
     }
 
-    /** Returns one partition's share of a thread's work, given the usual amount of that. It is never 0. */
+    /** Returns how much work one partition may do in this superstep, given the usual amount for a whole thread. It is never 0. */
     int shareOf(Headroom room, int usualForThread) {
         int byTime = usualForThread * Math.clamp(room.spareSupersteps(), leastSpare, mostSpare) / USUAL_SPARE;
         return Math.ceilDiv(Math.max(byTime, usualForThread / LEAST_DIVISOR), room.partitionsPerThread());

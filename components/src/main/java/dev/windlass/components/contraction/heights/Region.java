@@ -92,10 +92,13 @@ final class Region {
      */
     private static final int MOST_DELAY = 3;
 
-    /** Until the flood has got far enough, it reads no further than this from the ends. It would only grow into the ring, with no tree to meet. */
+    /**
+     * Until the flood of heights has got far enough, the region is read only to this depth from the ends. Going deeper would only
+     * grow it into the ring, with no tree there to meet.
+     */
     private static final int DEPTH_BEFORE_FLOOD = 1;
 
-    /** It waits so many supersteps for that, since a flood may stand still. */
+    /** The region waits at most this many supersteps for the flood, since a flood may stall. */
     private static final int MOST_FLOOD_WAITS = 24;
 
     /** One thread usually reads so many accounts in a superstep, which takes some tens of milliseconds. */
@@ -115,7 +118,7 @@ final class Region {
         STRONGEST_TREE,
         END_OF_STRONGEST,
         FLOOD_WAITS,
-        /** The superstep from which it reads beyond {@link #DEPTH_BEFORE_FLOOD}. */
+        /** The superstep from which the region is read deeper than {@link #DEPTH_BEFORE_FLOOD}. */
         DEEP_FROM
     }
 
@@ -204,7 +207,8 @@ final class Region {
         }
         Rows lowered = keeper.lowered();
         for (int row = 0; exists() && row < lowered.size(); row++) {
-            // This only saves reads. A height that comes while it is suspended is found later.
+            // Use the heights that have just been lowered. This only saves reads: a height that arrives while the proof
+            // is suspended is found later.
             int account = accounts.find(lowered.get(row, 0));
             if (account != KeyedRows.ABSENT && isUndecided(account)) {
                 var _ = spreadOwnHeight(step, heights, account);

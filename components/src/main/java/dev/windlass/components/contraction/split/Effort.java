@@ -38,10 +38,13 @@ public record Effort(
     private static final int HEAP_BYTES_PER_ENTRY = 128;
     private static final int SHARES_OF_BUSIEST = 4;
 
-    /** A repair takes one note for so many accounts that may leave in it. With more, it would probably be given up half way. */
+    /**
+     * Each removed link is expected to cut off this many accounts. A repair whose links would exceed its limit that way is not even
+     * tried, since it would probably be given up half way.
+     */
     static final int LEAVERS_PER_NOTE = 2;
 
-    /** Each removed link takes the heap of this many. */
+    /** Each removed link takes as much heap as this many entries. */
     static final int ENTRIES_PER_REMOVED_LINK = 4;
 
     /**
@@ -122,7 +125,10 @@ public record Effort(
         return within(mostForRepair, Long.MAX_VALUE, step);
     }
 
-    /** Returns what bounds a slice that searches, in place of {@link #mostForSlice}. Nothing can overtake an urgent one, so it gains nothing from ending soon. */
+    /**
+     * Returns the limit on entries for a slice that searches from removed links. Other slices have {@link #mostForSlice}. An urgent
+     * slice may be larger: no retraction can overtake it, so nothing is gained if it ends soon.
+     */
     long forSearching(Superstep step, boolean isUrgent) {
         return Math.max(
                 mostForSlice, mostForSearching / (isUrgent ? 1 : step.headroom().partitionsPerThread()));
@@ -132,7 +138,7 @@ public record Effort(
         return mostAtOnce * shortWindowsIn(context);
     }
 
-    /** Returns how many notes a partition may have for a repair of the live forest that was not prepared. */
+    /** Returns the most removed links that a partition may have for the removal to be done by one repair, without a {@link Preparation}. */
     long notesAtOnce(LoopContext context) {
         return leavingAtOnce(context) / LEAVERS_PER_NOTE;
     }

@@ -15,19 +15,20 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * The stored state of a removal that is too large for one {@link Repair} of the live forest. It is prepared by many, each of which takes one
- * {@link Slice} and changes no answer. So the heap holds one slice, and a failure costs one.
+ * The stored state of a removal that is too large for one {@link Repair} of the live forest. Many small repairs prepare it. Each
+ * handles one {@link Slice} and changes no answer, so the heap holds only one slice, and a failure loses only one. The phases are:
  *
- * <pre>
- * SEARCHING   Slices search from the removed links. What they find cut off is {@link Staged}. Retractions by name may overtake one by time.
- * READING     Slices read and store the links that the staged accounts have left, and again for those that get new ones.
- * READY       A last repair proves that what stays is connected, and hands over at the start of a window.
- * MOVING      The {@link Move} makes the change, while that window's links wait.
- * </pre>
+ * <ol>
+ *   <li>{@code SEARCHING}: slices search from the removed links, and the accounts that they find cut off are {@link Staged}. If the
+ *       removal is of a range of time, later retractions of accounts and pairs may <em>overtake</em> it, and take effect first.
+ *   <li>{@code READING}: slices read and store the staged accounts' remaining links, and read again those that get new links.
+ *   <li>{@code READY}: a last repair proves that what stays is connected, and starts the move at the start of a window.
+ *   <li>{@code MOVING}: the {@link Move} makes the change, while that window's links wait.
+ * </ol>
  *
- * <p>The last repair need not look at the removed links again. A slice has left each of their accounts either staged, or with a way down to the
- * anchor of some tree, and has stored those anchors. So each piece that stays has such an anchor, or a neighbour of a staged account. The
- * last repair has the anchors as its ends, and reading has made the neighbours firm.
+ * <p>The last repair need not look at the removed links again. A slice has left each of their accounts either staged, or with a path
+ * down to the anchor of some tree of heights, and has stored those anchors. So each piece that stays has such an anchor, or a
+ * neighbour of a staged account. The last repair checks the anchors, and the reading slices have checked the neighbours.
  */
 public final class Preparation {
     /**
@@ -114,12 +115,15 @@ public final class Preparation {
         };
     }
 
-    /** Tells whether one is under way that no retraction can overtake. */
+    /** Tells whether a preparation is under way that later retractions cannot overtake, so that they all wait for it. */
     public static boolean holdsUpOthers(LoopPhase phase) {
         return isUnderWay(phase) && Register.OVERTAKING_FROM.get(phase) == NEVER;
     }
 
-    /** Tells whether such a one is under way, or whether this partition has so many notes that one has to begin. */
+    /**
+     * Tells whether a preparation that {@linkplain #holdsUpOthers holds up others} is under way, or whether this partition has so
+     * many links removed by name that one has to begin.
+     */
     public static boolean isUrgent(LoopPhase phase, LoopContext context, Effort effort) {
         return isUnderWay(phase)
                 ? holdsUpOthers(phase)
@@ -127,7 +131,10 @@ public final class Preparation {
                         && Removed.countByName(phase) > effort.notesAtOnce(context);
     }
 
-    /** Tells whether it may pause in a pass that has no time to spare. Without a share, it would hardly get on in a cluster that is mostly late. */
+    /**
+     * Tells whether the preparation has had its guaranteed supersteps for this window, and so may pause if the pass has no time to
+     * spare. Without that guarantee it would hardly advance in a cluster that is mostly behind.
+     */
     public static boolean hasHadItsShare(LoopPhase phase, long window) {
         return Register.PREPARATION_SERVED.get(phase) >= (window + 1) * SUPERSTEPS_PER_WINDOW;
     }

@@ -69,7 +69,8 @@ final class Slice {
     /** Returns the next rows of {@link Removed} to search from. */
     Rows nextNotes(Superstep step) {
         Rows notes = new Rows(Removed.WIDTH);
-        // A further slice would take as many supersteps for a small rest as for all.
+        // Take all remaining notes if they are fewer than two slices' worth, since a further slice for a small rest
+        // would take as many supersteps as a full one.
         long most = notesLeft(step) < 2L * size(step) ? Long.MAX_VALUE : size(step);
         long left = 0;
         for (Lane lane : Lane.values()) {

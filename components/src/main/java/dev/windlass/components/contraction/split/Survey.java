@@ -28,7 +28,10 @@ final class Survey {
 
     private static final int ROWS_PER_ENTRY = 2;
 
-    /** Retractions by name cannot overtake a repair for one by time, so that goes to slices sooner. */
+    /**
+     * A repair for a range of time takes only half as many removed links. Later retractions must wait for a repair, but can overtake a
+     * {@link Preparation}.
+     */
     private static final int SMALLER_IF_BY_TIME = 2;
 
     private enum Count {

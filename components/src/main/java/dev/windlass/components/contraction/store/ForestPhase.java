@@ -27,7 +27,7 @@ public final class ForestPhase extends ForwardingPhase {
     /** The key of row 0 in the table of repaired roots. That row holds the numbers of hooks and of extra rows after the repair. */
     private static final long FIRST_HOOK = -1;
 
-    /** Marks a {@linkplain #memo memo} that does not depend on the forest. */
+    /** Marks a {@linkplain #memo memo} that does not depend on the forest, so that both forests share it. */
     public interface OfBothForests {}
 
     private final LoopPhase stored;
@@ -172,7 +172,10 @@ public final class ForestPhase extends ForwardingPhase {
         return stored.windowTable(era.isAnew() ? name + "-anew" : name, width);
     }
 
-    /** Each forest has its own, which are lost when a root has shrunk, apart from those {@link OfBothForests}. */
+    /**
+     * Returns a memo. Each forest has its own memos, which are dropped when a root has shrunk. Only those marked
+     * {@link OfBothForests} are shared and kept.
+     */
     @Override
     public <T> T memo(Class<T> type, Supplier<T> create) {
         if (OfBothForests.class.isAssignableFrom(type)) {

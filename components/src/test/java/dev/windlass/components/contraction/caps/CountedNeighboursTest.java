@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class CountedNeighboursTest {
     private final CountedNeighbours counted = new CountedNeighbours();
 
-    /** The entries take from 2 to 7 bytes. */
+    /** These sizes give entries of 2 to 7 bytes. */
     @ParameterizedTest
     @CsvSource({
         "10, 1, 96",
@@ -70,7 +70,10 @@ class CountedNeighboursTest {
         assertThat(counted.add(1, 2)).isTrue();
     }
 
-    /** Few slots, so that they repeat. They differ in low or in high bits, and some are beyond the accounts. */
+    /**
+     * Picks one of only a few slots, so that slots repeat. They differ in low or in high bits, and some are beyond the number of
+     * accounts.
+     */
     private static int slotAtRandom(Random random, int accounts) {
         return random.nextInt(4) * (accounts / 2) + random.nextInt(3);
     }
