@@ -58,7 +58,7 @@ class LookupPipelineTest {
         }
     }
 
-    /** The slow node answers a lookup every 2 ms, so it is never silent, and has 200 of them to do. */
+    /** The slow node answers a lookup every 2 ms, so it never counts as silent, but it has a queue of 200. */
     @Test
     void aNodeThatAnswersSlowlyIsLeftForAQuickOne() throws IOException, InterruptedException {
         AtomicInteger moreAtQuickNode = new AtomicInteger();

@@ -26,7 +26,10 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-/** A removal that cuts nothing off leaves the hooks as they are, so readers have to find out which of their links have gone. */
+/**
+ * A removal that cuts nothing off does not update the hooks, the links that first joined a ring. So readers have to find out which
+ * of those have been removed.
+ */
 class PathsAfterRemovalsTest {
     private static final Contraction JOB = new Contraction();
     private static final LocalRunner.Options OPTIONS =
@@ -197,7 +200,7 @@ class PathsAfterRemovalsTest {
         }
     }
 
-    /** Release 0.6.0 stored those, and no heights. */
+    /** Release 0.6.0 stored a bypass around a removed link, and no heights. */
     @Test
     void aStoredBypassNeedsNoSearch() {
         JobPlan plan = JobPlan.of(JOB, Map.of());
@@ -219,7 +222,10 @@ class PathsAfterRemovalsTest {
         }
     }
 
-    /** In a giant a search may pass its limit, so the need for one must not last. */
+    /**
+     * Checks that no path needs a search of the link store once the heights have spread. In a giant such a search may hit its limit,
+     * so the need for one must be temporary.
+     */
     static void assertNoneNeedsASearchOnceFloodsHaveEnded(RetractingRun run) {
         run.spare(1_000);
         IntStream.range(0, 3).forEach(_ -> run.close(40));
@@ -231,7 +237,10 @@ class PathsAfterRemovalsTest {
         assertThat(window.timesAsked(SEARCH)).as("the rounds of searches").isZero();
     }
 
-    /** Gives the hubs 0 and 1 so many leaves each. It then links the hubs, and later the leaves 2 and 3. Returns the link of the hubs. */
+    /**
+     * Gives the hubs 0 and 1 {@code leaves} leaves each. It then links the hubs, and later the leaves 2 and 3. Returns the link
+     * between the hubs.
+     */
     private static Link linkTwoStarsTwice(RetractingRun run, int leaves) {
         run.link(LongStream.range(2, 2L * leaves + 2)
                 .mapToObj(leaf -> new Link(AccountId.of(leaf % 2), AccountId.of(leaf), 0, ""))
@@ -271,7 +280,7 @@ class PathsAfterRemovalsTest {
         return new SplitChecks(Contraction.reader(window), run.truth(run.window() - 2), run.truth(run.window() - 1));
     }
 
-    /** Stores that the link of the leaves 2 and 3 has taken the place of that of the hubs. */
+    /** Wraps a loop so that it stores a bypass as release 0.6.0 did: the link of the leaves 2 and 3 replaces that of the hubs. */
     private record BypassingHubs(Loop loop) implements Loop {
         @Override
         public void prepare(Rows batch) {

@@ -188,7 +188,10 @@ record SplitChecks(RingReader reader, RetractingRun.Truth before, RetractingRun.
                 .isLessThan(members.size());
     }
 
-    /** A ring can only have formed in a window in which one of its members was new, and met only others that were. */
+    /**
+     * Checks a ring's {@code formedWindow}. It must be a window in which one of the ring's members was new, and was linked only to
+     * other new accounts.
+     */
     private void assertFormedWindow(List<AccountId> members, RetractingRun run, int window) {
         Long formed = reader.history(members.getFirst(), 1).orElseThrow().formedWindow();
         if (formed == null) {
@@ -215,7 +218,7 @@ record SplitChecks(RingReader reader, RetractingRun.Truth before, RetractingRun.
         return first;
     }
 
-    /** Returns the path, which is a chain of links that are left and passes no account twice. */
+    /** Checks that the path between two accounts is a chain of remaining links that passes no account twice, and returns it. */
     RingReader.Path assertPath(AccountId from, AccountId to) {
         RingReader.Path path = reader.path(from, to);
         AccountId at = from;

@@ -39,7 +39,7 @@ class RespServerTest {
     private MemoryAccount memory = new MemoryAccount(HEAP_BYTES, 1);
     private final LongAccumulator mostReserved = new LongAccumulator(Math::max, 0);
 
-    /** While reads are held, each waits here to be given its window. */
+    /** While the test holds reads back, each read waits here until the test gives it a window. */
     private final BlockingQueue<LongConsumer> held = new LinkedBlockingQueue<>();
 
     private final AtomicInteger keysUnderWay = new AtomicInteger();

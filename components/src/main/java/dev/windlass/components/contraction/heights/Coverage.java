@@ -1,29 +1,33 @@
 package dev.windlass.components.contraction.heights;
 
 /**
- * How much of a ring its tree has reached, as one partition estimates it from its own accounts. It decides whether ends without a height wait for
- * more of the {@link Flood}, or search blindly until they meet it.
+ * One partition's estimate of how much of a ring the {@link Flood} has given heights so far. It decides whether {@link Ends} without
+ * a height wait for the flood to grow, or search <em>blindly</em>, in all directions, until they meet an account that has one.
  *
- * <p>In a well connected ring such a search sees about {@code ringSize / flooded} accounts. So flood and searches together cost least when the flood
- * has reached about the square root of {@code ends * ringSize}, and no removal has to wait for a whole giant. In other rings the searches get too long,
- * and then wait until the flood has doubled. It never changes a result.
+ * <p>In a well connected ring a blind search sees about {@code ringSize / flooded} accounts. So flood and searches together cost
+ * least when the flood has reached about the square root of {@code ends * ringSize}, and no removal waits for a huge ring to be
+ * flooded completely. In other rings the searches get too long, and then wait until the flood has doubled. The estimate affects
+ * speed, and never a result.
  *
- * @param flooded the accounts in the tree. It is 0 for a small tree, whose accounts are not counted.
- * @param ends the ends of all rings that are not yet known to be firm
+ * @param flooded the number of accounts in the ring's tree. It is 0 for a small tree, whose accounts are not counted.
+ * @param ends the number of ends, in all rings, that are not yet known to be still connected
  */
 record Coverage(long ringSize, long flooded, long ends) {
     /** An account costs a search about so many times what it costs a flood, whose work also serves later removals. */
     private static final int COST_OF_VISIT = 16;
 
-    /** The longest of many searches in a random graph reaches ten times the average, and by then knows of several times as many. */
+    /**
+     * A blind search may see this many times the accounts of an average one. In a random graph the longest of many searches reaches
+     * ten times the average, and has by then heard of several times as many accounts as it has reached.
+     */
     private static final int SPREAD_OF_VISITS = 64;
 
-    /** Tells whether blind searches now cost less than further flooding would save them. */
+    /** Tells whether the flood has got far enough: growing it further would cost more than it would save the blind searches. */
     boolean isEnough() {
         return flooded > 0 && (double) flooded * flooded >= (double) COST_OF_VISIT * ends * ringSize;
     }
 
-    /** Returns how many accounts a blind search may see before it waits for the flood, or 0 if that has to grow first. */
+    /** Returns how many accounts a blind search may see before it stops to wait for the flood, or 0 if the flood must grow first. */
     long blindVisits() {
         return isEnough() ? SPREAD_OF_VISITS * usualVisits() : 0;
     }
@@ -33,7 +37,7 @@ record Coverage(long ringSize, long flooded, long ends) {
         return flooded == 0 ? 0 : Math.ceilDiv(ringSize, flooded);
     }
 
-    /** Returns how far the flood has to get before a search that stops now is tried again. */
+    /** Returns how many accounts the flood must have reached before a search that stops now is tried again. */
     long nextGoal() {
         return (isEnough() ? 2 * flooded : flooded) + 1;
     }

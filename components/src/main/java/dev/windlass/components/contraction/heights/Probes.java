@@ -11,7 +11,7 @@ import dev.windlass.components.contraction.store.Binding;
 import java.util.stream.IntStream;
 
 /**
- * Answers the {@link Searches} about one partition's accounts. It keeps no state.
+ * Answers the questions that {@link Searches} ask about one partition's accounts. It keeps no state.
  *
  * <p>A <em>probe</em> comes to an account over a link. If the account is low enough, that is all. Otherwise its links are read, and
  * become further probes. A few of those are sent on at once, which saves the superstep by way of the search. The others go back to it as
@@ -21,18 +21,18 @@ import java.util.stream.IntStream;
  * to read only <em>peek</em> at their accounts. Most accounts that a search knows of are at its rim, so that spares it most reads.
  */
 final class Probes {
-    // The fields of a lead, after the address that it is for.
+    // The fields of a lead, which is a probe that a search has yet to send. Field 0 is the address that it is for.
     static final int ACCOUNT = 1;
 
-    /** The account that it comes from, or one of the two below. */
+    /** The field with the neighbour from which the search came, or {@link #FROM_NOWHERE} at its start, or {@link #FOR_PAGE}. */
     static final int FROM = 2;
 
     static final long FROM_NOWHERE = -1;
 
-    /** It only reads a further page of the account's links. */
+    /** A value of {@link #FROM}: the account has been reached before, and the probe only reads a further page of its links. */
     static final long FOR_PAGE = -2;
 
-    /** The first sighting of the link that it comes by. For a page, the time from which the account's links do not count. */
+    /** The field with when the link that the probe came by was first seen. For a further page, links from this time on are ignored. */
     static final int TIME = 3;
 
     static final int CURSOR = 4;
@@ -45,18 +45,19 @@ final class Probes {
 
     static final int LEAD_WIDTH = 7;
 
-    // The further fields of a probe.
+    // A probe has a lead's fields and these: its search's address, the ring's current and previous tree, and those
+    // below.
     static final int SEARCH = 7;
     static final int CURRENT = 8;
     static final int PREVIOUS = 9;
 
-    /** The height of the search's start. */
+    /** The field with the height of the account at which the search started. The search looks for an account below that. */
     static final int CEILING = 10;
 
-    /** To how many further accounts it may be sent on. */
+    /** The field with how many further accounts the probe may be forwarded to, without going back to its search. */
     static final int AHEAD = 11;
 
-    /** For how many links it may run down. */
+    /** The field with how many more links the probe may follow down the tree, towards the anchor. */
     static final int DESCENT = 12;
 
     /** 1 if its search is blind. */
@@ -70,27 +71,29 @@ final class Probes {
     /** They are trailing, since a search that has ended waits for none. */
     static final Channel PROBES = Channel.byAddress("probes", IS_BLIND + 1).asTrailing();
 
-    /** A search's address in place of the one that the lead is for, which follows the other fields. */
+    /** Takes leads back to their search. Field 0 has the search's address, so the address that the lead is for comes last. */
     static final Channel LEADS = Channel.byAddress("leads", LEAD_WIDTH + 1).asTrailing();
 
-    // The fields of the one report that each probe gets, after the search's address and the probe's ACCOUNT and FROM.
+    // Each probe is answered by one report. These are its fields, after the search's address and the probe's ACCOUNT
+    // and FROM.
     static final int REPORTED_DISTANCE = 3;
     static final int TREE = 4;
     static final int LEVEL = 5;
     static final int OUTCOME = 6;
 
-    /** How many probes it has sent on. */
+    /** The field with how many probes were forwarded from this one. The search has to wait for their reports too. */
     static final int SENT_ON = 7;
 
     static final Channel REPORTS =
             Channel.byAddress("probe-reports", SENT_ON + 1).asTrailing();
 
-    // The bits of an outcome. It has none for a page, a link that does not bind, or an account that leaves.
+    // The bits of a report's OUTCOME. None is set if the probe asked for a further page, came by a link that does not
+    // bind, or met a leaving account.
     static final long IS_REACHED = 1;
     static final long IS_READ = 2;
     static final long IS_LOW = 4;
 
-    /** The account is an end too, and is not firm. */
+    /** The probed account has lost a link too, and is not yet known to be still connected. */
     static final long IS_OPEN_END = 8;
 
     private final int partition;
@@ -101,7 +104,10 @@ final class Probes {
         this.ends = ends;
     }
 
-    /** Tells whether a path of some length has room between the start of a search and an account. */
+    /**
+     * Tells whether an account at {@code level} of {@code tree} is far enough below a search's start, whose height is
+     * {@code ceiling}, that the {@code distance} accounts of the path between them can be given rising levels.
+     */
     static boolean isLowEnough(Trees trees, long ceiling, long tree, long level, long distance) {
         long height = trees.current() == ANY_TREE && tree != Tree.NONE ? level : trees.heightOf(tree, level);
         if (height == Trees.UNRANKED) {
@@ -111,7 +117,10 @@ final class Probes {
         return isInSameTree ? height + distance <= ceiling : height < ceiling && level + distance < Heights.LEVELS;
     }
 
-    /** {@code probes} has this partition's own, and takes in those that have arrived. Only links from before {@code joinedBefore} are followed. */
+    /**
+     * Answers the probes in {@code probes}, which this partition's own searches made, and those from the inbox, which it adds to
+     * them. Only links from before {@code joinedBefore} are followed.
+     */
     void answer(Superstep step, Rows probes, Cut cut, long joinedBefore) {
         step.inbox(PROBES).forEach(batch -> probes.addRange(batch, 0, batch.size()));
         if (probes.isEmpty()) {
@@ -141,7 +150,10 @@ final class Probes {
         }
     }
 
-    /** Tells whether the account's links are to be read. */
+    /**
+     * Fills in the report for a probe that has reached its account, and may forward the probe down the tree. Tells whether to read
+     * the account's links.
+     */
     private boolean reach(Superstep step, Heights heights, Rows probes, Rows reports, int probe) {
         int slot = Keys.addressIndex(probes.get(probe, ACCOUNT));
         Trees trees = new Trees(probes.get(probe, CURRENT), probes.get(probe, PREVIOUS));
@@ -168,7 +180,8 @@ final class Probes {
             next.set(0, DESCENT, probes.get(probe, DESCENT) - 1);
             step.outbox(PROBES).sendCopy(next, 0);
             reports.set(probe, SENT_ON, 1);
-            // One descent is enough from here.
+            // One probe now runs down the tree from here, so the account's other neighbours go back to the search as
+            // leads.
             probes.set(probe, DESCENT, 0);
             probes.set(probe, AHEAD, 0);
         }

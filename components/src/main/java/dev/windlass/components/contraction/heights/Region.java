@@ -32,40 +32,47 @@ import dev.windlass.components.contraction.store.Binding;
  * end has a height, the accounts that are not lower count as having none.
  */
 final class Region {
-    /** An account, a neighbour in the region, the first sighting of their link, and the account's {@link #DEPTH} above its {@link #BOUND_LEVEL}, and its {@link #BOUND_TREE}. */
+    /**
+     * Extends the region by a link. A row has the account reached, the neighbour in the region, when their link was first seen, the
+     * account's {@link #DEPTH} and {@link #BOUND_LEVEL} packed into one long, and its {@link #BOUND_TREE}.
+     */
     static final Channel LINKS = Channel.byAddress("region-links", 5);
 
     /**
-     * Offers an account a way down. A row has that account, a neighbour, the first sighting of their link, and that neighbour's
-     * tree and level. {@link Tree#NONE} means that the neighbour is in doubt.
+     * Offers an account a height through a neighbour that has one. A row has the account, the neighbour, when their link was first
+     * seen, and the neighbour's tree and level. The tree {@link Tree#NONE} means that the neighbour has unexplored links, and so may
+     * or may not be connected.
      */
     static final Channel WAYS = Channel.byAddress("region-ways", 5);
 
-    // The fields of an account, after its slot.
-    /** The number of links from the nearest end. A far-reaching one begins at {@link #FAR_DEPTH}. */
+    // The fields of a row of "accounts", after the slot.
+    /** The number of links from the nearest end. An end whose own long search was handed over starts at {@link #FAR_DEPTH} instead of 0. */
     private static final int DEPTH = 1;
 
-    /** With {@link #BOUND_LEVEL}, the height below which an account is outside the region. */
+    /**
+     * With {@link #BOUND_LEVEL}, the height that the search has to get below. A lower account is not explored, but offers its height
+     * back.
+     */
     private static final int BOUND_TREE = 2;
 
-    /** The superstep from which it may be read. */
+    /** The number of the first superstep in which the account's links may be read. */
     private static final int DUE = 3;
 
-    /** The address of the neighbour that has brought it in, or {@link #OWN_END}. */
+    /** The address of the neighbour through which the account entered the region, or {@link #OWN_END} if it is one of the ends. */
     private static final int FROM = 4;
 
     private static final int HAS_ALL_LINKS = 5;
 
-    /** One more than its newest row of the {@link #links}, or 0 if it has none. */
+    /** The account's newest row in {@link #links} plus one, or 0 if it has none. Its earlier links are chained from that row. */
     private static final int LAST_LINK = 6;
 
-    /** The tree that it has been offered, or {@link #IN_DOUBT}, or 0. */
+    /** The tree in which the account has been offered a height, or {@link #IN_DOUBT}, or 0 while it is undecided. */
     private static final int TREE = 7;
 
     private static final int LEVEL = 8;
     private static final int BOUND_LEVEL = 9;
 
-    /** Enough for any level, and for the bound above all of them. */
+    /** The bits for a {@link #BOUND_LEVEL}. That is one more than a level takes, since the bound may lie above all levels. */
     private static final int BOUND_BITS = Heights.LEVEL_BITS + 1;
 
     private static final long FAR_DEPTH = Integer.MIN_VALUE;
@@ -76,19 +83,22 @@ final class Region {
     /** Stands in place of a link's first sighting once the owners of both accounts have checked that the link binds. */
     private static final long ADMITTED = -1;
 
-    // The fields of a link.
+    // The fields of a row of "links".
     private static final int NEIGHBOUR = 0;
     private static final int TIME = 1;
     private static final int EARLIER_LINK = 2;
 
-    /** A search of its own follows a chain that is longer, and the further pages of an account that has more links. */
+    /**
+     * A region explores at most this many links away from an end, and reads at most {@link #MOST_LINKS} links of an account. Beyond
+     * that, the end gets a search of its own.
+     */
     private static final int MOST_DEPTH = 12;
 
     private static final int MOST_LINKS = 32;
 
     /**
-     * A new account waits up to this many supersteps before it is read. Heights cross one link in each superstep, so they can reach
-     * it first and spare that read.
+     * An account that enters the region waits up to this many supersteps before its links are read. Heights spread by one link in
+     * each superstep, so one may reach it first and make the read unnecessary.
      */
     private static final int MOST_DELAY = 3;
 
@@ -104,17 +114,17 @@ final class Region {
     /** One thread usually reads so many accounts in a superstep, which takes some tens of milliseconds. */
     private static final int READS_PER_THREAD = 6_144;
 
-    /** So many links take the heap of one account. */
+    /** This many rows of {@link #links} take about as much heap as one row of {@link #accounts}. */
     private static final int LINKS_PER_ROW = 3;
 
     /** The flood goes as far for a region as for this many ends in each partition that search by themselves. */
     private static final int ENDS_FOR_FLOOD = 3;
 
     private enum Count {
-        /** The accounts that have had their turn to be read. */
+        /** How many rows of {@link Region#accounts} have had their links read, or have been skipped. */
         PASSED,
         IS_CLOSING,
-        /** The current tree of the largest ring that an own end is in, and that end. */
+        /** The strongest tree among the rings of this partition's ends, which is usually the largest ring's, and an end in that ring. */
         STRONGEST_TREE,
         END_OF_STRONGEST,
         FLOOD_WAITS,
@@ -128,13 +138,13 @@ final class Region {
     private final HeightKeeper keeper;
     private final Ends ends;
 
-    /** By slot, in the order in which they are read. */
+    /** This partition's accounts in the region, keyed by slot, in the order in which their links are read. */
     private final KeyedRows accounts;
 
     private final Rows links;
     private final Variables<Count> counts;
 
-    // These are of the running superstep.
+    // What has happened in the running superstep. beginSuperstep() resets both.
     private boolean hasSent;
     private boolean isHeldBack;
 
@@ -149,7 +159,10 @@ final class Region {
         counts = new Variables<>(context, "region-counts");
     }
 
-    /** Adds an end to the region if it can, and tells whether it has. It must not be closing. {@code trees} are those of its ring. */
+    /**
+     * Adds an end to the region if it can, and tells whether it did. {@code trees} are the valid trees of the end's ring. Do not
+     * call it while the region is closing.
+     */
     boolean add(Superstep step, Heights heights, int end, Trees trees) {
         int slot = ends.slotOf(end);
         boolean isRanked = heights.heightIn(trees, slot) != Trees.UNRANKED;
@@ -225,7 +238,7 @@ final class Region {
         isHeldBack = false;
     }
 
-    /** Tells whether it takes no more ends. It is the same in all partitions. */
+    /** Tells whether the region has stopped growing, and takes no more ends. The answer is the same in all partitions. */
     boolean isClosing() {
         return counts.is(Count.IS_CLOSING);
     }
@@ -238,14 +251,14 @@ final class Region {
         return hasSent || passed() < accounts.size();
     }
 
-    /** Tells whether this superstep has read fewer accounts than were due. */
+    /** Tells whether this superstep has put off reading some accounts' links, to keep the superstep short. */
     boolean isHeldBack() {
         return isHeldBack;
     }
 
     /**
-     * Tells whether the flood should spread further for this region. The ends' surroundings grow together, so it only has to get as
-     * far as a few ends would need it.
+     * Tells whether the flood of heights should spread further for this region. The ends share what they explore, so the flood only
+     * has to get as far as it would for one end in each partition.
      */
     boolean wantsFlood(Heights heights) {
         long tree = counts.get(Count.STRONGEST_TREE);
@@ -256,12 +269,12 @@ final class Region {
                         .isEnough();
     }
 
-    /** Returns which part of its accounts have had their turn to be read, or 1 if it has none. */
+    /** Returns the fraction of the region's accounts whose links have been read or skipped, or 1 if it has no accounts. */
     double shareRead() {
         return exists() ? (double) passed() / accounts.size() : 1;
     }
 
-    /** Counts its rows in the heap. */
+    /** Returns the heap that the region takes, counted in rows of accounts. */
     long rows() {
         return accounts.size() + (long) links.size() / LINKS_PER_ROW;
     }
@@ -368,7 +381,10 @@ final class Region {
         accounts.set(account, HAS_ALL_LINKS, hasAllLinks ? 1 : 0);
     }
 
-    /** Tells whether a flood or a search has given an account a height since it came in. */
+    /**
+     * If a flood or a search has given an account a low enough height since it entered the region, offers heights to its neighbours
+     * and returns true.
+     */
     private boolean spreadOwnHeight(Superstep step, Heights heights, int account) {
         int slot = slotOf(account);
         boolean hasHeight =
@@ -383,7 +399,8 @@ final class Region {
     private void spread(Superstep step, int account, long tree, long level) {
         accounts.set(account, TREE, tree == Tree.NONE ? IN_DOUBT : tree);
         accounts.set(account, LEVEL, level);
-        // Its own offer has to arrive before the region ends.
+        // Count as busy even if there is no neighbour to tell: the account's own height is still on its way, and must
+        // arrive before the region ends.
         hasSent = true;
         for (int link = (int) accounts.get(account, LAST_LINK) - 1;
                 link >= 0;
@@ -428,7 +445,7 @@ final class Region {
         return depth < 0 ? account < reach.mostOfPiece() : depth <= MOST_DEPTH;
     }
 
-    /** All of a stronger tree is below a weaker one. */
+    /** Tells whether an account is lower than a level of a tree. Every account of a stronger tree is lower than all of a weaker one. */
     private static boolean isBelow(Heights heights, int slot, long tree, long level) {
         return heights.treeOf(slot) > tree || (heights.treeOf(slot) == tree && heights.levelOf(slot) < level);
     }

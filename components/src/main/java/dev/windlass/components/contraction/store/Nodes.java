@@ -19,25 +19,28 @@ import java.util.function.Function;
  */
 public class Nodes implements TableView {
     static final int ACCOUNT = 3;
-    /** The account's node before this one. A row that holds a first node has {@link Forest#NONE}. */
+    /** The field with the account's previous node. It is {@link Forest#NONE} in a row that holds the values of an account's first node. */
     static final int PREVIOUS = 4;
-    /** The {@linkplain Era#moment moment} at which the account moved here. */
+    /** The field with the {@linkplain Era#moment moment} at which the account moved to this node. */
     static final int BORN = 5;
 
-    /** A row's number, a value and a state, and the fields above. Rows are used again after a rebuild. */
+    /**
+     * The table of extra nodes. A row has its own number, a value and a state as in the {@link Forest}, and the fields above. Rows
+     * are used again after a rebuild.
+     */
     public static final TableSpec EXTRA =
             new TableSpec("extra-nodes", BORN + 1).numbered().startingEmpty();
 
-    /** The node in row 0 of those. No slot is this high. */
+    /** The node number of row 0 of {@link #EXTRA}. It is higher than any slot. */
     static final int FIRST_EXTRA = Forest.MAX_REFERENCE + 2;
 
-    /** A forwarding's state has these bits, which no other has, and the first node's row as its number. */
+    /** The bits that mark a state as a forwarding. The number in such a state is the extra row that now holds the slot's first node. */
     private static final long FORWARDING = Forest.attachedState(0, Forest.MAX_REFERENCE + 1);
 
-    /** In place of that row, if nothing leads to the first node any more. */
+    /** Stands in a forwarding in place of that row, if no other node leads to the first node any more. */
     static final int NO_ROW = Integer.MAX_VALUE;
 
-    /** The state of such a node, and of the root of a ring that all accounts have left. */
+    /** The state of a first node that is no longer needed, and of the root of a ring that all accounts have left. */
     public static final long DEAD = forwardingTo(NO_ROW);
 
     /**
@@ -60,7 +63,7 @@ public class Nodes implements TableView {
         registers = stored.apply(Register.TABLE);
     }
 
-    /** Returns an account's node, or {@link KeyedRows#ABSENT} if it is gone or its slot is that. */
+    /** Returns an account's node, or {@link KeyedRows#ABSENT} if the account is gone or {@code slot} is itself ABSENT. */
     public static int of(TableView accounts, int slot) {
         return slot != KeyedRows.ABSENT && accounts instanceof Nodes nodes
                 ? Math.max(KeyedRows.ABSENT, nodes.forwarded(slot))
