@@ -8,8 +8,8 @@ import dev.windlass.components.contraction.stages.Variables;
 import java.util.stream.IntStream;
 
 /**
- * Searches from one partition's {@link Ends} that are not known to be still connected. A search sends {@link Probes} outwards over
- * the remaining links, and ends in one of these ways:
+ * Searches from one partition's ends that are not firm. A search sends {@link Probes} outwards over the links that are left, and ends in one of
+ * these ways:
  *
  * <ul>
  *   <li>It reaches an account that is lower than its start, with room for the way between. That way is stored, which makes the start firm.
@@ -20,29 +20,25 @@ import java.util.stream.IntStream;
  *   <li>It is parked, since another search or a flood is doing its work.
  * </ul>
  *
- * <p>No result depends on a search being right about what is cut off. It only has to be right about the links of a path that it
- * stores.
+ * <p>No result depends on a search being right about what is cut off. It only has to be right about the links of a way that it stores.
  *
- * <p>Searches run in batches, called <em>cohorts</em>, whose memory is freed when the last of them ends.
+ * <p>Searches run in <em>cohorts</em>, whose memory is freed when the last one ends.
  */
 final class Searches {
-    // The fields of a row of "searches".
+    // The fields of a search.
     private static final int END = 0;
     private static final int IS_RUNNING = 1;
     private static final int CURRENT = 2;
     private static final int PREVIOUS = 3;
     private static final int UNANSWERED = 4;
 
-    /**
-     * 1 if the search has met a <em>senior</em>: another unproved end that is lower than its own, or as low with a smaller hash. It
-     * may then stop, and leave the work to the senior's search.
-     */
+    /** 1 if it has met an end that is not firm either, and is lower than its own or wins the tie. */
     private static final int HAS_MET_SENIOR = 5;
 
-    /** In how many supersteps the search has been allowed to send probes. */
+    /** For how many supersteps it has run without being held back. */
     private static final int AGE = 6;
 
-    /** The furthest account that the search has reached: its distance in links, its address and its tree. */
+    /** The furthest account that it has reached: how far that is, its address and its tree. */
     private static final int DEPTH = 7;
 
     private static final int FURTHEST = 8;
@@ -67,49 +63,34 @@ final class Searches {
     /** All searches of a partition have so many under way, for each superstep that the pass has to spare. The older ones come first. */
     private static final int PROBES_PER_SPARE_SUPERSTEP = 128;
 
-    /** The limit on probes assumes at least this many spare supersteps, however far behind the windows are. */
+    /** They get as many as with so many to spare, however late it is. */
     private static final int LEAST_SPARE = 4;
 
-    /** A large removal may have this many more probes under way for each running search, up to {@link #SLICE_PROBES_PER_THREAD}. */
+    /** A slice gets so many more for each running search, up to the next bound. */
     private static final int PROBES_PER_SEARCH_OF_SLICE = 8;
 
     private static final int SLICE_PROBES_PER_THREAD = 16_384;
 
-    /**
-     * Of the probes that a search sends in one superstep, this many also follow the tree towards its anchor, for up to
-     * {@link #LONGEST_DESCENT} links.
-     */
+    /** So many probes of each wave also run down, for up to so many links. */
     private static final int DESCENTS = 8;
 
     private static final int LONGEST_DESCENT = 256;
 
-    /**
-     * The probes that a search sends in one superstep may be forwarded to about as many accounts as it has seen so far, within these
-     * bounds.
-     */
+    /** The probes of one wave may be sent on to about as many accounts as the search has seen, within these bounds. */
     private static final int LEAST_AHEAD = 4;
 
     private static final int MOST_AHEAD = 64;
 
-    /**
-     * A search that has seen more than this many accounts stops if it has met a lower end that is searching too. The limit is four
-     * times as high after each such stop.
-     */
+    /** A search that has seen so many gives way to a senior one. Each time that it is parked makes that four times as many. */
     private static final int VISITS_BEFORE_YIELDING = 4;
 
-    /**
-     * Replaces {@link #VISITS_BEFORE_YIELDING} if the search's start has a height, or the flood has covered enough of the ring. Such
-     * a search usually succeeds soon, and stopping it would delay the whole proof.
-     */
+    /** With a height, or enough {@link Coverage}, it will usually find its own way soon, and a second try would delay the whole proof. */
     private static final int VISITS_BEFORE_YIELDING_IF_RANKED = 256;
 
-    /**
-     * A search whose start has no height stops after this many accounts and waits for a flood, which is far cheaper than blind
-     * searches from all ends. The limit is four times as high after each stop.
-     */
+    /** Without a height, one that has seen so many waits for a flood, which is far cheaper than a blind search by every end. That grows in the same way. */
     private static final int VISITS_BEFORE_WAITING = 32;
 
-    /** Replaces {@link #VISITS_BEFORE_WAITING} at an end's first search. It is enough to find the smallest pieces that are cut off. */
+    /** At its first try it sees only so many, which is enough for the smallest pieces that are cut off. */
     private static final int VISITS_BEFORE_FIRST_WAIT = 4;
 
     /** One that finds no detour among so many awaits a hearing, since the lost neighbour may be cut off. That grows in the same way. */
@@ -118,26 +99,23 @@ final class Searches {
     /** A search that has seen one part in so many of a ring is hardly in a piece that is cut off, so it may choose the first anchor. */
     private static final int SHARE_BEFORE_ANCHOR = 32;
 
-    /** A search is handed over to a {@link Region} once it has seen {@link Reach#mostVisits} divided by this many accounts. */
+    /** A search is long once it has seen this part of the most that it may. */
     private static final int SHARE_BEFORE_REGION = 8;
 
-    /** How many accounts a search is expected to see, for working out how many searches fit the heap at once. */
+    /** A first cohort assumes that each search will see so many. */
     private static final int USUAL_VISITS = 16;
 
-    /** When the searches' memory runs short, only one in this many goes on. The others start again later. */
+    /** When memory is short, one search in so many goes on. */
     private static final int THINNING = 8;
 
     private enum Count {
-        /**
-         * How many searches earlier cohorts had. Search numbers continue from there, so late reports for those are recognised and
-         * ignored.
-         */
+        /** The searches of earlier cohorts, whose late reports are ignored. */
         EARLIER,
         RUNNING,
-        /** How often the number of searches that may run at once has been halved for lack of memory. */
+        /** How often cohorts have been halved for lack of memory. */
         HALVINGS,
         IS_THINNED,
-        /** The number, plus one, of the search that {@link Searches#isPioneer} has chosen, or 0 if there is none. */
+        /** One more than the number of the {@linkplain #isPioneer pioneer}. */
         PIONEER,
         IS_HELD_BACK,
         WANTS_FLOOD,
@@ -193,7 +171,7 @@ final class Searches {
         pushVisit(search, startOf(search), Probes.FROM_NOWHERE, 0);
     }
 
-    /** Handles the probes' reports and sends the next probes. Those for this partition's own accounts are returned instead of sent. */
+    /** Takes what the probes have found, and returns the new probes for this partition itself. */
     Rows advance(Superstep step, Heights heights, boolean awaitsFlood) {
         Rows own = new Rows(Probes.PROBES.width());
         for (int search = 0; search < searches.size(); search++) {
@@ -227,15 +205,12 @@ final class Searches {
         return running() > 0;
     }
 
-    /** Tells whether some search was not allowed to send probes in this superstep, so as not to delay a window. */
+    /** Tells whether this superstep has sent fewer probes than it might, to spare a window. */
     boolean isHeldBack() {
         return counts.is(Count.IS_HELD_BACK);
     }
 
-    /**
-     * Tells whether a long search that started in a ring's previous tree is looking for the current tree, which the flood is still
-     * growing.
-     */
+    /** Tells whether a long search from a ring's previous tree is looking for the current one, which is still growing. */
     boolean wantsFlood() {
         return counts.is(Count.WANTS_FLOOD);
     }
@@ -249,7 +224,7 @@ final class Searches {
         return counts.is(Count.IS_STUCK);
     }
 
-    /** Stops a search whose end is settled, or that has assumed other trees than those which the ring's root has now named as valid. */
+    /** Ends a search that is no longer needed, or that has followed the links down of a tree that does not count. */
     private void review(Heights heights, int search) {
         int end = endOf(search);
         Trees now = treesFor(heights, end);
@@ -331,7 +306,7 @@ final class Searches {
         }
     }
 
-    /** Queues a probe for an account that the search has reached, but whose links have not been read yet. */
+    /** For an account that has been reached, and whose links have yet to be read. */
     private void pushVisit(int search, long account, long from, long distance) {
         int lead = visits.pushLead(search);
         long[] fields = {account, account, from, /* time= */ -1, Pages.FIRST, Probes.FIRST_LIMIT, distance};
@@ -340,10 +315,7 @@ final class Searches {
         }
     }
 
-    /**
-     * Offers heights to the accounts on the path from {@code target} back to the search's start, and ends the search. If the start
-     * is in the same tree, the path gets the levels just below the start's, which stays as it is.
-     */
+    /** In the start's own tree the way goes just below the start, since all accounts that lead down to that must stay above. */
     private void storeWay(Heights heights, int search, long target, long tree, long level) {
         long[] way = visits.wayBack(search, target);
         int links = way.length - 1;
@@ -440,10 +412,7 @@ final class Searches {
         return pioneer == search;
     }
 
-    /**
-     * Tells whether a search has got so long that a {@link Region} should take it over. A region uses all partitions' heaps, and so
-     * finds far larger pieces.
-     */
+    /** Tells whether a {@link Region} should carry a search on. That has the heap of all partitions, and so finds far larger pieces. */
     private boolean isLong(int search) {
         int end = endOf(search);
         return visits.count(search) > reach.mostVisits() / SHARE_BEFORE_REGION
@@ -457,10 +426,7 @@ final class Searches {
         stop(search, Ends.State.PARKED);
     }
 
-    /**
-     * Asks the ring's root for a new tree. A ring's first anchor is the furthest account that the search has reached, and not its
-     * start. The start is probably beside a hub, and would leave with that hub, after which the whole ring would need another flood.
-     */
+    /** Searches beside a hub see much soonest. An anchor at their start would leave with that hub, and the whole ring need another flood. */
     private void plant(Heights heights, int search) {
         int end = endOf(search);
         long current = treesOf(search).current();
@@ -475,9 +441,8 @@ final class Searches {
     }
 
     /**
-     * Returns how many extra probes a large removal may have under way. It runs thousands of searches, and with few probes at a time
-     * each probe would unpack a block of the link store for itself alone. The number starts low, since the first searches may show
-     * that the others should wait for a tree.
+     * Returns how many more probes a slice of a large removal may have under way. Its searches are thousands, and with few probes at a time each
+     * would unpack a block of the store by itself. It begins slowly, since the first searches may show that the others should wait for a tree.
      */
     private long furtherProbes(Superstep step) {
         int most = Pace.STEADY.shareOf(step.headroom(), SLICE_PROBES_PER_THREAD);
@@ -486,10 +451,7 @@ final class Searches {
         return isOfSlice ? Math.min(most, Math.min(bySearches, byAge)) : 0;
     }
 
-    /**
-     * Divides the probes that the pass has time for, plus {@code further} more, among the searches, oldest first. The oldest always
-     * gets some.
-     */
+    /** Shares the probes out that the pass has time for, and some further ones. The oldest search is never held back. */
     private void probeAll(Superstep step, Heights heights, long further, Rows own) {
         int spare = isOfSlice ? LEAST_SPARE : Math.max(step.headroom().spareSupersteps(), LEAST_SPARE);
         long allowed = (long) PROBES_PER_SPARE_SUPERSTEP * spare
@@ -562,7 +524,7 @@ final class Searches {
         return wave.size() * (1 + ahead);
     }
 
-    /** Stops the newer searches, to be started again later, when memory is short. The oldest always goes on, so that progress is made. */
+    /** Puts the younger searches off when memory is short. The oldest always goes on, so each cohort gets something done. */
     private void thinOut() {
         boolean isFirstTime = !counts.is(Count.IS_THINNED);
         if (visits.size() <= (isFirstTime ? 1 : 2L) * reach.mostHeld() || counts.get(Count.RUNNING) <= 1) {
