@@ -18,6 +18,7 @@ final class Stalls {
 
     private static final long REMEMBERED_MILLIS = 1_000;
     private static final long OVERTAKEN_MILLIS = 200;
+    private static final int REMEMBERED_ANSWERS = 8;
 
     /** Once all connections are held, nothing overtakes. */
     private static final long LONGEST_MILLIS = 1_200;
@@ -27,6 +28,7 @@ final class Stalls {
     private final long[] stalledUntil;
     private final long[] answeredAt;
     private long lastEndedLeftAt = Long.MIN_VALUE;
+    private double slowShare;
 
     Stalls(LongSupplier clock, int partitions) {
         this.clock = clock;
@@ -51,9 +53,19 @@ final class Stalls {
         }
     }
 
-    /** Tells a lookup that is stuck from one on a cluster that is slow for all, which a refusal would only make busier. */
-    boolean isStuckSince(long leftAt) {
-        return lastEndedLeftAt >= leftAt + OVERTAKEN_MILLIS || clock.getAsLong() >= leftAt + LONGEST_MILLIS;
+    /** Notes whether another node's answer, which was the first about its row, took far longer than a healthy node's. */
+    void notePace(boolean wasSlow) {
+        slowShare += ((wasSlow ? 1 : 0) - slowShare) / REMEMBERED_ANSWERS;
+    }
+
+    /**
+     * Tells a lookup that is stuck from one on a cluster that is slow for all, which a refusal would only make busier. On such a
+     * cluster it means nothing that a later lookup has ended first, or that a partition's holders seem unwell.
+     */
+    boolean isStuckSince(long leftAt, boolean lacksHolders) {
+        boolean othersAreQuick = slowShare < 0.5;
+        return (othersAreQuick && (lacksHolders || lastEndedLeftAt >= leftAt + OVERTAKEN_MILLIS))
+                || clock.getAsLong() >= leftAt + LONGEST_MILLIS;
     }
 
     void noteStalled(int partition) {

@@ -9,6 +9,7 @@ import dev.windlass.engine.protocol.Followers;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.read.WalkNotices.Route;
 import dev.windlass.engine.read.WalkNotices.Walked;
+import dev.windlass.engine.wire.Rpc;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,6 +50,9 @@ final class Walks {
     private static final int TRY_FOR_ALL = 4;
 
     private static final int TRIES = 7;
+
+    /** An answer that comes only after so many tries is slow. That of a standby for a failed owner comes after one. */
+    private static final int TRIES_WHEN_SLOW = 3;
 
     /**
      * A read that has waited this long stops retrying after only two tries. Time alone is never enough, since this node itself may
@@ -286,6 +290,9 @@ final class Walks {
         if (first != null && first.askedNode(index) == holder) {
             usual.note(now - first.waited(index, now), now);
         }
+        if (first != null && !first.hasEnded(index) && walked.steps()[0] > first.steps(index)) {
+            stalls.notePace(first.tries(index) >= TRIES_WHEN_SLOW || first.waited(index, now) >= Rpc.LATE_MILLIS);
+        }
         for (int row = 0; row < walked.tickets().length; row++) {
             takeBack(holder, walked.tickets()[row], walked.steps()[row], walked.rows(), row, realNow);
         }
@@ -426,11 +433,11 @@ final class Walks {
     private boolean isStuck(WalkGroup group, int[] silentPartitions) {
         Route route = group.route;
         boolean mostAnswer = 2 * node.rpc().lateNodes().count() < node.lineup().count() - 1;
-        return stalls.isStuckSince(group.leftAt)
-                || (mostAnswer
-                        && IntStream.of(silentPartitions)
-                                .anyMatch(partition -> holders.of(partition, route.window(), route.epoch()).stream()
-                                        .noneMatch(holders::seemsWell)));
+        boolean lacksHolders = mostAnswer
+                && IntStream.of(silentPartitions)
+                        .anyMatch(partition -> holders.of(partition, route.window(), route.epoch()).stream()
+                                .noneMatch(holders::seemsWell));
+        return stalls.isStuckSince(group.leftAt, lacksHolders);
     }
 
     private void goOnByCalls(WalkGroup group) {

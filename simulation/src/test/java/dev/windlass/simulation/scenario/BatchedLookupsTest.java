@@ -117,6 +117,23 @@ class BatchedLookupsTest {
         });
     }
 
+    /** Each message takes about 180 ms, so by chance many a batch ends long before one that began earlier. */
+    @Test
+    void aBatchThatIsOvertakenOnAClusterThatIsSlowForAllIsNotRefused() {
+        run(() -> {
+            s.cluster
+                    .nodes()
+                    .forEach(node -> s.cluster.site().topology().machine(node).setSlowdown(650));
+
+            lookUpFor(2_000, 20, -1);
+            s.cluster
+                    .nodes()
+                    .forEach(node -> s.cluster.site().topology().machine(node).setSlowdown(1));
+
+            assertThat(check()).isZero();
+        });
+    }
+
     /** So many rows reach each node at once that it hands the reading of its tables to other threads. */
     @Test
     void theLargestBatchesFromAllNodesAtOnceAreExact() {
