@@ -34,6 +34,9 @@ public final class LookupPriority {
     /** After a flood the threads stay ordinary for so many looks. */
     static final int LOOKS_OF_REST = 5;
 
+    /** The threads keep their priority through a lull of so many looks, or each rush would begin without it. */
+    static final int LOOKS_OF_LULL = 30;
+
     /** Threads that use less of a core than this serve too few lookups to be worth a priority. */
     private static final double LEAST_BUSY_CORES = 0.1;
 
@@ -64,6 +67,7 @@ public final class LookupPriority {
     private Map<Integer, Sample> watched = Map.of();
     private long looks;
     private long restsUntilLook;
+    private long busyUntilLook;
 
     LookupPriority(Threads threads, int cores) {
         this.threads = threads;
@@ -116,7 +120,10 @@ public final class LookupPriority {
         if (allCores > cores / 2.0) {
             restsUntilLook = looks + LOOKS_OF_REST;
         }
-        int wanted = lookupCores >= LEAST_BUSY_CORES && looks >= restsUntilLook ? OF_LOOKUPS : ORDINARY;
+        if (lookupCores >= LEAST_BUSY_CORES) {
+            busyUntilLook = looks + LOOKS_OF_LULL;
+        }
+        int wanted = looks < busyUntilLook && looks >= restsUntilLook ? OF_LOOKUPS : ORDINARY;
         for (Sample thread : watched.values()) {
             // An operator may have given the whole process a higher priority.
             if (thread.priority != wanted && thread.priority <= OF_LOOKUPS) {

@@ -27,9 +27,11 @@ class LookupPriorityTest {
         assertThat(priorities).containsOnly(0);
 
         useForASecond(500, 200, 10, 1_000);
-        assertThat(priorities).containsExactly(1, 1, 1, 0, 0, 0);
+        for (int look = 0; look < LookupPriority.LOOKS_OF_LULL; look++) {
+            assertThat(priorities).containsExactly(1, 1, 1, 0, 0, 0);
+            useForASecond(0, 0, 10, 1_000);
+        }
 
-        useForASecond(0, 0, 10, 1_000);
         assertThat(priorities).containsOnly(0);
     }
 
