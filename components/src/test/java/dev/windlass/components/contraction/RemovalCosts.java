@@ -4,6 +4,7 @@ import dev.windlass.api.Finish;
 import dev.windlass.api.JobPlan;
 import dev.windlass.api.Rows;
 import dev.windlass.components.contraction.Meter.Cost;
+import dev.windlass.components.contraction.heights.StoredHeights;
 import dev.windlass.components.contraction.removal.RetractionReader;
 import dev.windlass.components.contraction.removal.RetractionRows;
 import dev.windlass.components.contraction.split.Effort;
@@ -91,7 +92,7 @@ final class RemovalCosts implements AutoCloseable {
     RemovalCosts(Effort effort, Graph graph, LocalRunner.Options options) {
         this.graph = graph;
         runner = new LocalRunner(
-                meter.around(JobPlan.of(new Contraction().with(effort), Map.of())),
+                meter.around(JobPlan.of(StoredHeights.around(new Contraction().with(effort)), Map.of())),
                 options.withWindowMillis(WINDOW_MILLIS).withKeptWindows(2));
         while (sent < graph.loaded) {
             run(nextLinks(Math.min(LINKS_PER_WINDOW, graph.loaded - sent)));
@@ -157,6 +158,13 @@ final class RemovalCosts implements AutoCloseable {
         return retract(pairs(IntStream.of(links)), count);
     }
 
+    /** Retracts the link down of the account that has so many lower ones. */
+    Batch removeLinkDown(int lower) {
+        List<AccountId> ends = StoredHeights.linkDown(runner.open(window - 1), lower);
+        long link = Giant.pair(accountOf(ends.getFirst()), accountOf(ends.getLast()));
+        return retract(pairs(IntStream.range(0, sent).filter(number -> graph.links[number] == link)), 0);
+    }
+
     Batch removeKeystone() {
         RetractionRows rows = pairs(IntStream.range(graph.ordinary, graph.loaded));
         if (graph.hasHub) {
@@ -196,8 +204,7 @@ final class RemovalCosts implements AutoCloseable {
         long count = seen.cardinality();
         Contraction.reader(runner.open(window - 1)).labels(0, 1).forEachRemaining(page -> {
             for (int row = 0; row < page.sizes().length; row++) {
-                int account = (int)
-                        (Scramble.invert(Long.parseLong(page.accounts().get(row).toString())) - 1);
+                int account = accountOf(page.accounts().get(row));
                 int label = find(labels, account);
                 if (!seen.get(account)
                         || !page.labels().get(row).equals(AccountId.of(idOf(label)))
@@ -266,6 +273,10 @@ final class RemovalCosts implements AutoCloseable {
 
     private static long idOf(int account) {
         return Scramble.apply(account + 1L);
+    }
+
+    private static int accountOf(AccountId id) {
+        return (int) (Scramble.invert(Long.parseLong(id.toString())) - 1);
     }
 
     private static int find(int[] labels, int account) {

@@ -75,8 +75,9 @@ final class Detours {
     boolean serve(Superstep step, Heights heights, int end) {
         Trees trees = ends.treesOf(heights, end);
         return fit(step)
-                && Flood.isDeep(step, trees.current())
-                && heights.heightIn(trees, ends.slotOf(end)) == Trees.UNRANKED;
+                && heights.heightIn(trees, ends.slotOf(end)) == Trees.UNRANKED
+                && Flood.isDeep(
+                        step, trees.current(), ends.coverageOf(heights, end).flooded());
     }
 
     /** Notes that a search has led from an own end to another, which avoided so many leavers of all partitions. Tells whether that is news. */

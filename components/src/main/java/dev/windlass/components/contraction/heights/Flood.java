@@ -92,6 +92,9 @@ final class Flood {
     /** A tree is deep from this many links for each bit of its ring's size. A random ring of mean degree 3 needs about one. */
     private static final int DEEP_LINKS_PER_BIT = 2;
 
+    /** A flood in a square grid has two accounts for each, and one in a denser map has more. */
+    private static final int ACCOUNTS_PER_SQUARED_DEPTH = 16;
+
     /** Removals in a ring of under 4,096 accounts always wait for heights, which also spare later paths a search. */
     private static final int LEAST_DEEP_CLASS = 13;
 
@@ -145,9 +148,20 @@ final class Flood {
         return 1L << (isOfLargeRing(tree) ? LARGE : SMALL);
     }
 
-    /** Tells whether this partition has found that a tree is so deep that its flood may take thousands of supersteps. */
-    static boolean isDeep(LoopPhase phase, long tree) {
-        return phase.table(HeightParts.DEEP_TREES).find(tree) != KeyedRows.ABSENT;
+    /**
+     * Tells whether a tree with about so many accounts is so deep that its flood may take thousands of supersteps. A barely connected
+     * random ring is many links deep too, but its tree grows by a factor with each link, and soon has too many accounts to count as deep.
+     */
+    static boolean isDeep(LoopPhase phase, long tree, long accounts) {
+        TableView depths = phase.table(HeightParts.FLOOD_DEPTHS);
+        int row = depths.find(tree);
+        return row != KeyedRows.ABSENT
+                && accounts < ACCOUNTS_PER_SQUARED_DEPTH * depths.get(row, 1) * depths.get(row, 1);
+    }
+
+    /** Returns about how many links are between the anchor and an account that a flood has given this level. */
+    static long depthOf(long level) {
+        return level == 0 ? 0 : Math.max(0, level - FIRST_LEVEL) / Heights.GAP + 1;
     }
 
     /** Queues the first turn of an account of this partition that has just entered a tree. */
@@ -251,11 +265,7 @@ final class Flood {
                 && heights.levelOf(slot) < LAST_LEVEL
                 && !isStaged(slot)) {
             long next = (heights.levelOf(slot) / Heights.GAP + 1) * Heights.GAP;
-            long tree = turns.get(row, TREE);
-            if (Tree.sizeClass(tree) >= LEAST_DEEP_CLASS
-                    && next > FIRST_LEVEL + Heights.GAP * DEEP_LINKS_PER_BIT * Tree.sizeClass(tree)) {
-                phase.table(HeightParts.DEEP_TREES).insert(tree);
-            }
+            noteDepth(turns.get(row, TREE), depthOf(next));
             turns.set(row, LEVEL, Math.max(turns.get(row, LEVEL), Math.max(FIRST_LEVEL, next)));
             turns.set(row, BEFORE, Math.min(joinedBefore, Binding.of(phase).fullSince(slot)));
             turns.set(row, 0, Keys.address((int) turns.get(row, PART), 0));
@@ -298,6 +308,16 @@ final class Flood {
                 goOn(turns, row, (int) turns.get(row, PART), page.next, page.nextLimit());
             }
         });
+    }
+
+    private void noteDepth(long tree, long depth) {
+        if (Tree.sizeClass(tree) >= LEAST_DEEP_CLASS && depth > (long) DEEP_LINKS_PER_BIT * Tree.sizeClass(tree)) {
+            Table depths = phase.table(HeightParts.FLOOD_DEPTHS);
+            int row = depths.insert(tree);
+            if (depths.get(row, 1) < depth) {
+                depths.set(row, 1, depth);
+            }
+        }
     }
 
     private void goOn(Rows turns, int row, int part, long cursor, int limit) {

@@ -102,6 +102,18 @@ final class Searches {
     /** A search is long once it has seen this part of the most that it may. */
     private static final int SHARE_BEFORE_REGION = 8;
 
+    /**
+     * A long search that starts this near the anchor is not handed to a region. It is probably on the larger side, where that would
+     * explore an eighth of the ring in vain.
+     */
+    private static final int DEPTH_BESIDE_ANCHOR = 3;
+
+    /** A start is low if it is at most one link from the anchor for so many bits of the ring's size. */
+    private static final int BITS_PER_LOW_LINK = 3;
+
+    /** A random ring is under one link deep for each bit. A search needs two supersteps for each link out, and one back. */
+    private static final int NARROW_SUPERSTEPS_PER_BIT = 2;
+
     /** A first cohort assumes that each search will see so many. */
     private static final int USUAL_VISITS = 16;
 
@@ -364,7 +376,7 @@ final class Searches {
             stop(search, Ends.State.IDLE);
         } else if (detours.serve(step, heights, end)
                 && !isMostOfRing
-                && !isLong(search)
+                && !isLong(heights, search)
                 && seen <= reach.mostVisits()) {
             if (searches.get(search, HAS_DETOUR) != 0
                     || seen > growthAfter(ends.hearingsOf(end)) * VISITS_BEFORE_HEARING) {
@@ -374,7 +386,7 @@ final class Searches {
             }
         } else if (searches.get(search, HAS_MET_SENIOR) != 0 && seen > yieldsFrom && !choosesAnchor) {
             stop(search, Ends.State.PARKED);
-        } else if (isLong(search) && !hasNoTree && !isMostOfRing && (isRanked || !awaitsFlood)) {
+        } else if (isLong(heights, search) && !hasNoTree && !isMostOfRing && (isRanked || !awaitsFlood)) {
             ends.handOverToRegion(end);
             stop(search, Ends.State.IDLE);
         } else if (isPreviousAnchor && seen > reach.mostVisits()) {
@@ -413,12 +425,29 @@ final class Searches {
     }
 
     /** Tells whether a {@link Region} should carry a search on. That has the heap of all partitions, and so finds far larger pieces. */
-    private boolean isLong(int search) {
+    private boolean isLong(Heights heights, int search) {
         int end = endOf(search);
         return visits.count(search) > reach.mostVisits() / SHARE_BEFORE_REGION
                 && reach.mostOfPiece() > 0
                 && rings.isKnown(ends.ringOf(end))
-                && !ends.isFarReaching(end);
+                && !ends.isFarReaching(end)
+                && depthOfStart(heights, search) > DEPTH_BESIDE_ANCHOR;
+    }
+
+    /**
+     * All accounts around a low start lead down through it, and only those that are about as far away as the ring is deep lead down
+     * elsewhere. So its search stays narrow, until it has had the time to get there and run down.
+     */
+    private boolean goesDeepFirst(Heights heights, int search) {
+        int bits = Tree.sizeClass(searches.get(search, CURRENT));
+        return depthOfStart(heights, search) <= bits / BITS_PER_LOW_LINK
+                && searches.get(search, AGE) < (long) NARROW_SUPERSTEPS_PER_BIT * bits;
+    }
+
+    /** Returns about how many links its start is from the anchor of the current tree, or the largest long if it is not in that tree. */
+    private long depthOfStart(Heights heights, int search) {
+        long ceiling = ceilingOf(heights, search);
+        return ceiling < Heights.LEVELS ? Flood.depthOf(ceiling) : Long.MAX_VALUE;
     }
 
     private void awaitFlood(int search, Coverage coverage) {
@@ -481,6 +510,11 @@ final class Searches {
         }
     }
 
+    /** Tells whether what a search has seen has not even doubled with every second link. Peeking would then cost many supersteps and save few reads. */
+    private boolean isThin(int search) {
+        return searches.get(search, DEPTH) > 2L * Tree.sizeClassOfRing(visits.count(search));
+    }
+
     /** Its ring may well have no tree yet, and all further probes would then be in vain. */
     private boolean awaitsRoot(int search) {
         return searches.get(search, CURRENT) == Probes.ANY_TREE && visits.count(search) > VISITS_BEFORE_FIRST_WAIT;
@@ -492,10 +526,12 @@ final class Searches {
         long ceiling = ceilingOf(heights, search);
         boolean isBlind = ceiling == Trees.UNRANKED
                 && searches.get(search, CURRENT) != Tree.NONE
+                && !isThin(search)
                 && !detours.serve(step, heights, endOf(search));
         long usual = isBlind ? ends.coverageOf(heights, endOf(search)).usualVisits() : 0;
         long least = usual == 0 ? LEAST_WIDTH : Math.max(LEAST_BLIND_WIDTH, usual / VISITS_PER_BLIND_PROBE);
-        long width = Math.max(least, seen / VISITS_PER_PROBE) - searches.get(search, UNANSWERED);
+        long width = Math.max(least, goesDeepFirst(heights, search) ? 0 : seen / VISITS_PER_PROBE)
+                - searches.get(search, UNANSWERED);
         long room = Math.min(allowed, width);
         if (room <= 0 || !visits.hasLeads(search)) {
             return 0;

@@ -65,10 +65,10 @@ public final class HeightParts {
     /** Messages to roots about their trees that were left over when a pass ended. The next pass sends them. */
     public static final ArchiveSpec UNSENT_NEWS = new ArchiveSpec("unsent-tree-news", 5);
 
-    /** The ids of the trees whose floods have got far deeper than a well connected ring would need. It is only a hint. */
-    public static final TableSpec DEEP_TREES = new TableSpec("deep-trees", 1).startingEmpty();
+    /** By tree, how many links its flood has gone, if that is far more than a well connected ring would need. It is only a hint. */
+    public static final TableSpec FLOOD_DEPTHS = new TableSpec("flood-depths", 2).startingEmpty();
 
-    static final List<TableSpec> TABLES = List.of(ROWS, SPARSE_ROWS, CODES, PLANTINGS, FLOOD_TAKEN, DEEP_TREES);
+    static final List<TableSpec> TABLES = List.of(ROWS, SPARSE_ROWS, CODES, PLANTINGS, FLOOD_TAKEN, FLOOD_DEPTHS);
     static final List<ArchiveSpec> ARCHIVES =
             Stream.concat(FLOOD_QUEUES.stream(), Stream.of(UNSENT_NEWS)).toList();
 

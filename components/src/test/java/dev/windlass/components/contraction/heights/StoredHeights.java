@@ -17,6 +17,7 @@ import dev.windlass.components.contraction.store.ForestView;
 import dev.windlass.components.contraction.store.HeightParts;
 import dev.windlass.components.link.AccountId;
 import dev.windlass.components.link.Link;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -51,18 +52,7 @@ public final class StoredHeights {
         for (Rows answer : window.askAll(COUNTING, new Rows(1))) {
             IntStream.range(0, answer.size()).forEach(row -> counting.add(answer.get(row, 0)));
         }
-        Map<Long, Row> rows = new HashMap<>();
-        for (Rows answer : window.askAll(ROWS, new Rows(1))) {
-            for (int row = 0; row < answer.size(); row++) {
-                rows.put(
-                        answer.get(row, 1),
-                        new Row(
-                                AccountId.read(answer, row, 0),
-                                answer.get(row, 2),
-                                answer.get(row, 3),
-                                answer.get(row, 4)));
-            }
-        }
+        Map<Long, Row> rows = rowsOf(window);
         List<Row> ranked = rows.values().stream()
                 .filter(row -> row.tree != Tree.NONE && counting.contains(row.tree))
                 .toList();
@@ -81,6 +71,33 @@ public final class StoredHeights {
                 .as("the trees of the anchors")
                 .doesNotHaveDuplicates();
         return ranked.size();
+    }
+
+    /** Returns the accounts of the link down from the account with so many lower ones, in the strongest tree. */
+    public static List<AccountId> linkDown(PublishedWindow window, int lower) {
+        Map<Long, Row> rows = rowsOf(window);
+        Row row = rows.values().stream()
+                .sorted(Comparator.comparingLong(Row::tree).reversed().thenComparingLong(Row::level))
+                .skip(lower)
+                .findFirst()
+                .orElseThrow();
+        return List.of(row.id, rows.get(row.down).id);
+    }
+
+    private static Map<Long, Row> rowsOf(PublishedWindow window) {
+        Map<Long, Row> rows = new HashMap<>();
+        for (Rows answer : window.askAll(ROWS, new Rows(1))) {
+            for (int row = 0; row < answer.size(); row++) {
+                rows.put(
+                        answer.get(row, 1),
+                        new Row(
+                                AccountId.read(answer, row, 0),
+                                answer.get(row, 2),
+                                answer.get(row, 3),
+                                answer.get(row, 4)));
+            }
+        }
+        return rows;
     }
 
     private static Rows rows(Rows request, PartitionView state) {
