@@ -102,3 +102,8 @@ Only 5 ms of that was computing. So on these hosts supersteps are dear and compu
 
 A superstep with two messages took 12 to 17 ms there, and takes under one on a single machine. So only machines can tell **which of these shortens it: sending directly in place of through relays, spinning at barriers, or fewer hand-overs between threads.**
 A trial build changes those three by the window's number, so that all meet the same hosts. Every second machine also uses another congestion control. A third of the accounts is enough.
+
+## The question for a fifth run
+
+A large removal now takes few, large supersteps, a far slower machine gets no partitions, and lookups ask both holders at once where answers are slow. All three answer to the delays of real machines.
+**Does the hub now take 20 s, and what are the lookups' times at the full rate and around a pause?**
