@@ -50,8 +50,9 @@ public interface Sets extends SetsView {
     void remove(int lane, long until, long key, long value, byte[] bytes, int offset, int length);
 
     /**
-     * Like {@link #remove} at a fence above 1, but every {@link #past} up to that fence shows the removal. A backup may hold removals that
-     * were made after its window. So only this tells a job's first removals at a fence from those that it makes on seeing them.
+     * Like {@link #remove} at a fence above 1, but the removal is visible in every {@link #past} up to that fence. A backup may hold
+     * removals that were made after its window. So this is the only way for a restored job to tell the removals that it makes first
+     * at a fence from those that it makes later because of them.
      */
     void removeOpenly(int lane, long until, long key, long value, byte[] bytes, int offset, int length);
 

@@ -8,10 +8,13 @@ public interface TableView extends RowView {
     /** Returns the slot of a key, or {@link KeyedRows#ABSENT}. */
     int find(long key, byte[] bytes, int offset, int length);
 
-    /** Loads into the processor's cache, all at once, what finding and reading the first {@code count} of some keys will need. It overwrites them. */
+    /**
+     * Loads into the processor's cache, all at once, what will be needed to find and read the first {@code count} keys. It
+     * overwrites those entries of {@code keys}.
+     */
     default void prefetchKeys(long[] keys, int count) {}
 
-    /** Like {@link #prefetchKeys}, for reading the rows of some slots. Slots that the table lacks are passed over. */
+    /** Like {@link #prefetchKeys}, for reading the rows at some slots. Slots that the table does not have are ignored. */
     default void prefetchSlots(long[] slots, int count) {}
 
     /** Tells whether a slot's key has been {@linkplain Table#remove removed}, and no new key has taken the slot yet. */

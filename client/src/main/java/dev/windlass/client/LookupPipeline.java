@@ -52,15 +52,21 @@ public final class LookupPipeline implements AutoCloseable {
     private static final long SLOW_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     /**
-     * The least time between two comparisons with the next node. A series of them then outlasts the work at a window's end, which
-     * briefly slows every busy node.
+     * The least time between two comparisons of the current node with the next. A winning series then lasts longer than the work at
+     * a window's end, which briefly slows every busy node.
      */
     private static final long JUDGING_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
 
-    /** For this long after a refusal nothing spills over to a node. Its wins in comparisons are forgotten after as long. */
+    /**
+     * For this long after a node has refused a lookup, none spills over to it. Its wins in comparisons are also forgotten after this
+     * long.
+     */
     private static final long SPARE_RESTS_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    /** New lookups spill over to the next node while the present one is this far behind, plus some times as far as the next. */
+    /**
+     * New lookups spill over to the next node while the current node's oldest lookup has waited this long, plus a multiple of the
+     * wait at the next node.
+     */
     private static final long SPILL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
     private static final int SPILL_TIMES = 2;
@@ -166,7 +172,10 @@ public final class LookupPipeline implements AutoCloseable {
         }
     }
 
-    /** Returns the line to the next node instead of a given one if that is far behind, and the next is not. */
+    /**
+     * Returns the connection to the next node if {@code line} is far behind and the next node is not. Otherwise it returns
+     * {@code line}.
+     */
     private Line lessBusyOf(Line line) {
         long now = System.nanoTime();
         long excess = line.behindNanos(now) - SPILL_NANOS;
@@ -174,7 +183,10 @@ public final class LookupPipeline implements AutoCloseable {
         return spare != null && spare.takesSpill(now) && SPILL_TIMES * spare.behindNanos(now) < excess ? spare : line;
     }
 
-    /** Takes the time of a lookup that has spilled over, and switches to that node once it has been far quicker for a while. */
+    /**
+     * Compares the latency of a lookup that spilled over with the current node's usual one, and switches to the next node once that
+     * has been far quicker several times in a row.
+     */
     private void judgeSpare(long nanos, long now) {
         if (now - judgedAtNanos < JUDGING_GAP_NANOS) {
             return;
@@ -331,7 +343,7 @@ public final class LookupPipeline implements AutoCloseable {
             return isGreeted && now - refusedAtNanos >= SPARE_RESTS_NANOS;
         }
 
-        /** Returns how long its oldest lookup has waited. */
+        /** Returns how long the oldest unanswered lookup on this connection has waited. */
         long behindNanos(long now) {
             Sent oldest = sent.peek();
             return oldest == null ? 0 : now - oldest.nanos;

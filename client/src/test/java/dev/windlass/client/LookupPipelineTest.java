@@ -101,7 +101,7 @@ class LookupPipelineTest {
         } while (atSlowNode.get() > before);
     }
 
-    /** Neither node is ever silent, or quicker than the other. */
+    /** Both nodes are equally slow and never silent, so only spilling over can make the pipeline use both. */
     @Test
     void whatOneNodeCannotKeepUpWithSpillsOverToTheNext() throws IOException, InterruptedException {
         AtomicInteger atFirst = new AtomicInteger();
@@ -110,7 +110,8 @@ class LookupPipelineTest {
 
         Semaphore room = new Semaphore(200);
         int sent = 0;
-        // A node that has only taken over from the other has had none beside it.
+        // Wait for five rounds in a row in which both nodes get lookups. A mere switch from one node to the other would
+        // not give that.
         for (int sideBySide = 0; sideBySide < 5; ) {
             atFirst.set(0);
             atSecond.set(0);

@@ -142,7 +142,7 @@ public final class FileOptions {
     /** The names of the columns of accounts that the command {@code lookup} was given. */
     List<String> accounts = List.of();
 
-    /** Whether these options were copied from other files', as for a file of tags. They then need not suit this file's format. */
+    /** Whether these options were copied from those of other files, as for a file of tags. They then need not suit this file's format. */
     private boolean areBorrowed;
 
     /** Returns the rules of {@code --link}, or null if each row has just the one link of {@code --src} and {@code --dst}. */

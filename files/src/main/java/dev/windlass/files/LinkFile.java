@@ -16,7 +16,7 @@ public final class LinkFile {
     public enum Timing {
         /** The result is the same for any times, so one that cannot be read counts as 0. */
         UNIMPORTANT,
-        /** The same, but the result depends on the kinds. */
+        /** Like {@link #UNIMPORTANT}, but the result depends on the links' kinds. */
         UNIMPORTANT_BUT_FOR_KINDS,
         /** A job's result depends on the windows. */
         OPTIONAL,

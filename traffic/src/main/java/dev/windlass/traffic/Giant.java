@@ -40,7 +40,10 @@ public final class Giant {
         HUB,
         /** Like {@link #RANDOM}, but degrees follow a power law with the exponent 2.5. The busiest of 5 million accounts has about 80,000 links. */
         POWER,
-        /** A square grid that lacks a quarter of its links, like a map of roads. Two accounts can be twice its side apart. */
+        /**
+         * A square grid that lacks a quarter of its links, like a map of roads. The distance between two accounts can be twice the
+         * length of its side.
+         */
         GRID
     }
 
@@ -122,7 +125,7 @@ public final class Giant {
     private long randomLinks() {
         return switch (kind) {
             case THIN -> accounts * 6L / 10;
-            // So many draws hit three quarters of its links.
+            // Drawing this many random links, with repeats, hits three quarters of the grid's links.
             case GRID -> accounts * 11L / 4;
             case RANDOM, CYCLE, BRIDGE, HUB, POWER -> (accounts - rings() * RING_ACCOUNTS) * 3L / 2;
         };
@@ -140,7 +143,7 @@ public final class Giant {
         return (int) (accounts * StrictMath.pow((double) next(Integer.MAX_VALUE) / Integer.MAX_VALUE, 3));
     }
 
-    /** At the grid's edge it returns a link from an account to itself, which is dropped. */
+    /** Returns a random link of the grid. At the grid's edge it may return a link from an account to itself, which is dropped. */
     private long linkOfGrid() {
         int side = (int) Math.sqrt(accounts);
         int account = next(accounts);

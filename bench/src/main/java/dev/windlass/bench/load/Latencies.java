@@ -10,7 +10,7 @@ public final class Latencies {
 
     private static final long LONGEST_MICROS = TimeUnit.HOURS.toMicros(1);
 
-    /** It takes no lock, since threads that waited for one would be late for their next replies. */
+    /** A lock-free histogram, since threads that waited for a lock would be late for their next replies. */
     private final Histogram micros = new AtomicHistogram(LONGEST_MICROS, 3);
 
     public void recordSince(long startNanos) {

@@ -15,12 +15,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/** This process's threads as Linux knows them, which includes the JVM's own. */
+/** Reads and sets the priorities of this process's threads through Linux, which also knows the JVM's internal threads. */
 @SuppressWarnings("restricted") // The call only reads one int.
 final class LinuxThreads implements LookupPriority.Threads {
     private static final Path FOLDER = Path.of("/proc/self/task");
 
-    /** These count the fields of a thread's {@code stat} file that follow its name. See proc_pid_stat(5). */
+    /** The positions of fields in a thread's {@code stat} file, counted from after its name. See proc_pid_stat(5). */
     private static final int USER_TICKS = 11;
 
     private static final int SYSTEM_TICKS = 12;
@@ -30,7 +30,10 @@ final class LinuxThreads implements LookupPriority.Threads {
     private static final int SCHED_OTHER = 0;
     private static final int SCHED_RR = 2;
 
-    /** Threads that a real-time thread starts are ordinary ones. Only a privileged process may clear this flag, so it always stays. */
+    /**
+     * With this flag, threads that a real-time thread starts are ordinary ones. It is always passed, since only a privileged process
+     * may clear it.
+     */
     private static final int SCHED_RESET_ON_FORK = 0x40000000;
 
     private final MethodHandle setScheduler = Linker.nativeLinker()

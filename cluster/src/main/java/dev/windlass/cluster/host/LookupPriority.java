@@ -12,8 +12,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Gives the threads that serve lookups the lowest real-time priority while they are busy, if Linux lets this process do so. A lookup
- * wakes dozens of threads across the cluster, and an ordinary thread may wait milliseconds for a core even while others are idle.
- * The collector's threads get the same priority, since lookups wait for each pause.
+ * wakes dozens of threads across the cluster, and an ordinary thread may wait milliseconds for a core even while other cores are
+ * idle. The garbage collector's threads get the same priority, since lookups wait for each of its pauses.
  *
  * <p>A flood of lookups must not starve windows and heartbeats. So the threads become ordinary ones for a while whenever they take
  * more than half of the node's cores. The figures are in journal/decisions/reads/the-wait-for-a-core.md.
@@ -28,10 +28,13 @@ public final class LookupPriority {
 
     private static final long LOOK_MILLIS = 1_000;
 
-    /** Some threads start late, and reading the names of all takes a millisecond or two. */
+    /**
+     * The list of threads is read anew once in so many checks. Some threads start late, but reading the names of all takes a
+     * millisecond or two.
+     */
     private static final int LOOKS_PER_SEARCH = 5;
 
-    /** After a flood the threads stay ordinary for so many looks. */
+    /** After the threads have taken too much of the cores, they keep an ordinary priority for so many checks. */
     static final int LOOKS_OF_REST = 5;
 
     /** The threads keep their priority through a lull of so many looks, or each rush would begin without it. */
@@ -43,7 +46,10 @@ public final class LookupPriority {
     private static final int ORDINARY = 0;
     private static final int OF_LOOKUPS = 1;
 
-    /** The thread that takes a priority away must be able to run in a flood. */
+    /**
+     * The priority of the watching thread. It is higher than that of lookups, so that it can still run and lower theirs during a
+     * flood of lookups.
+     */
     private static final int OF_WATCHER = 2;
 
     private static final int CALLING_THREAD = 0;
@@ -58,7 +64,7 @@ public final class LookupPriority {
         /** Returns nothing for a thread that has ended. */
         Optional<Sample> sample(int id);
 
-        /** Tells whether the system has allowed it. */
+        /** Sets a thread's real-time priority, or with 0 makes it ordinary. Returns whether the system allowed that. */
         boolean setPriority(int id, int priority);
     }
 
@@ -74,7 +80,10 @@ public final class LookupPriority {
         this.cores = cores;
     }
 
-    /** Watches this process's threads until it ends. A node with one core has none to give away. */
+    /**
+     * Starts a daemon thread that adjusts the priorities. A node with one core gets none, since real-time threads could take its
+     * only core.
+     */
     public static void start() {
         int cores = Runtime.getRuntime().availableProcessors();
         if (cores > 1 && LinuxThreads.areKnown()) {
@@ -84,7 +93,7 @@ public final class LookupPriority {
 
     private static void watch(int cores) {
         try {
-            // A node's start has no time to link native functions.
+            // Wait first, since linking the native functions would slow the node's start.
             Thread.sleep(LOOKS_PER_SEARCH * LOOK_MILLIS);
             LookupPriority priority = new LookupPriority(new LinuxThreads(), cores);
             if (!priority.threads.setPriority(CALLING_THREAD, OF_WATCHER)) {
@@ -102,7 +111,7 @@ public final class LookupPriority {
         }
     }
 
-    /** Sets the priorities by what the threads have used in the time since the last look. */
+    /** Sets the priorities from the processor time that the threads have used in the {@code millis} since the last check. */
     void look(long millis) {
         Map<Integer, Sample> before = watched;
         watched = new HashMap<>();
@@ -125,7 +134,7 @@ public final class LookupPriority {
         }
         int wanted = looks < busyUntilLook && looks >= restsUntilLook ? OF_LOOKUPS : ORDINARY;
         for (Sample thread : watched.values()) {
-            // An operator may have given the whole process a higher priority.
+            // Leave a thread alone if an operator has given it a higher priority.
             if (thread.priority != wanted && thread.priority <= OF_LOOKUPS) {
                 var _ = threads.setPriority(thread.id, wanted);
             }

@@ -11,7 +11,7 @@ import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** The node has two cores. */
+/** In these tests the node has two cores. */
 class LookupPriorityTest {
     private static final List<String> NAMES =
             List.of("network-reads-3", "resp-5-1", "GC Thread#0", "compute-0", "resp-tokens", "network-2-1");

@@ -46,7 +46,7 @@ class RestoredMemoryTest {
         }
     }
 
-    /** The eleventh entry gives the ledger a notary, so its receipt is in the catalog. That of the twelfth is with the notary. */
+    /** The eleventh entry gives the ledger a notary, so its receipt is in the catalog. The receipt of the twelfth is with the notary. */
     @ParameterizedTest
     @ValueSource(ints = {11, 12})
     void aSnapshotOfItsLastMomentLosesNothing(int confirmed) throws Exception {

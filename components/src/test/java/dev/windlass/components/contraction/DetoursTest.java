@@ -18,9 +18,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Removals in rings that are too deep to wait for their floods. */
+/** Tests removals in rings that are so deep that waiting for heights to flood them would take too long. */
 class DetoursTest {
-    /** No flood gets so far. */
+    /** The length of the strip of accounts, which no flood of heights covers within a test. */
     private static final int LENGTH = 2_200;
 
     private static final int FIRST_CHANGE = 6;
@@ -83,7 +83,10 @@ class DetoursTest {
         }
     }
 
-    /** Each account has a link along the strip, and all but the last of a row have one across. */
+    /**
+     * A long grid of accounts, {@code width} wide. Each account has a link along the strip, and all but the last of a row have one
+     * across.
+     */
     private record Strip(RetractingRun run, int width) {
         void change(int first, Random random) {
             int stretch = 3 * width;

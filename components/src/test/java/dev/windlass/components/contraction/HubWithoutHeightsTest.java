@@ -11,7 +11,10 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-/** A hub in a giant that has no heights yet costs about what it cuts off, also while another giant is being flooded. */
+/**
+ * Retracting a hub in a giant ring that has no heights yet costs about as much as what it cuts off, even while another giant is
+ * being flooded.
+ */
 class HubWithoutHeightsTest {
     private static final int GIANT_ACCOUNTS = 140_000;
     private static final int RINGS = 1_000;

@@ -148,7 +148,10 @@ class PathsAfterRemovalsTest {
         }
     }
 
-    /** The hubs keep one search from getting from the first gap to the last. The second gap has an account that is cut off. */
+    /**
+     * The hubs have too many links for a single search to get from the path's first gap to its last. The second gap has an account
+     * that is cut off.
+     */
     @Test
     void gapsThatAreFarApartAreCrossedOneByOne() {
         try (RetractingRun run = new RetractingRun(JOB, OPTIONS)) {

@@ -53,7 +53,7 @@ record SplitChecks(RingReader reader, RetractingRun.Truth before, RetractingRun.
         }
     }
 
-    /** Checks only the labels and sizes, which is much quicker. */
+    /** Checks only a window's labels and sizes, which is much quicker than all checks. */
     static void assertLabels(RetractingRun run, int window) {
         new SplitChecks(Contraction.reader(run.runner.open(window)), run.truth(window - 1), run.truth(window))
                 .assertLabels(List.of());

@@ -89,7 +89,10 @@ final class EarlyPasses {
     private final Timeout sinceLastStart;
     private long lastPassMillis;
 
-    /** How long a short pass waits for its barriers and syncs, going by the last. It takes that long however little input it has. */
+    /**
+     * The fixed cost of a short pass: how long it waits for its barriers and syncs, estimated from the last pass. It takes that long
+     * however little input it has.
+     */
     private long fixedMillis;
 
     private long computedBeforeMillis;
@@ -270,8 +273,8 @@ final class EarlyPasses {
     }
 
     /**
-     * Tells whether the next window's last pass would have to wait for one that starts now and takes that long. A window that is
-     * long overdue waits for somebody, which may take any time.
+     * Tells whether a pass that starts now and takes {@code passMillis} would delay the next window's close. A window that is long
+     * overdue does not count: it is waiting for a sender, which may take any time.
      */
     private boolean wouldDelayClose(Control control, long clusterTime, long passMillis) {
         return control.watermark().clock() == ClockMode.WALL
@@ -279,9 +282,10 @@ final class EarlyPasses {
     }
 
     /**
-     * The owners learn of a close only once it is stored, and must then report that they have sealed the window. But punctual senders
-     * have nothing more for it, so a pass that starts with the decision mostly takes all, and spares those three steps.
-     * A job that awaits the close would need another pass all the same.
+     * Tells whether to start a pass at the moment at which the window is closed. The owners learn of a close only once it is stored,
+     * and must then report that they have sealed the window. But punctual senders have nothing more for it, so a pass that starts
+     * with the decision mostly takes all input, and saves waiting for those steps. A job that awaits the close would need another
+     * pass all the same.
      */
     private boolean isClosingNow(Control control, long window) {
         return control.watermark().clock() == ClockMode.WALL
@@ -305,8 +309,10 @@ final class EarlyPasses {
     }
 
     /**
-     * A large pass starts as late as lets it end in time, going by the last window's, if its waits take half as long again. An earlier one would only leave time for more of
-     * them, each with its barriers and syncs. In a grid the barriers take most of a small pass, and the close needs as many again.
+     * Tells whether to start a pass now, so that the window's close has less to do. A large pass starts as late as it can and still
+     * end in time, judging by the last window's, with a margin of half its fixed cost. Starting earlier would only leave time for
+     * more passes, each with its barriers and syncs. If messages go through a grid of nodes, small passes are skipped: barriers take
+     * most of their time, and the close needs as many again.
      */
     private boolean relievesClose(Control control, long waiting, long worthAPass, long untilDueMillis) {
         boolean isGrid = control.plan().grid();

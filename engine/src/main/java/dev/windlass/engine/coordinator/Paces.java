@@ -20,15 +20,15 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Finds the machines that are somewhat slow, so that they get fewer partitions. Every superstep waits for them, but they are
- * not slow enough for the {@link Quarantine}.
+ * Finds the machines that are somewhat slow, so that they get fewer partitions. Every superstep waits for them, but they are not
+ * slow enough for the {@link Quarantine}.
  *
- * <p>It compares the time for a row of messages, over periods in which loops have taken long enough to matter. A machine with far more
- * rows than its share is left out, since a busy partition would be as slow anywhere.
+ * <p>It compares their time for each message row, over periods in which loops have taken long enough to matter. A machine with far
+ * more rows than its share is left out, since a busy partition would be as slow anywhere.
  *
- * <p>Fewer partitions help little where each has a core of its own, or where the machine stalls now and then. So the slowest are
- * <em>spared</em>: they own only what the others may not take, and get no new copies of ledgers. They stay standbys.
- * See journal/decisions/loop/what-a-window-waits-for.md.
+ * <p>Fewer partitions help little where each has a core of its own, or where the machine stalls now and then. So the slowest
+ * machines are <em>spared</em>: they own a partition only if no other node may take it, and get no new copies of ledgers. They still
+ * serve as standbys. See journal/decisions/loop/what-a-window-waits-for.md.
  */
 final class Paces {
     private static final Logger LOG = LoggerFactory.getLogger(Paces.class);
@@ -44,10 +44,13 @@ final class Paces {
 
     private static final double SPARED_FROM_SLOWNESS = 2.5;
 
-    /** With no more than one node in so many spared, the cluster loses under a tenth of its capacity. */
+    /** At most one node in so many is spared, so that the cluster loses under a tenth of its capacity. */
     private static final int NODES_PER_SPARED = 6;
 
-    /** One partition on a spared node counts as more than any other node has. */
+    /**
+     * The slowness that is reported for a spared node. It is so high that one partition there weighs more than any other node's
+     * whole load.
+     */
     private static final double SLOWNESS_OF_SPARED = 1e6;
 
     /** A new process is slow for a while, until its code is compiled. */
@@ -144,7 +147,8 @@ final class Paces {
         if (!areLoopsBusy) {
             return;
         }
-        // A node without work shows nothing new, but its next trial comes nearer.
+        // A spared node without work gives no new measurement. Repeating its old one still counts the period towards
+        // its next trial with a full share.
         spared.stream()
                 .filter(node -> !efforts.containsKey(node))
                 .forEach(node -> judge(List.of(node), measuredSlownessOf(node)));

@@ -166,7 +166,7 @@ final class PlanPreparation {
         return paces.describe();
     }
 
-    /** Returns the nodes that are too slow for new copies of ledgers, but stay members. */
+    /** Returns the nodes that are too slow to get new copies of ledgers, but remain members of the plan. */
     IntStream sparedNodes() {
         return paces.sparedNodes();
     }

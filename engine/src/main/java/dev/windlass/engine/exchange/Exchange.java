@@ -45,7 +45,10 @@ public final class Exchange implements AutoCloseable {
     /** Three supersteps' mail can be on a node at once, and it shares the heap with state and input. */
     private static final int HEAP_PER_MAIL_BYTE = 12;
 
-    /** Fewer members gain less from fewer frames than a second hop and the wrong guesses cost them. Twelve machines lost 2 to 16 ms. */
+    /**
+     * Stars are used only from this many members on. With fewer, a second hop and wrong guesses cost more than the saved frames
+     * gain: twelve machines lost 2 to 16 ms.
+     */
     private static final int STARS_FROM_MEMBERS = 16;
 
     /** Passing this much on takes the network's thread well under a millisecond. */

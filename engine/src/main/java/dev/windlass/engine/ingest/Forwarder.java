@@ -18,10 +18,11 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Calls the owners of submissions, through any failover.
+ * Forwards submissions to the owners of their partitions, and retries through any failover.
  *
- * <p>The tiny ones that come while a call to their owner is under way share the next call. So a lone one waits for nothing, and each costs
- * less the more there are. Other small ones share a call only with those that are there before it leaves.
+ * <p>Tiny submissions that arrive while a call to their owner is under way wait for it, and then share the next call. So a lone
+ * submission waits for nothing, and each costs less the more there are. Other small submissions do not wait, and share a call only
+ * with those that are there when it is sent.
  */
 final class Forwarder {
     /** A call that takes longer, as when one of its journals is stalled, holds up no further ones. */

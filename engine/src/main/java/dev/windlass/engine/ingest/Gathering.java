@@ -10,8 +10,9 @@ final class Gathering {
     private static final int MAX_SUBMISSION_BYTES = 16 << 10;
 
     /**
-     * That is about 80 links. Larger submissions save next to nothing by sharing unless the node is behind, and a wait for the one before
-     * doubles the time of a slow answer. See journal/decisions/ingest/acknowledgements-that-waited-twice.md.
+     * Submissions of up to this size, about 80 links, wait for the previous call or record so that they can share the next. Larger
+     * ones save almost nothing by sharing unless the node is behind, and waiting doubles the time of a slow answer. See
+     * journal/decisions/ingest/acknowledgements-that-waited-twice.md.
      */
     private static final int MAX_WAITING_BYTES = 2 << 10;
 
@@ -33,7 +34,7 @@ final class Gathering {
         return OVERHEAD_BYTES + submission.records().encodedBytes() + submission.note().length;
     }
 
-    /** Tells whether so little is worth holding back until the call or the record before it has ended. */
+    /** Tells whether a submission of this size is small enough to be held back until the previous call or journal record has ended. */
     static boolean gainsByWaiting(long bytes) {
         return bytes <= MAX_WAITING_BYTES;
     }

@@ -9,13 +9,16 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Writes judged submissions to one partition's journal.
+ * Writes submissions that have their verdicts to one partition's journal.
  *
- * <p>The tiny ones that come while a record of such is being synced share the next record, and so do other small ones while several are.
- * That record has each one's verdict, and their rows as one batch.
+ * <p>Tiny submissions that arrive while a shared record is being synced go together into the next record. So do other small ones, if
+ * several records are being synced. A shared record has each submission's verdict, and all their rows as one batch.
  */
 final class InputWriter {
-    /** With so many records being synced the journal is behind, and sharing helps it to catch up. */
+    /**
+     * With so many shared records being synced, the journal is behind, and further small submissions wait to share one, which helps
+     * it to catch up.
+     */
     private static final int MAX_SHARED_UNDER_WAY = 3;
 
     /** Is told of a record that is durable, before the futures of its submissions complete. */

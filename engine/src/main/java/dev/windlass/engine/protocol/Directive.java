@@ -81,9 +81,10 @@ public record Directive(
      * The nodes that are not well.
      *
      * @param down those that have stopped answering
-     * @param excluded those that answer, and are no members of the plan
-     * @param spared those that get no new copies of ledgers: they are somewhat slow or have yet to show that they are not, or their disks are nearly full
-     * @param cutOff those that say that they do not reach the stores
+     * @param excluded those that answer, but are not members of the plan
+     * @param spared those that get no new copies of ledgers, because they are somewhat slow or have yet to show that they are not,
+     *     or because their disks are nearly full
+     * @param cutOff those that report that they cannot reach the stores
      */
     public record Standings(int[] down, int[] excluded, List<SlowNode> slow, int[] spared, int[] cutOff) {}
 

@@ -369,7 +369,10 @@ public final class LatestWindow {
         startRoundIfDue();
     }
 
-    /** The answer waits for the rows that have come with the question, and so leaves in the same packet as they. */
+    /**
+     * Answers as a voter. The answer is sent only after the lookup rows that arrived with the question have been handled, so that it
+     * leaves in the same packet as their replies.
+     */
     private void answer(int asker, Question question) {
         if (hasReadRecord) {
             Answer answer = new Answer(question.round(), view.learn(question.known()));

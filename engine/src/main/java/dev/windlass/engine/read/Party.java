@@ -44,7 +44,7 @@ final class Party {
         return size;
     }
 
-    /** Returns how many rows have taken at least so many steps. */
+    /** Returns how many rows have taken at least {@code least} steps of their walks. */
     int countWithSteps(int least) {
         int count = 0;
         for (int member = 0; member < size; member++) {

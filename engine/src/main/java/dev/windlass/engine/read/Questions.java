@@ -46,7 +46,7 @@ final class Questions {
         group.noteAsked(index, holder, now);
     }
 
-    /** Comes after {@link #askBestHolder}, and asks the partition's other holder the same. The first answer counts. */
+    /** Sends the question that {@link #askBestHolder} has just sent to the partition's other holder too. The first answer counts. */
     void askOtherHolderToo(WalkGroup group, int index) {
         int first = group.askedNode(index);
         if (first == node.id()) {

@@ -51,7 +51,7 @@ final class WalkGroup {
 
     private int underWay;
 
-    /** No row has waited for an answer since before this time. */
+    /** A lower bound on when the rows that wait for answers were asked about. */
     private long firstAskedAt = NOT_ASKED;
 
     WalkGroup(long number, Route route, Query query, Rows starts, Walks.Patience patience, boolean isScout) {
@@ -137,7 +137,10 @@ final class WalkGroup {
         firstAskedAt = Math.min(firstAskedAt, now);
     }
 
-    /** Tells whether any row has waited so long for an answer. It seldom has to look at the rows. */
+    /**
+     * Tells whether any row has waited at least {@code millis} for an answer. Thanks to {@link #firstAskedAt}, it seldom has to look
+     * at the rows.
+     */
     boolean hasWaited(long millis, long now) {
         if (now - firstAskedAt >= millis) {
             firstAskedAt = NOT_ASKED;

@@ -47,7 +47,8 @@ final class NumbersCodec extends Delimited {
             return count == most ? ints : Arrays.copyOf(ints, count);
         }
         if (container == long[].class) {
-            // Large numbers take eight bytes or more each, and room for small ones would then be ten times too much.
+            // Start with room for large numbers, which take eight bytes or more each, and grow if needed. Room for one
+            // number in each byte could be ten times too much.
             long[] longs = new long[Math.ceilDiv(most, Long.BYTES)];
             while (!in.stream().isAtEnd()) {
                 if (count == longs.length) {

@@ -29,8 +29,9 @@ public final class Merge {
     private static final double OTHERS_SHARE = 0.5;
 
     /**
-     * All runs are merged at the latest when the others together have this share of the largest, which bounds what a scan reads in
-     * vain. Up to here the usual share grows with the replaced times that are kept, since a merge frees no room for such repeats.
+     * All runs are merged at the latest when the smaller ones together reach this share of the largest, which bounds what a scan
+     * reads in vain. The usual share grows up to this limit with the number of replaced times that are kept, since a merge frees no
+     * room for those.
      */
     private static final double MOST_OTHERS_SHARE = 1;
 

@@ -291,7 +291,10 @@ final class Buckets implements AutoCloseable {
         prefetched += longs.touch(places, further);
     }
 
-    /** Replaces some keys by such guesses. Another thread may be changing the buckets. */
+    /**
+     * Replaces the first {@code count} keys by the slots that they most likely have. Another thread may be changing the buckets, so
+     * a guess may be wrong.
+     */
     void guessSlots(long[] keys, int count) {
         long[] places = new long[count];
         for (int index = 0; index < count; index++) {

@@ -99,7 +99,10 @@ public final class CarriedState implements AutoCloseable {
 
     private volatile boolean retired;
 
-    /** The last view of {@link #answerAtOnce}, while no query uses it. Its window needs no disk. It is dropped whenever a page may move. */
+    /**
+     * The view that {@link #answerAtOnce} used last, kept for reuse while no query is using it. Its window can be read without the
+     * disk, so it is dropped whenever a page may move there.
+     */
     private final AtomicReference<@Nullable KeptView> idleView = new AtomicReference<>();
 
     private volatile boolean indexed = true;
@@ -545,7 +548,7 @@ public final class CarriedState implements AutoCloseable {
                 view = new KeptView(window);
             }
             Rows answer = run(query, request, view);
-            // A long read leaves much in its view, and no account has that.
+            // A view that has done a long read is not kept, since it holds much memory that no account tracks.
             idleView.setRelease(view.longReads == 0 ? view : null);
             return Optional.of(answer);
         } finally {
@@ -744,7 +747,7 @@ public final class CarriedState implements AutoCloseable {
         }
     }
 
-    /** Keeps the tables that it has opened, since opening them costs a lookup's step more than reading them. */
+    /** A view that caches the tables it has opened, since for one step of a lookup, opening them costs more than reading them. */
     private final class KeptView extends View {
         private final Map<String, TableView> opened = new HashMap<>();
 

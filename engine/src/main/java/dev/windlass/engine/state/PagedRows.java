@@ -175,7 +175,7 @@ final class PagedRows implements AutoCloseable {
         }
     }
 
-    /** Like {@link #prefetch}, for a thread that only reads. It overwrites the slots, which must exist. */
+    /** Like {@link #prefetch}, for a thread that only reads. The slots must exist, and the array is overwritten. */
     void prefetchFields(long[] slots, int count) {
         for (int index = 0; index < count; index++) {
             slots[index] *= longsPerRow;

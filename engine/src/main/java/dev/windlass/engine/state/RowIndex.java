@@ -7,7 +7,10 @@ sealed interface RowIndex permits KeyIndex, RowNumbers {
     /** Returns a key's slot, or ABSENT. It ignores vacant slots, and those from {@code end} on. */
     int find(long key, byte[] bytes, int offset, int length, int end, Vacancies.View vacant);
 
-    /** Replaces the first {@code count} of some keys by the slots that they most likely have, which may be any. */
+    /**
+     * Replaces the first {@code count} keys by the slots that they most likely have. A guess may be any number, even one that is not
+     * a slot.
+     */
     default void guessSlots(long[] keys, int count) {}
 
     int insert(long key, byte[] bytes, int offset, int length);

@@ -146,7 +146,7 @@ class RespServerTest {
                 .containsExactly("\"a@8\"", "\"b@8\"", "+PONG");
     }
 
-    /** The command that passes the limit is still begun, and the later ones wait for replies. */
+    /** The command that exceeds the limit on keys is still started, and later commands wait until replies have been sent. */
     @ParameterizedTest
     @CsvSource({"256, 4096", "16384, 32768"})
     void aConnectionHasAsManyKeysUnderWayAsItsNodesMemoryAllows(long heapMib, int limit)
@@ -172,7 +172,7 @@ class RespServerTest {
         assertThat(mostKeysUnderWay.get()).isBetween((long) limit, limit + 999L);
     }
 
-    /** Its replies are 130 MB, and no socket holds those. */
+    /** The replies take 130 MB, which no socket's buffers can hold. */
     @Test
     void aPipelineThatIsSentWholeBeforeAnyReplyIsReadTakesLittleMemory() throws IOException {
         int commands = 32_000;

@@ -75,7 +75,7 @@ class ShortWindowsTest {
         underTraffic(() -> assertThat(passesOf20Windows()).isBetween(22, 42));
     }
 
-    /** Even a pass without input takes about half of a window here. */
+    /** The network is so slow here that even a pass without input takes about half of a window. */
     @Test
     void onASlowNetworkNoPassBeginsThatWouldRunIntoTheClose() {
         s.tuning = s.tuning.withPassRecordsPerNode(2);

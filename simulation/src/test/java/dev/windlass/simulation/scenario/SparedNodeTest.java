@@ -8,7 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** One node of six takes nearly three times as long for a superstep, which is too little for the quarantine. */
+/** One node of six takes nearly three times as long for a superstep as the others, which is not slow enough for the quarantine. */
 class SparedNodeTest {
     private static final int SLOW = 5;
     private static final int STEP_MILLIS = 1_000;

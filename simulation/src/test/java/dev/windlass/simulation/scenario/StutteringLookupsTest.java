@@ -25,14 +25,14 @@ class StutteringLookupsTest {
     private static final int MEAN_STOP_MICROS = 8_000;
     private static final int WAY_MICROS = 600;
 
-    /** How much of each machine's time is taken away. These are from a real cluster. */
+    /** The percentage of each machine's time in which it is stopped. These figures are from a real cluster. */
     private static final int[] PERCENT_STOPPED = {10, 10, 1, 32, 5, 20, 10, 45, 5, 10, 3, 10};
 
     private final Scenario s = new Scenario(Long.getLong("windlass.seed", 1));
     private final List<Long> millis = new ArrayList<>();
     private boolean isStuttering = true;
 
-    /** The median is about 10 ms. It is 15 ms if a second holder is asked only once the first is late. */
+    /** The median latency is about 10 ms. It would be 15 ms if a partition's second holder were asked only once the first is late. */
     @Test
     void lookupsDoNotWaitForTheSlowestMachineAtEachStep() {
         s.nodes = PERCENT_STOPPED.length;

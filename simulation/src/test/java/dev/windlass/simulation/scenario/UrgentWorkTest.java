@@ -20,7 +20,10 @@ import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-/** Urgent work gets the time that windows of a second do not need, also where they have none to spare, and makes them late by a bounded amount. */
+/**
+ * Urgent work gets the time that one-second windows do not need, even where they have none to spare, and makes them late by only a
+ * bounded amount.
+ */
 class UrgentWorkTest {
     private static final int WINDOWS = 30;
     private static final int DELAY_MILLIS = 25;
@@ -30,7 +33,7 @@ class UrgentWorkTest {
         private final int neededSupersteps;
         private final boolean isUrgent;
 
-        /** The supersteps that had time to spare, and how many of those came after the needed ones. */
+        /** How many supersteps had time to spare, and how many of those came after the needed ones. */
         long withTime;
 
         long further;

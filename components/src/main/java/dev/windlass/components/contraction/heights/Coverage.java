@@ -13,7 +13,10 @@ package dev.windlass.components.contraction.heights;
  * @param ends the number of ends, in all rings, that are not yet known to be still connected
  */
 record Coverage(long ringSize, long flooded, long ends) {
-    /** An account costs a search about so many times what it costs a flood, whose work also serves later removals. */
+    /**
+     * Visiting an account in a search costs about this many times as much as visiting it in a flood, whose work also serves later
+     * removals.
+     */
     private static final int COST_OF_VISIT = 16;
 
     /**
@@ -32,7 +35,10 @@ record Coverage(long ringSize, long flooded, long ends) {
         return isEnough() ? SPREAD_OF_VISITS * usualVisits() : 0;
     }
 
-    /** Returns how many accounts a blind search sees on average before it meets the tree, or 0 if that is not known. */
+    /**
+     * Returns how many accounts a search from an account without a height sees on average before it meets the tree, or 0 if that is
+     * not known.
+     */
     long usualVisits() {
         return flooded == 0 ? 0 : Math.ceilDiv(ringSize, flooded);
     }

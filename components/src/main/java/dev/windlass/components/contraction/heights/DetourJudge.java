@@ -6,19 +6,21 @@ import java.util.List;
 import java.util.function.LongConsumer;
 
 /**
- * Decides from the facts of one hearing whether {@link Detours} keep the rings connected.
+ * Decides whether the {@link Detours} that were found keep the rings connected. It gets the facts of one <em>hearing</em>: the ends,
+ * lost links and detours of all partitions.
  *
- * <p>A link is <em>lost</em> if it is removed, or if one of its accounts leaves. Lost links that share accounts form a <em>gap</em>. A
- * path that joined two accounts before enters and leaves each gap at ends that stay. So if the staying ends of every gap are
- * connected among themselves, all that stays of a ring is connected. Two ends are connected by a detour, or by both being firm.
+ * <p>A link is <em>lost</em> if it is removed, or if one of its accounts leaves. Lost links that share accounts form a <em>gap</em>.
+ * A path that used to join two accounts enters and leaves each gap at ends that stay. So if the staying ends of every gap are
+ * connected among themselves, all that stays of a ring is connected. Two ends count as connected if a detour joins them, or if both
+ * are firm (have a proven path to their ring's anchor).
  */
 final class DetourJudge {
-    // The fields of a fact, after the address that it is sent to.
+    // The fields of a fact's row. Field 0 is the address that it is sent to.
     private static final int KIND = 1;
     private static final int ACCOUNT = 2;
     private static final int OTHER = 3;
 
-    /** Of a detour: how many accounts of all partitions were leaving when its search began. */
+    /** In a detour's row: how many accounts of all partitions were leaving when its search began. */
     private static final int KNOWN_LEAVERS = 4;
 
     static final int WIDTH = 5;
@@ -28,7 +30,7 @@ final class DetourJudge {
         OPEN_END,
         LEAVER,
         LOST_LINK,
-        /** A lost link that is not removed, from an end to a leaver. */
+        /** A link from an end to an account that leaves. It is lost although it was not removed. */
         LINK_TO_LEAVER,
         DETOUR;
 
@@ -39,20 +41,26 @@ final class DetourJudge {
         }
     }
 
-    // The fields of an account, after its address. The first two make a union-find each, and hold one more than its
-    // parent's row.
+    // The fields of a row of "accounts", after the address. GAP and CONNECTED are the parent pointers of two union-find
+    // structures, each stored as the parent's row plus one.
     private static final int GAP = 1;
     private static final int CONNECTED = 2;
 
-    /** One more than the code of its fact, or 0 if it is no end. */
+    /** What the account is: the code of FIRM_END, OPEN_END or LEAVER plus one, or 0 if it is not an end. */
     private static final int STANDING = 3;
 
-    /** At the root of a gap: one more than the root of its staying ends' connections, 0 without any, or {@link #APART}. */
+    /**
+     * Used at the root of a gap. It holds the CONNECTED root of the gap's staying ends plus one, 0 if it has no such ends, or
+     * {@link #APART} if their roots differ.
+     */
     private static final int JOINT = 4;
 
     private static final long APART = -1;
 
-    /** Stands for all anchors. Ends of two rings may so seem connected, but no path ever led from one to the other. */
+    /**
+     * One pseudo-account that stands for the anchors of all rings. Ends of two different rings may then seem connected, which is
+     * harmless, since no path ever led from one to the other.
+     */
     private static final long ANCHOR = -1;
 
     private final KeyedRows accounts = new KeyedRows(JOINT + 1);
@@ -74,7 +82,10 @@ final class DetourJudge {
         connect(facts, touchesLeavers(facts) ? leavers : 0);
     }
 
-    /** Hands over the address of each open end in a gap whose staying ends are not known to be connected. */
+    /**
+     * Passes to {@code action} the address of each end that is not firm and lies in a gap whose staying ends are not known to be
+     * connected.
+     */
     void forEachRefused(LongConsumer action) {
         for (int account = 0; account < accounts.size(); account++) {
             if (stays(account)) {
@@ -91,7 +102,10 @@ final class DetourJudge {
         }
     }
 
-    /** Only then can a detour have passed through an account that was later told to leave. */
+    /**
+     * Tells whether a staying end has a link to a leaver. Only then can a detour have passed through an account that was later told
+     * to leave.
+     */
     private boolean touchesLeavers(Rows facts) {
         for (int row = 0; row < facts.size(); row++) {
             if (factOf(facts, row) == Fact.LINK_TO_LEAVER && stays(accounts.find(facts.get(row, ACCOUNT)))) {
@@ -131,7 +145,7 @@ final class DetourJudge {
         }
     }
 
-    /** It halves the path on its way. */
+    /** Returns an account's root in the union-find of {@code field}, with path halving. */
     private int rootOf(int field, int account) {
         int at = account;
         while (accounts.get(at, field) != 0) {

@@ -67,7 +67,7 @@ final class Ends {
     /** 1 once the end's own search has got too long and has been handed over to a {@link Region}. That happens only once for an end. */
     private static final int IS_FAR_REACHING = 8;
 
-    /** How many of the end's searches have stopped to await a hearing. */
+    /** How many times the end's search has stopped to wait for a {@linkplain Detours hearing}. */
     private static final int HEARINGS = 9;
 
     /**
@@ -85,7 +85,10 @@ final class Ends {
     private static final int MOST_SENT = 16;
 
     interface Losses {
-        /** Takes the addresses of an end and of a neighbour that it may have lost, and whether their link is left and leads to a leaver. */
+        /**
+         * Receives one lost link: the addresses of an end and of a neighbour that it may have lost. {@code isToLeaver} says that the
+         * link was not removed, but leads to an account that leaves.
+         */
         void take(long account, long other, boolean isToLeaver);
     }
 
@@ -355,7 +358,10 @@ final class Ends {
         return lossOf(slotOf(end), neighbour) != 0;
     }
 
-    /** It leaves out a hub's losses that were not reported singly. The partitions of its neighbours have those. */
+    /**
+     * Passes each lost link to {@code action}. A hub's losses that were not reported one by one are left out, since its neighbours'
+     * partitions have those.
+     */
     void forEachLoss(Losses action) {
         for (int row = 0; row < losses.size(); row++) {
             int slot = ByteBuffer.wrap(losses.copyBytes(row)).getInt();

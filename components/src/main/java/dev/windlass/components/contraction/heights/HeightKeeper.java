@@ -335,7 +335,7 @@ public final class HeightKeeper {
         news.add(root, News.PLANT.code(), known, anchor, treeOfAnchor);
     }
 
-    /** Says that in this superstep nothing waits for the flood of a large tree beyond its first turns. */
+    /** Declares that in this superstep nothing waits for a large tree's flood to go beyond its first accounts. */
     void wantOnlyYoungTrees() {
         wantsOnlyYoungTrees = true;
     }

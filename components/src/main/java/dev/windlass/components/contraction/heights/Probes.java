@@ -13,12 +13,14 @@ import java.util.stream.IntStream;
 /**
  * Answers the questions that {@link Searches} ask about one partition's accounts. It keeps no state.
  *
- * <p>A <em>probe</em> comes to an account over a link. If the account is low enough, that is all. Otherwise its links are read, and
- * become further probes. A few of those are sent on at once, which saves the superstep by way of the search. The others go back to it as
- * <em>leads</em>. A probe may also run down the tree, which reads nothing and takes one superstep for each link.
+ * <p>A <em>probe</em> is a message that reaches an account over a link. If the account's height is low enough, the search has found
+ * its goal. Otherwise the account's links are read, and become further probes. A few of those are sent on at once, which saves the
+ * superstep of going back through the search. The others are returned to the search as <em>leads</em>. A probe may also follow the
+ * tree's links downwards, which reads nothing and takes one superstep for each link.
  *
- * <p>A <em>blind</em> search is one from an account without a height, which any account of the tree would serve. Its probes that are not sent on
- * to read only <em>peek</em> at their accounts. Most accounts that a search knows of are at its rim, so that spares it most reads.
+ * <p>A <em>blind</em> search is one from an account without a height, for which any account of the tree is a goal. Its further
+ * probes mostly only <em>peek</em>: they check an account's height without reading its links. Most accounts that a search knows of
+ * are at its rim, so that saves most reads.
  */
 final class Probes {
     // The fields of a lead, which is a probe that a search has yet to send. Field 0 is the address that it is for.
@@ -37,7 +39,7 @@ final class Probes {
 
     static final int CURSOR = 4;
 
-    /** How many entries to read, or 0 if it only runs down or peeks. */
+    /** How many entries of the link store to read, or 0 if the probe only follows the tree down or only checks the account's height. */
     static final int LIMIT = 5;
 
     /** The number of links from the search's start. */
@@ -60,15 +62,18 @@ final class Probes {
     /** The field with how many more links the probe may follow down the tree, towards the anchor. */
     static final int DESCENT = 12;
 
-    /** 1 if its search is blind. */
+    /** 1 if the probe's search is blind, that is, started from an account without a height. */
     static final int IS_BLIND = 13;
 
-    /** In place of the current tree while the search knows none, and so takes any. */
+    /** The tree in a probe whose search does not know its ring's tree yet, and so accepts an account of any tree. */
     static final long ANY_TREE = -1;
 
     static final int FIRST_LIMIT = 16;
 
-    /** They are trailing, since a search that has ended waits for none. */
+    /**
+     * The channel of probes. It is trailing, that is, its messages do not keep the loop going, since a search that has ended waits
+     * for none.
+     */
     static final Channel PROBES = Channel.byAddress("probes", IS_BLIND + 1).asTrailing();
 
     /** Takes leads back to their search. Field 0 has the search's address, so the address that the lead is for comes last. */

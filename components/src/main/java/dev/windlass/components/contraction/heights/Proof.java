@@ -17,28 +17,27 @@ import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
- * Works out which accounts have to leave their rings when some links are removed, and proves that the rest of each ring stays connected:
+ * Works out which accounts have to leave their rings when some links are removed, and proves that the rest of each ring stays
+ * connected. What it proves is this: <blockquote>Each account that stays, and that loses a link or has one to an account that
+ * leaves, is {@linkplain Ends firm}: it still has a link to a lower account in its ring's tree of heights.</blockquote>
  *
- * <blockquote>
- * Each account that stays, and that loses a link or has one to an account that leaves, is {@linkplain Ends firm}.
- * </blockquote>
- *
- * <p>Every piece of a ring that has come apart contains such an account, and all firm accounts of a ring lead down to one anchor. So only one
- * piece stays. Those that leave are joined anew by the links that they have left, and may well come back. In a ring as deep as a grid,
- * {@link Detours} may show the same for accounts that have no height.
+ * <p>Every piece of a ring that has come apart contains such an account, and all firm accounts of a ring lead down to one anchor. So
+ * only one piece stays. The accounts that leave are joined again by their remaining links, which may put them back into the same
+ * ring. In a ring as deep as a grid, {@link Detours} may prove the same for accounts that have no height.
  *
  * <p>It has two stages, and each ends when no partition votes to go on or sends a message that is not trailing.
  *
  * <ol>
- *   <li>{@link #searching} goes on beside any windows' links. It changes no answer, and all that it finds is only a hint. The ways that it stores
- *       outlast a failure.
- *   <li>{@link #checking} is the proof. The forest must get no links from its entry until the removals take effect. If it does, check again.
+ *   <li>{@link #searching} runs while windows go on adding links. It changes no answer, and what it finds is only a hint. The heights
+ *       that it stores survive a failure.
+ *   <li>{@link #checking} is the proof. The forest must get no links from the start of this stage until the removals take effect. If
+ *       it does get any, check again.
  * </ol>
  *
  * <p>Its loops need a {@link ForestPhase}, and that forest's {@link HeightKeeper} must run before and after each superstep.
  */
 public final class Proof {
-    /** Has the bits below from any partition. */
+    /** The flags below, ORed over all partitions. */
     private static final Aggregate STATE = new Aggregate("proof-state", 0, (left, right) -> left | right);
 
     private static final long IS_SEARCHING = 1;
@@ -50,16 +49,19 @@ public final class Proof {
     private static final long REGION_IS_BUSY = 64;
     private static final long WANTS_HEARING = 128;
 
-    /** It comes with {@link #WANTS_FLOOD}, unless that is only for a tree's first turns. */
+    /** Set together with {@link #WANTS_FLOOD} if more of the flood is needed than a young tree's first accounts. */
     private static final long WANTS_GROWN_TREE = 512;
 
-    /** No search runs while the state has only these. */
+    /** The flags of the state that can be set while no search is running. */
     private static final long IS_QUIET = HAS_PARKED | AWAITS_MEMORY | WANTS_FLOOD | WANTS_GROWN_TREE | WANTS_HEARING;
 
-    /** It is never contributed. It keeps an end that relies on detours unsettled, since any change calls their hearing off. */
+    /**
+     * A flag for an end that a hearing of {@link Detours} has accepted. It is never contributed to the aggregate. It only keeps the
+     * end among the unsettled ones, since any change cancels the hearing.
+     */
     private static final long IS_ACCEPTED = 256;
 
-    /** All that it sends and contributes. */
+    /** All channels and aggregates that a proof uses, for the job to declare. */
     public static final List<Declaration> DECLARATIONS = List.of(
             STATE,
             Ends.UNSETTLED,
@@ -80,24 +82,30 @@ public final class Proof {
             Leavers.SHARES,
             Leavers.NEIGHBOURS);
 
-    /** Parked ends are tried again after so many supersteps without any search. That is time for a new tree to be heard of. */
+    /**
+     * Ends whose searches were stopped are tried again after this many supersteps without any search. That gives news of a new tree
+     * time to arrive.
+     */
     private static final int PAUSE = 2;
 
     /**
-     * While a flood has too little {@link Coverage} for some of them, they wait one superstep for each of them in a partition, within these
-     * bounds. Many searches would cost more than the flood, and delay it.
+     * While stopped searches wait for a flood, the pause before they are tried again is one superstep for each unsettled end of the
+     * busiest partition, within these bounds. Many searches would cost more than the flood, and delay it.
      */
     private static final int LEAST_PAUSE_FOR_FLOOD = 16;
 
     private static final int MOST_PAUSE_FOR_FLOOD = 64;
 
-    /** By then an end has searched as far as it will, and a flood that cannot grow is of no further help. */
+    /** An end stops retrying after this many stopped searches if the flood lacks memory, since another try would get no further. */
     private static final int TRIES_WITHOUT_MEMORY = 8;
 
-    /** With so many unsettled ends in a partition, those of a slice that have no height explore a {@link Region} together. */
+    /**
+     * If a partition has at least this many unsettled ends during a large removal, those without a height share one search, a
+     * {@link Region}.
+     */
     private static final int LEAST_ENDS_FOR_REGION = 8;
 
-    /** While a large ring has no tree, only so many of those ends in each partition search by themselves. */
+    /** While a large ring has no tree of heights yet, only this many searches from its ends run at once in each partition. */
     private static final int SEARCHES_FOR_FIRST_TREE = 16;
 
     private enum Term {
@@ -120,24 +128,25 @@ public final class Proof {
     private final Detours detours;
     private final Variables<Term> terms;
 
-    /** In the running superstep. */
+    /** Whether, in the running superstep, an end was found to be waiting for its ring's first tree. */
     private boolean awaitsFirstTree;
 
     /**
-     * What a proof is about.
+     * Which removals a proof is about, and which links it may use.
      *
-     * @param cut the removals that are to show. They must be marked.
-     * @param searched those and any others whose links no way may use
-     * @param joinedBefore the start of a window, before which the forest has all stored links
-     * @param isOfStaged whether the {@link Staged} accounts leave by the same removals. The links that it reads are then joined in a later window.
-     * @param isUrgent whether it is given time in every window, and never pauses
+     * @param cut the removals whose effect is to be shown. Their tombstones must have been written.
+     * @param searched the removals whose links no path may use: those of {@code cut}, and maybe more
+     * @param joinedBefore the start of a window. The forest has joined all stored links from before it.
+     * @param isOfStaged whether the {@link Staged} accounts leave by the same removals. The links that the proof reads are then
+     *     joined in a later window.
+     * @param isUrgent whether the proof is given time in every window, and never pauses
      */
     public record Scope(Cut cut, Cut searched, long joinedBefore, boolean isOfStaged, boolean isUrgent) {}
 
     /**
-     * The state of {@code context} lasts through both stages.
+     * Creates a view of the proof's state, which is kept in {@code context} and must last through both stages.
      *
-     * @param links takes the links that the leaving accounts have left, as rows of {@link LinksLeft} with the two accounts in any order
+     * @param links receives the leaving accounts' remaining links, as rows of {@link LinksLeft} with the two accounts in any order
      */
     public Proof(LoopContext context, HeightKeeper keeper, Reach reach, Scope scope, Rows links) {
         this.partition = context.partition();
@@ -154,7 +163,10 @@ public final class Proof {
         terms = new Variables<>(context, "proof-terms");
     }
 
-    /** The entry of the first stage. Each removed link is an own account and the other one, which is negative if the own one is retracted. */
+    /**
+     * Starts the first stage. A row of {@code removed} has an account of this partition and the other account of its removed link,
+     * or a negative number if the first account is itself retracted.
+     */
     public void beginSearching(Superstep step, Rows removed) {
         ends.open(step);
         ends.spread(step, removed);
@@ -166,7 +178,10 @@ public final class Proof {
         advance(step);
     }
 
-    /** The entry of the second stage. Roots and links may have changed since the first, so it looks at all of them again. */
+    /**
+     * Starts the second stage. Rings may have merged and gained links since the first, so every end and every leaving account is
+     * looked at again.
+     */
     public void beginChecking(Superstep step, long mostLinks) {
         ends.open(step);
         terms.set(Term.IS_CHECKING, true);
@@ -178,7 +193,10 @@ public final class Proof {
         step.voteToContinue();
     }
 
-    /** It stops reading once it has more than {@code mostLinks} links, and then {@linkplain #lacksLinks lacks some}. */
+    /**
+     * Runs one superstep of the second stage. It stops reading links once it has more than {@code mostLinks}, which
+     * {@link #lacksLinks} then reports.
+     */
     public void checking(Superstep step, long mostLinks) {
         receive(step, /* mayRenew= */ false);
         leavers.readLinks(step, scope.cut, mostLinks);
@@ -188,43 +206,55 @@ public final class Proof {
         }
     }
 
-    /** Adds an own account of a ring that all accounts leave. The second stage must go on after that. */
+    /** Makes an account of this partition leave because its whole ring does. The caller must keep the second stage running afterwards. */
     public void addWithWholeRing(Superstep step, int slot) {
         leavers.add(step, slot, /* withWholeRing= */ true);
     }
 
-    /** Makes any account an end, though it loses no link. It comes after the entry of a stage, in the same superstep. */
+    /**
+     * Has the proof check that an account of any partition is still connected, though it loses no link. Call it in the superstep
+     * that starts a stage.
+     */
     public void addEnd(Superstep step, long account) {
         step.outbox(Ends.REMOVED).send(account, account);
     }
 
-    /** Makes an own staged account a leaver, so that the second stage reads its links, and tells whether it exists. It comes like {@link #addEnd}. */
+    /**
+     * Makes a staged account of this partition leave, so that the second stage reads its links. Returns false if the account no
+     * longer exists. Call it in the superstep that starts the stage.
+     */
     public boolean addStaged(Superstep step, int slot) {
         return leavers.addStaged(step, slot);
     }
 
-    /** Follows the ring of any node from now on, and returns a number for {@link #rootOf}. It comes like {@link #addEnd}. */
+    /**
+     * Starts finding the root above a node of any partition, and returns a number to pass to {@link #rootOf}. Call it in the
+     * superstep that starts a stage.
+     */
     public int askAbout(Superstep step, long node) {
         return rings.aboutAny(step, node);
     }
 
-    /** Returns the address of the root that a ring had when it was last asked for. */
+    /** Returns the address of a ring's root, as of the latest answer. {@code ring} is a number from {@link #askAbout}. */
     public long rootOf(int ring) {
         return rings.rootOf(ring);
     }
 
-    /** Returns the address of each anchor to which an end that it has found firm may lead down. Each is in some partition's rows. */
+    /**
+     * Returns the addresses of the anchors of the trees that this partition's roots have named in their answers. Over all
+     * partitions, every end that was found firm leads down to one of those.
+     */
     public Rows anchors() {
         return rings.anchors();
     }
 
-    /** Comes with the removals' taking effect. */
+    /** Erases the leaving accounts' heights, and counts the trees' wear. Call it when the removals take effect. */
     public void takeEffect(LoopPhase phase) {
         Heights.clear(phase, partition, IntStream.range(0, leavers.size()).map(this::slotOfLeaver));
         noteWear(phase);
     }
 
-    /** Tells the trees how many ends they have had. */
+    /** Reports to each tree's root how many of the tree's remaining accounts have lost a link, so that a worn tree gets replaced. */
     public void noteWear(LoopPhase phase) {
         Heights heights = new Heights(phase, partition);
         KeyedRows wear = new KeyedRows(2);
@@ -238,7 +268,7 @@ public final class Proof {
         IntStream.range(0, wear.size()).forEach(row -> keeper.wear(wear.get(row, 0), wear.get(row, 1)));
     }
 
-    /** Counts this partition's leaving accounts. Later ones get higher numbers. */
+    /** Counts this partition's leaving accounts. They are numbered from 0 in the order in which they were found. */
     public int leavers() {
         return leavers.size();
     }
@@ -247,23 +277,29 @@ public final class Proof {
         return ends.slotOf(leavers.endOf(number));
     }
 
-    /** Returns the address of the root that a leaving account had when it was last asked for, or -1 until the first answer. */
+    /** Returns the address of the root of a leaving account's ring, as of the latest answer, or -1 until the first answer. */
     public long rootOfLeaver(int number) {
         int ring = ends.ringOf(leavers.endOf(number));
         return rings.isKnown(ring) ? rings.rootOf(ring) : -1;
     }
 
-    /** Returns the nodes of the own roots that ends have asked for. */
+    /** Returns the nodes of this partition's roots that the proof has asked about, which are those of the rings with an end. */
     public int[] roots() {
         return rings.ownRoots();
     }
 
-    /** Tells whether some end waits for a flood. It is the same in all partitions, and the second stage does not end while it holds. */
+    /**
+     * Tells whether an end in any partition is waiting for a flood to give more heights. The second stage does not end while that is
+     * so.
+     */
     public boolean isWaiting() {
         return terms.is(Term.IS_WAITING);
     }
 
-    /** Tells whether it is slow for the amount of its work, and not because it follows a long thin ring. */
+    /**
+     * Tells whether the proof is taking many supersteps because it has much work, rather than because it follows a long chain of
+     * accounts.
+     */
     public boolean isSlowedByWork(Superstep step) {
         return (isWaiting() && keeper.isWorkingHard()) || (step.aggregated(STATE) & IS_HELD_BACK) != 0;
     }
@@ -273,27 +309,30 @@ public final class Proof {
         return searches.greatestAge();
     }
 
-    /** Returns the bytes that this partition lacks for heights, while an end waits for those. */
+    /** Returns the bytes of memory that this partition lacks for heights, or 0 unless an end is waiting for that memory. */
     public long lackingMemory(Superstep step) {
         return terms.is(Term.AWAITS_MEMORY) ? keeper.lackingMemory(step) : 0;
     }
 
-    /** Tells whether this partition has found that the proof cannot be had within its {@link Reach}. */
+    /** Tells whether a search of this partition has hit the limits of the {@link Reach}, so that the proof must be given up. */
     public boolean isStuck() {
         return searches.isStuck();
     }
 
-    /** Tells whether this partition has stopped reading links, since they were too many. */
+    /** Tells whether this partition has stopped reading the leaving accounts' links, because there were too many. */
     public boolean lacksLinks() {
         return leavers.lacksLinks();
     }
 
-    /** Guesses which part of the running stage this partition has done, from 0 to 1. */
+    /** Estimates what fraction of the running stage this partition has done, from 0 to 1. */
     public double shareDone() {
         return region.shareRead() * (ends.size() - ends.unsettled()) / Math.max(1, ends.size());
     }
 
-    /** Counts the rows that it keeps in the heap, other than links and what its running searches have seen. */
+    /**
+     * Counts the rows that the proof keeps in the heap, apart from the links to join again and the accounts that running searches
+     * have seen.
+     */
     public long rows() {
         return (long) ends.size() + ends.losses() + rings.size() + region.rows() + detours.size();
     }
@@ -327,7 +366,7 @@ public final class Proof {
         terms.set(Term.AWAITS_MEMORY, hasParked && (terms.is(Term.AWAITS_MEMORY) || (stateOfAll & AWAITS_MEMORY) != 0));
         boolean isQuiet = (stateOfAll & ~IS_QUIET) == 0;
         terms.set(Term.QUIET_SUPERSTEPS, isQuiet && hasParked ? terms.get(Term.QUIET_SUPERSTEPS) + 1 : 0);
-        // All partitions pause equally long, since one's tries would make the others' pauses begin again.
+        // All partitions pause equally long, since one partition's retries would make the others' pauses begin again.
         boolean retries = keeper.knowsOthers()
                 && terms.get(Term.QUIET_SUPERSTEPS)
                         >= (isWaiting() && keeper.isFlooding()
@@ -344,7 +383,8 @@ public final class Proof {
         awaitsFirstTree = false;
         ends.settle(end -> {
             if (awaitsFirstTree) {
-                // Most of the others are in the same ring, and judging them all would take longer than those searches.
+                // Skip the remaining ends. Most are in the same ring, and judging them all would take longer than the
+                // searches that plant its first tree.
                 return false;
             }
             long needs = judge(step, heights, end, retries);
@@ -365,7 +405,10 @@ public final class Proof {
         }
     }
 
-    /** Such an end waits to hear of its ring's trees, and for a region that is closing to end. */
+    /**
+     * Tells whether an end should join the shared search of the {@link Region} instead of starting its own. If so, it may first have
+     * to wait until its ring's trees are known, or until a closing region has ended.
+     */
     private boolean prefersRegion(Heights heights, int end) {
         if (ends.wasInRegion(end) || ends.isFarReaching(end)) {
             return !ends.wasInRegion(end);
@@ -376,27 +419,33 @@ public final class Proof {
                 && heights.heightIn(ends.treesOf(heights, end), ends.slotOf(end)) == Trees.UNRANKED;
     }
 
-    /** A region needs a tree, and a few searches are enough to plant one. Those of all ends would crowd at the ring's busiest accounts. */
+    /**
+     * Tells whether an end should wait for its large ring's first tree instead of searching. A few searches are enough to plant the
+     * tree that a region needs, and searches from all ends would crowd at the ring's busiest accounts.
+     */
     private boolean awaitsFirstTree(Superstep step, int end) {
         int ring = ends.ringOf(end);
         awaitsFirstTree = searches.running() >= SEARCHES_FOR_FIRST_TREE
                 && rings.treesOf(ring).current() == Tree.NONE
                 && rings.sizeOf(ring) > reach.mostVisits();
         if (awaitsFirstTree) {
-            // News of a tree is missed if it comes while the search is suspended.
+            // Ask again, since the news of a new tree is missed if it arrives while the proof is suspended.
             rings.refresh(step, ring);
         }
         return awaitsFirstTree;
     }
 
-    /** Tells whether an end was parked before its ring turned out to be deep. */
+    /** Tells whether a parked end should now try {@link Detours}, because its ring has turned out to be deep since it was parked. */
     private boolean mayTryDetours(Superstep step, Heights heights, int end) {
         return ends.hearingsOf(end) == 0
                 && ends.timesParked(end) < TRIES_WITHOUT_MEMORY
                 && detours.serve(step, heights, end);
     }
 
-    /** Starts a search if an end needs one. Returns what the end adds to the {@link #STATE}, which is nothing once it is settled. */
+    /**
+     * Starts a search if an end needs one. Returns the flags that the end adds to the {@link #STATE}, which are none once it is
+     * settled.
+     */
     private long judge(Superstep step, Heights heights, int end, boolean retries) {
         Ends.State state = ends.stateOf(end);
         if (state == Ends.State.SEARCHING || state == Ends.State.IN_REGION) {
@@ -404,7 +453,7 @@ public final class Proof {
         }
         if (state == Ends.State.LEAVING || ends.isFirm(heights, ends.treesOf(heights, end), ends.slotOf(end))) {
             if (state == Ends.State.AWAITING_HEARING) {
-                // A hearing may now take it for firm. If it ceases to be, it has to search again.
+                // The end is firm now, and a hearing may rely on that. If it stops being firm, it has to search again.
                 ends.setState(end, Ends.State.IDLE);
             }
             return rings.isFresh(ends.ringOf(end)) ? 0 : IS_SEARCHING;
@@ -433,7 +482,8 @@ public final class Proof {
             }
         }
         if (state == Ends.State.PARKED) {
-            // News of a tree is missed if it comes while the search is suspended.
+            // Ask the root again, since its news of a new tree is lost if it comes while the search is suspended
+            // between passes.
             rings.refresh(step, ends.ringOf(end));
         }
         ends.setState(end, Ends.State.IDLE);

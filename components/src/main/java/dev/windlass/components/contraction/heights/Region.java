@@ -117,7 +117,7 @@ final class Region {
     /** This many rows of {@link #links} take about as much heap as one row of {@link #accounts}. */
     private static final int LINKS_PER_ROW = 3;
 
-    /** The flood goes as far for a region as for this many ends in each partition that search by themselves. */
+    /** A region makes the flood of heights go as far as this many ends in each partition would if they searched by themselves. */
     private static final int ENDS_FOR_FLOOD = 3;
 
     private enum Count {

@@ -61,7 +61,7 @@ final class PathMender implements AutoCloseable {
 
     private static final ShortestPath.Reach REACH_IN_GAP = new ShortestPath.Reach(10_000, 100_000, 1_000);
 
-    /** So many searches take a few thousand round trips. */
+    /** The most searches for a way round a gap in one path. So many take a few thousand round trips. */
     private static final int MOST_GAPS = 256;
 
     private final PublishedWindow window;
@@ -186,7 +186,10 @@ final class PathMender implements AutoCloseable {
         return Objects.requireNonNull(checkedPath(), "No links that bind join two accounts of one component");
     }
 
-    /** In a ring like a grid the gaps may be far apart, but each has a short way round. An account beyond a gap may also have left the ring. */
+    /**
+     * Mends the path by one search for each gap. In a ring like a grid the gaps may be far apart, but each has a short way round.
+     * The account beyond a gap is skipped if it has left the ring.
+     */
     private @Nullable List<StoredLink> searchGapByGap() {
         Set<Long> cutOff = new HashSet<>();
         for (int searches = 0; searches < MOST_GAPS; searches++) {
@@ -213,7 +216,7 @@ final class PathMender implements AutoCloseable {
         return null;
     }
 
-    /** Adds the links that a search has found to the graph, and returns false if it gave up. */
+    /** Adds the links that a search has found to the graph. Returns false if the search gave up. */
     private boolean putSteps(ShortestPath.Result found) {
         if (found.steps() == null) {
             return false;

@@ -33,7 +33,7 @@ final class Cutter {
     final long firstFence;
     final long until;
 
-    /** Whether a {@link SeenScan} waits for these tombstones, and so must be able to tell them from its own. */
+    /** Whether a {@link SeenScan} runs after these tombstones, and so must be able to tell them from the ones that it writes itself. */
     final boolean precedesScan;
 
     final int partition;

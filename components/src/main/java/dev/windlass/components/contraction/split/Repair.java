@@ -215,7 +215,7 @@ public final class Repair {
         LACKING_DISK,
         TASK,
         IS_URGENT,
-        /** No way may use a link that the slow lane removes up to this. */
+        /** No path of the proof may use a link that is removed by a retraction of a time range up to this one. */
         SEARCHED_SLOW,
         /** The signal bits, such as {@code HAS_MORE_SLICES}, that this partition has raised for the decision at the end of a stage. */
         SIGNALS,
