@@ -37,7 +37,10 @@ public final class LookupPriority {
     /** After the threads have taken too much of the cores, they keep an ordinary priority for so many checks. */
     static final int LOOKS_OF_REST = 5;
 
-    /** The threads keep their priority through a lull of so many looks, or each rush would begin without it. */
+    /**
+     * After lookups have become few, the threads keep their priority for so many checks. Otherwise each new burst of lookups would
+     * begin without it.
+     */
     static final int LOOKS_OF_LULL = 30;
 
     /** Threads that use less of a core than this serve too few lookups to be worth a priority. */

@@ -158,7 +158,10 @@ final class RemovalCosts implements AutoCloseable {
         return retract(pairs(IntStream.of(links)), count);
     }
 
-    /** Retracts the link down of the account that has so many lower ones. */
+    /**
+     * Retracts the link by which one account leads down towards the anchor. The account is the one that has {@code lower} lower
+     * accounts.
+     */
     Batch removeLinkDown(int lower) {
         List<AccountId> ends = StoredHeights.linkDown(runner.open(window - 1), lower);
         long link = Giant.pair(accountOf(ends.getFirst()), accountOf(ends.getLast()));

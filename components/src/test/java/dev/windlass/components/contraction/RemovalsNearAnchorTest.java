@@ -9,11 +9,17 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Near its anchor, a giant has few accounts that are lower than an end, and a search finds them only by running down from far away. */
+/**
+ * Tests removals near a giant ring's anchor. Few accounts are lower than an end there, and a search finds them only by following the
+ * tree down from far away.
+ */
 class RemovalsNearAnchorTest {
     private static final int ACCOUNTS = 200_000;
 
-    /** A search is long from 2,000 accounts on, which is about as much below the usual as the giant's square root is. */
+    /**
+     * With this effort a search counts as long from 2,000 accounts on. That is scaled down from the usual limit by about the square
+     * root of the giant's smaller size.
+     */
     private static final Effort EFFORT = new Effort(16, 32_000, 1 << 17).preparing(8_192, 1_000_000);
 
     @Test

@@ -53,14 +53,15 @@ final class Stalls {
         }
     }
 
-    /** Notes whether another node's answer, which was the first about its row, took far longer than a healthy node's. */
+    /** Notes whether another node's first answer about a row took far longer than a healthy node's would. */
     void notePace(boolean wasSlow) {
         slowShare += ((wasSlow ? 1 : 0) - slowShare) / REMEMBERED_ANSWERS;
     }
 
     /**
-     * Tells a lookup that is stuck from one on a cluster that is slow for all, which a refusal would only make busier. On such a
-     * cluster it means nothing that a later lookup has ended first, or that a partition's holders seem unwell.
+     * Tells whether a lookup is stuck, and so should be refused. On a cluster that is slow for everybody, a refusal would only add
+     * load. There it means nothing that a later lookup has ended first, or that a partition's holders seem unwell, so only the
+     * longest wait counts.
      */
     boolean isStuckSince(long leftAt, boolean lacksHolders) {
         boolean othersAreQuick = slowShare < 0.5;

@@ -51,7 +51,7 @@ final class Walks {
 
     private static final int TRIES = 7;
 
-    /** An answer that comes only after so many tries is slow. That of a standby for a failed owner comes after one. */
+    /** An answer counts as slow if it comes only after so many tries. A standby's answer for a failed owner comes after fewer. */
     private static final int TRIES_WHEN_SLOW = 3;
 
     /**
@@ -77,10 +77,16 @@ final class Walks {
 
     private static final int ROWS_WITHOUT_GAP = 4;
 
-    /** Answers that usually take longer than this miss their tick. On one machine they take less than half of it. */
+    /**
+     * Answers count as slow if they usually take longer than this, the gap between two ticks. Between nodes on one machine they take
+     * less than half of it.
+     */
     private static final double SLOW_ANSWER_MILLIS = Ticks.GAP_NANOS / 1e6;
 
-    /** Questions to second holders fill a tick up to so many rows. A node that has more has no time to spare for them. */
+    /**
+     * Second holders are asked as well only while a tick has fewer rows than this. A node with more rows has no time to spare for
+     * double questions.
+     */
     private static final int MOST_ROWS_WITH_REPEATS = 256;
 
     /** Whether a read waits for a failover when a partition does not answer. */
@@ -220,7 +226,8 @@ final class Walks {
             }
             if (group.tries(index) == 0) {
                 questions.askBestHolder(group, index);
-                // A small read meets few nodes, and each of its repeats would need a message of its own.
+                // Only reads with at least as many rows as there are nodes ask twice. A smaller read meets few nodes,
+                // and each second question would need a message of its own.
                 if (group.steps(index) >= twiceFromStep && group.isBrief() && group.size() >= nodes) {
                     questions.askOtherHolderToo(group, index);
                 }
@@ -232,8 +239,9 @@ final class Walks {
     }
 
     /**
-     * Returns after how many steps a row is asked about at both its holders at once. Where answers are slow, each step would otherwise
-     * wait for the slowest of all nodes. The rows that have come furthest go first, since their reads are the oldest.
+     * Returns from which step on a row's question goes to both its holders at once. Where answers are slow, each step would
+     * otherwise wait for the slowest of all nodes. If there is not room for all, the rows with the most steps get it, since their
+     * reads are the oldest.
      */
     private int firstStepToAskTwice(Party due) {
         int room = usual.isAbove(SLOW_ANSWER_MILLIS) ? MOST_ROWS_WITH_REPEATS - due.size() : 0;

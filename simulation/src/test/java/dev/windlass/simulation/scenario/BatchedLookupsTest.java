@@ -117,7 +117,7 @@ class BatchedLookupsTest {
         });
     }
 
-    /** Each message takes about 180 ms, so by chance many a batch ends long before one that began earlier. */
+    /** Each message takes about 180 ms, so by chance many batches end long before one that began earlier. */
     @Test
     void aBatchThatIsOvertakenOnAClusterThatIsSlowForAllIsNotRefused() {
         run(() -> {

@@ -12,43 +12,43 @@ import dev.windlass.components.contraction.stages.Variables;
 import java.util.stream.IntStream;
 
 /**
- * Settles {@link Ends} that have no height, in a ring that is too <em>deep</em> to wait for its {@link Flood}. In a grid that takes thousands of
- * supersteps, but there is nearly always a short way round a removed link. So such an end searches only its surroundings, and notes a
- * <em>detour</em> to each other end that it meets.
+ * Settles {@link Ends} that have no height, in a ring that is too <em>deep</em> to wait for its {@link Flood} of heights. In a grid
+ * a flood takes thousands of supersteps, but there is nearly always a short way round a removed link. So such an end searches only
+ * its surroundings, and notes a <em>detour</em> to each other end that it meets.
  *
- * <p>Whenever no search runs, all partitions send their ends and detours to one, whose {@link DetourJudge} names the ends that have to search
- * further. That <em>hearing</em> takes three supersteps. If it names none, it stands in for their being firm, until anything changes.
- * See journal/decisions/state/detours-in-deep-rings.md.
+ * <p>Whenever no search runs, all partitions send their ends and detours to one partition, whose {@link DetourJudge} names the ends
+ * that have to search further. That <em>hearing</em> takes three supersteps. If it names none, the waiting ends count as proven to
+ * be connected, until anything changes. See journal/decisions/state/detours-in-deep-rings.md.
  */
 final class Detours {
-    /** An address in the judge's partition, a {@link DetourJudge.Fact}, and that one's fields. */
+    /** Sends a fact to the judge. A row has an address in the judge's partition, a {@link DetourJudge.Fact}, and the fact's fields. */
     static final Channel FACTS = Channel.byAddress("detour-facts", DetourJudge.WIDTH);
 
-    /** An end whose detours do not suffice. */
+    /** Tells an end that the judge found its detours insufficient. */
     static final Channel REFUSALS = Channel.byAddress("refused-detours", 1);
 
-    /** How many facts a hearing would have. */
+    /** How many facts all partitions together would send to a hearing. */
     static final Aggregate FACT_COUNT = Aggregate.sum("detour-fact-count");
 
     static final Aggregate LEAVERS = Aggregate.sum("leavers-beside-detours");
 
     private static final long JUDGE = Keys.address(0, 0);
 
-    // The fields of a detour, after its key.
+    // The fields of a row of "detours", after its key.
     private static final int START = 1;
     private static final int REACHED = 2;
     private static final int KNOWN_LEAVERS = 3;
 
-    // How far a hearing has got.
+    // The states of a hearing.
     private static final long NONE = 0;
     private static final long SENT = 1;
     private static final long JUDGED = 2;
     private static final long OVER = 3;
 
     private enum Term {
-        /** It is the same in all partitions. */
+        /** The state of the hearing, which is the same in all partitions. */
         HEARING,
-        /** The {@link #changes} as of the facts that were sent. */
+        /** The value of {@link #changes} when this partition sent its facts. */
         CHANGES
     }
 
@@ -60,7 +60,10 @@ final class Detours {
     private final KeyedRows detours;
     private final Variables<Term> terms;
 
-    /** {@code links} are those that the leavers have left. With more than {@code mostFacts} in all partitions, no end may rely on detours. */
+    /**
+     * {@code links} are the remaining links of the accounts that leave. If all partitions together have more than {@code mostFacts}
+     * facts, no end may rely on detours.
+     */
     Detours(LoopContext context, Ends ends, Leavers leavers, Rows links, int mostFacts) {
         partition = context.partition();
         this.ends = ends;
@@ -71,7 +74,7 @@ final class Detours {
         terms = new Variables<>(context, "detour-terms");
     }
 
-    /** Tells whether an end should look for detours, and not for its ring's tree. */
+    /** Tells whether an end should look for detours instead of a path to its ring's tree: it has no height, and its ring is deep. */
     boolean serve(Superstep step, Heights heights, int end) {
         Trees trees = ends.treesOf(heights, end);
         return fit(step)
@@ -80,10 +83,13 @@ final class Detours {
                         step, trees.current(), ends.coverageOf(heights, end).flooded());
     }
 
-    /** Notes that a search has led from an own end to another, which avoided so many leavers of all partitions. Tells whether that is news. */
+    /**
+     * Records a detour from one of this partition's ends to the end at {@code reached}. Its search avoided the {@code knownLeavers}
+     * accounts that were leaving when it began. Returns whether the detour is new, or avoided more leavers than before.
+     */
     boolean add(int end, long reached, long knownLeavers) {
         int next = detours.size();
-        // A collision only replaces one detour by another.
+        // The key is a hash of both ends. A collision is harmless, since it only replaces one detour by another.
         int row = detours.insert(Keys.mix(reached) + end);
         boolean isNews = row == next || detours.get(row, KNOWN_LEAVERS) < knownLeavers;
         detours.set(row, START, Keys.address(partition, ends.slotOf(end)));
@@ -92,16 +98,17 @@ final class Detours {
         return isNews;
     }
 
-    /** Calls the hearing off. All partitions must do that together. */
+    /** Cancels the hearing. All partitions must call this in the same superstep. */
     void reopen() {
         terms.set(Term.HEARING, NONE);
     }
 
     /**
-     * Takes a hearing one step further. It comes after all that a superstep receives, and before the ends are looked at.
+     * Takes a hearing one step further. Call it after a superstep's other messages have been handled, and before the ends are
+     * judged.
      *
      * @param isQuiet whether no partition searched in the last superstep, or was {@linkplain #isOutdated outdated}
-     * @param isWanted whether any had an end that waits for a hearing
+     * @param isWanted whether any partition had an end that waits for a hearing
      */
     void advance(Superstep step, Heights heights, boolean isQuiet, boolean isWanted) {
         long hearing = isQuiet ? terms.get(Term.HEARING) : NONE;
@@ -121,12 +128,15 @@ final class Detours {
         step.contribute(LEAVERS, leavers.size());
     }
 
-    /** Tells whether the ends that still wait have been accepted. A refused one searches again, which calls the hearing off. */
+    /**
+     * Tells whether the hearing is over, so that the ends that still wait have been accepted. A refused end searches again, which
+     * cancels the hearing.
+     */
     boolean areAccepted() {
         return terms.get(Term.HEARING) == OVER;
     }
 
-    /** Tells whether this partition has facts that the hearing lacks. */
+    /** Tells whether this partition has new facts since it sent those for the hearing. */
     boolean isOutdated() {
         return terms.get(Term.HEARING) != NONE && terms.get(Term.CHANGES) != changes();
     }
@@ -139,7 +149,10 @@ final class Detours {
         return mostFacts > 0 && step.aggregated(FACT_COUNT) <= mostFacts;
     }
 
-    /** None of these ever falls within a stage. A link to a leaver is among the links even if its loss was already in doubt. */
+    /**
+     * Returns a number that grows with every new fact, since none of these counts ever falls within a stage. The links are included
+     * because a new link to a leaver shows there even if it was already among the possible losses.
+     */
     private long changes() {
         return (long) ends.size() + ends.losses() + links.size() + leavers.size();
     }

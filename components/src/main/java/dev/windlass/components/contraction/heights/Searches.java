@@ -8,8 +8,8 @@ import dev.windlass.components.contraction.stages.Variables;
 import java.util.stream.IntStream;
 
 /**
- * Searches from one partition's ends that are not firm. A search sends {@link Probes} outwards over the links that are left, and ends in one of
- * these ways:
+ * Searches from one partition's {@link Ends} that are not known to be still connected. A search sends {@link Probes} outwards over
+ * the remaining links, and ends in one of these ways:
  *
  * <ul>
  *   <li>It reaches an account that is lower than its start, with room for the way between. That way is stored, which makes the start firm.
@@ -20,114 +20,148 @@ import java.util.stream.IntStream;
  *   <li>It is parked, since another search or a flood is doing its work.
  * </ul>
  *
- * <p>No result depends on a search being right about what is cut off. It only has to be right about the links of a way that it stores.
+ * <p>No result depends on a search being right about what is cut off. It only has to be right about the links of a path that it
+ * stores.
  *
- * <p>Searches run in <em>cohorts</em>, whose memory is freed when the last one ends.
+ * <p>Searches run in batches, called <em>cohorts</em>, whose memory is freed when the last of them ends.
  */
 final class Searches {
-    // The fields of a search.
+    // The fields of a row of "searches".
     private static final int END = 0;
     private static final int IS_RUNNING = 1;
     private static final int CURRENT = 2;
     private static final int PREVIOUS = 3;
     private static final int UNANSWERED = 4;
 
-    /** 1 if it has met an end that is not firm either, and is lower than its own or wins the tie. */
+    /**
+     * 1 if the search has met a <em>senior</em>: another unproved end that is lower than its own, or as low with a smaller hash. It
+     * may then stop, and leave the work to the senior's search.
+     */
     private static final int HAS_MET_SENIOR = 5;
 
-    /** For how many supersteps it has run without being held back. */
+    /** In how many supersteps the search has been allowed to send probes. */
     private static final int AGE = 6;
 
-    /** The furthest account that it has reached: how far that is, its address and its tree. */
+    /** The furthest account that the search has reached: its distance in links, its address and its tree. */
     private static final int DEPTH = 7;
 
     private static final int FURTHEST = 8;
     private static final int TREE_OF_FURTHEST = 9;
 
-    /** How many accounts of all partitions were leaving when it began. */
+    /** How many accounts of all partitions were leaving when the search began. */
     private static final int KNOWN_LEAVERS = 10;
 
-    /** 1 once it has found a new detour to a neighbour that its start has lost. */
+    /** 1 once the search has found a new detour to a neighbour that its start has lost. */
     private static final int HAS_DETOUR = 11;
 
-    /** A search has so many probes under way, or a quarter as many as it has seen accounts. */
+    /** The least number of probes that a search may have under way. A larger search may have a quarter as many as it has seen accounts. */
     private static final int LEAST_WIDTH = 32;
 
     private static final int VISITS_PER_PROBE = 4;
 
-    /** A blind one reads so small a part of what it will probably see at a time, and so reads little in vain. */
+    /**
+     * A blind search reads only a sixth of the accounts that it will probably see at a time, and so wastes few reads when it finds
+     * the tree.
+     */
     private static final int VISITS_PER_BLIND_PROBE = 6;
 
     private static final int LEAST_BLIND_WIDTH = 4;
 
-    /** All searches of a partition have so many under way, for each superstep that the pass has to spare. The older ones come first. */
+    /**
+     * All searches of a partition together may have this many probes under way for each superstep that the pass has to spare. Older
+     * searches get theirs first.
+     */
     private static final int PROBES_PER_SPARE_SUPERSTEP = 128;
 
-    /** They get as many as with so many to spare, however late it is. */
+    /** The limit on probes assumes at least this many spare supersteps, however far behind the windows are. */
     private static final int LEAST_SPARE = 4;
 
-    /** A slice gets so many more for each running search, up to the next bound. */
+    /** A large removal may have this many more probes under way for each running search, up to {@link #SLICE_PROBES_PER_THREAD}. */
     private static final int PROBES_PER_SEARCH_OF_SLICE = 8;
 
     private static final int SLICE_PROBES_PER_THREAD = 16_384;
 
-    /** So many probes of each wave also run down, for up to so many links. */
+    /**
+     * Of the probes that a search sends in one superstep, this many also follow the tree towards its anchor, for up to
+     * {@link #LONGEST_DESCENT} links.
+     */
     private static final int DESCENTS = 8;
 
     private static final int LONGEST_DESCENT = 256;
 
-    /** The probes of one wave may be sent on to about as many accounts as the search has seen, within these bounds. */
+    /**
+     * The probes that a search sends in one superstep may be forwarded to about as many accounts as it has seen so far, within these
+     * bounds.
+     */
     private static final int LEAST_AHEAD = 4;
 
     private static final int MOST_AHEAD = 64;
 
-    /** A search that has seen so many gives way to a senior one. Each time that it is parked makes that four times as many. */
+    /**
+     * A search that has seen more than this many accounts stops if it has met a lower end that is searching too. The limit is four
+     * times as high after each such stop.
+     */
     private static final int VISITS_BEFORE_YIELDING = 4;
 
-    /** With a height, or enough {@link Coverage}, it will usually find its own way soon, and a second try would delay the whole proof. */
+    /**
+     * Replaces {@link #VISITS_BEFORE_YIELDING} if the search's start has a height, or the flood has covered enough of the ring. Such
+     * a search usually succeeds soon, and stopping it would delay the whole proof.
+     */
     private static final int VISITS_BEFORE_YIELDING_IF_RANKED = 256;
 
-    /** Without a height, one that has seen so many waits for a flood, which is far cheaper than a blind search by every end. That grows in the same way. */
+    /**
+     * A search whose start has no height stops after this many accounts and waits for a flood, which is far cheaper than blind
+     * searches from all ends. The limit is four times as high after each stop.
+     */
     private static final int VISITS_BEFORE_WAITING = 32;
 
-    /** At its first try it sees only so many, which is enough for the smallest pieces that are cut off. */
+    /** Replaces {@link #VISITS_BEFORE_WAITING} at an end's first search. It is enough to find the smallest pieces that are cut off. */
     private static final int VISITS_BEFORE_FIRST_WAIT = 4;
 
-    /** One that finds no detour among so many awaits a hearing, since the lost neighbour may be cut off. That grows in the same way. */
+    /**
+     * A search that finds no detour among so many accounts stops and waits for a hearing, since the lost neighbour may be cut off.
+     * The limit grows with each hearing.
+     */
     private static final int VISITS_BEFORE_HEARING = 128;
 
-    /** A search that has seen one part in so many of a ring is hardly in a piece that is cut off, so it may choose the first anchor. */
+    /** A search that has seen 1/32 of a ring is hardly in a piece that is cut off, so it may choose the ring's first anchor. */
     private static final int SHARE_BEFORE_ANCHOR = 32;
 
-    /** A search is long once it has seen this part of the most that it may. */
+    /** A search is handed over to a {@link Region} once it has seen {@link Reach#mostVisits} divided by this many accounts. */
     private static final int SHARE_BEFORE_REGION = 8;
 
     /**
-     * A long search that starts this near the anchor is not handed to a region. It is probably on the larger side, where that would
-     * explore an eighth of the ring in vain.
+     * A long search that starts at most this many links from the anchor is not handed to a {@link Region}. It is probably on the
+     * ring's larger side, where a region would explore an eighth of the ring in vain.
      */
     private static final int DEPTH_BESIDE_ANCHOR = 3;
 
-    /** A start is low if it is at most one link from the anchor for so many bits of the ring's size. */
+    /** A search's start counts as low if its distance from the anchor is at most the bits of the ring's size, divided by this. */
     private static final int BITS_PER_LOW_LINK = 3;
 
-    /** A random ring is under one link deep for each bit. A search needs two supersteps for each link out, and one back. */
+    /**
+     * For each bit of the ring's size, a search from a low start stays narrow for this many supersteps. A random ring is under one
+     * link deep for each bit, and a search needs two supersteps for each link outwards, and one for each link down.
+     */
     private static final int NARROW_SUPERSTEPS_PER_BIT = 2;
 
-    /** A first cohort assumes that each search will see so many. */
+    /** The first batch of searches is sized on the assumption that each will see this many accounts. */
     private static final int USUAL_VISITS = 16;
 
-    /** When memory is short, one search in so many goes on. */
+    /** When the searches' memory runs short, only one in this many goes on. The others start again later. */
     private static final int THINNING = 8;
 
     private enum Count {
-        /** The searches of earlier cohorts, whose late reports are ignored. */
+        /**
+         * How many searches earlier cohorts had. Search numbers continue from there, so late reports for those are recognised and
+         * ignored.
+         */
         EARLIER,
         RUNNING,
-        /** How often cohorts have been halved for lack of memory. */
+        /** How often the number of searches that may run at once has been halved for lack of memory. */
         HALVINGS,
         IS_THINNED,
-        /** One more than the number of the {@linkplain #isPioneer pioneer}. */
+        /** The number, plus one, of the search that {@link Searches#isPioneer} has chosen, or 0 if there is none. */
         PIONEER,
         IS_HELD_BACK,
         WANTS_FLOOD,
@@ -183,7 +217,7 @@ final class Searches {
         pushVisit(search, startOf(search), Probes.FROM_NOWHERE, 0);
     }
 
-    /** Takes what the probes have found, and returns the new probes for this partition itself. */
+    /** Handles the probes' reports and sends the next probes. Those for this partition's own accounts are returned instead of sent. */
     Rows advance(Superstep step, Heights heights, boolean awaitsFlood) {
         Rows own = new Rows(Probes.PROBES.width());
         for (int search = 0; search < searches.size(); search++) {
@@ -217,12 +251,15 @@ final class Searches {
         return running() > 0;
     }
 
-    /** Tells whether this superstep has sent fewer probes than it might, to spare a window. */
+    /** Tells whether some search was not allowed to send probes in this superstep, so as not to delay a window. */
     boolean isHeldBack() {
         return counts.is(Count.IS_HELD_BACK);
     }
 
-    /** Tells whether a long search from a ring's previous tree is looking for the current one, which is still growing. */
+    /**
+     * Tells whether a long search that started in a ring's previous tree is looking for the current tree, which the flood is still
+     * growing.
+     */
     boolean wantsFlood() {
         return counts.is(Count.WANTS_FLOOD);
     }
@@ -236,7 +273,7 @@ final class Searches {
         return counts.is(Count.IS_STUCK);
     }
 
-    /** Ends a search that is no longer needed, or that has followed the links down of a tree that does not count. */
+    /** Stops a search whose end is settled, or that has assumed other trees than those which the ring's root has now named as valid. */
     private void review(Heights heights, int search) {
         int end = endOf(search);
         Trees now = treesFor(heights, end);
@@ -285,7 +322,10 @@ final class Searches {
         }
     }
 
-    /** Until the root has answered, the ring may turn out to be deep. */
+    /**
+     * Records that a search has reached another end, if detours may be needed. They may be until the ring's root has answered, since
+     * the ring may turn out to be deep.
+     */
     private void noteDetour(Superstep step, Heights heights, int search, long reached) {
         int end = endOf(search);
         boolean mayServe =
@@ -318,7 +358,7 @@ final class Searches {
         }
     }
 
-    /** For an account that has been reached, and whose links have yet to be read. */
+    /** Queues a probe for an account that the search has reached, but whose links have not been read yet. */
     private void pushVisit(int search, long account, long from, long distance) {
         int lead = visits.pushLead(search);
         long[] fields = {account, account, from, /* time= */ -1, Pages.FIRST, Probes.FIRST_LIMIT, distance};
@@ -327,7 +367,10 @@ final class Searches {
         }
     }
 
-    /** In the start's own tree the way goes just below the start, since all accounts that lead down to that must stay above. */
+    /**
+     * Offers heights to the accounts on the path from {@code target} back to the search's start, and ends the search. If the start
+     * is in the same tree, the path gets the levels just below the start's, which stays as it is.
+     */
     private void storeWay(Heights heights, int search, long target, long tree, long level) {
         long[] way = visits.wayBack(search, target);
         int links = way.length - 1;
@@ -414,7 +457,10 @@ final class Searches {
         return 1L << Math.min(Integer.SIZE, 2 * tries);
     }
 
-    /** In a slice the oldest search is mostly in a piece that is cut off, and the others would be parked before it ends. So one more goes on. */
+    /**
+     * Tells whether this is the one further search that goes on beside the oldest while the ring has no tree. In a slice of a large
+     * removal the oldest search is mostly in a piece that is cut off, and all others would be parked before it ends.
+     */
     private boolean isPioneer(int search) {
         int pioneer = (int) counts.get(Count.PIONEER) - 1;
         if (isOfSlice && visits.count(search) > VISITS_BEFORE_YIELDING && (pioneer < 0 || !isRunning(pioneer))) {
@@ -424,7 +470,10 @@ final class Searches {
         return pioneer == search;
     }
 
-    /** Tells whether a {@link Region} should carry a search on. That has the heap of all partitions, and so finds far larger pieces. */
+    /**
+     * Tells whether a {@link Region} should take a search over. A region uses the heap of all partitions, and so can find far larger
+     * pieces.
+     */
     private boolean isLong(Heights heights, int search) {
         int end = endOf(search);
         return visits.count(search) > reach.mostVisits() / SHARE_BEFORE_REGION
@@ -435,8 +484,9 @@ final class Searches {
     }
 
     /**
-     * All accounts around a low start lead down through it, and only those that are about as far away as the ring is deep lead down
-     * elsewhere. So its search stays narrow, until it has had the time to get there and run down.
+     * Tells whether a search should keep few probes under way, so as to get far quickly. If it starts close to the anchor, all
+     * accounts around it lead down through the start itself. Only those about as far away as the ring is deep lead down elsewhere.
+     * So the search stays narrow until it has had the time to get there and follow the tree down.
      */
     private boolean goesDeepFirst(Heights heights, int search) {
         int bits = Tree.sizeClass(searches.get(search, CURRENT));
@@ -444,7 +494,10 @@ final class Searches {
                 && searches.get(search, AGE) < (long) NARROW_SUPERSTEPS_PER_BIT * bits;
     }
 
-    /** Returns about how many links its start is from the anchor of the current tree, or the largest long if it is not in that tree. */
+    /**
+     * Returns about how many links a search's start is from the anchor of the current tree, or {@link Long#MAX_VALUE} if it is not
+     * in that tree.
+     */
     private long depthOfStart(Heights heights, int search) {
         long ceiling = ceilingOf(heights, search);
         return ceiling < Heights.LEVELS ? Flood.depthOf(ceiling) : Long.MAX_VALUE;
@@ -455,7 +508,10 @@ final class Searches {
         stop(search, Ends.State.PARKED);
     }
 
-    /** Searches beside a hub see much soonest. An anchor at their start would leave with that hub, and the whole ring need another flood. */
+    /**
+     * Asks the ring's root for a new tree. A ring's first anchor is the furthest account that the search has reached, and not its
+     * start. The start is probably beside a hub, and would leave with that hub, after which the whole ring would need another flood.
+     */
     private void plant(Heights heights, int search) {
         int end = endOf(search);
         long current = treesOf(search).current();
@@ -470,8 +526,9 @@ final class Searches {
     }
 
     /**
-     * Returns how many more probes a slice of a large removal may have under way. Its searches are thousands, and with few probes at a time each
-     * would unpack a block of the store by itself. It begins slowly, since the first searches may show that the others should wait for a tree.
+     * Returns how many extra probes a large removal may have under way. It runs thousands of searches, and with few probes at a time
+     * each probe would unpack a block of the link store for itself alone. The number starts low, since the first searches may show
+     * that the others should wait for a tree.
      */
     private long furtherProbes(Superstep step) {
         int most = Pace.STEADY.shareOf(step.headroom(), SLICE_PROBES_PER_THREAD);
@@ -480,7 +537,10 @@ final class Searches {
         return isOfSlice ? Math.min(most, Math.min(bySearches, byAge)) : 0;
     }
 
-    /** Shares the probes out that the pass has time for, and some further ones. The oldest search is never held back. */
+    /**
+     * Divides the probes that the pass has time for, plus {@code further} more, among the searches, oldest first. The oldest always
+     * gets some.
+     */
     private void probeAll(Superstep step, Heights heights, long further, Rows own) {
         int spare = isOfSlice ? LEAST_SPARE : Math.max(step.headroom().spareSupersteps(), LEAST_SPARE);
         long allowed = (long) PROBES_PER_SPARE_SUPERSTEP * spare
@@ -510,17 +570,23 @@ final class Searches {
         }
     }
 
-    /** Tells whether what a search has seen has not even doubled with every second link. Peeking would then cost many supersteps and save few reads. */
+    /**
+     * Tells whether a search is in a thin part of the ring: the accounts that it has seen have not even doubled with every second
+     * link of depth. Probes that only peek at heights would then cost many supersteps and save few reads.
+     */
     private boolean isThin(int search) {
         return searches.get(search, DEPTH) > 2L * Tree.sizeClassOfRing(visits.count(search));
     }
 
-    /** Its ring may well have no tree yet, and all further probes would then be in vain. */
+    /**
+     * Tells whether a search should wait for the answer of its ring's root. The ring may well have no tree yet, and all further
+     * probes would then be wasted.
+     */
     private boolean awaitsRoot(int search) {
         return searches.get(search, CURRENT) == Probes.ANY_TREE && visits.count(search) > VISITS_BEFORE_FIRST_WAIT;
     }
 
-    /** Sends up to so many probes, and returns how many they may become by being sent on. */
+    /** Sends up to {@code allowed} probes for a search. Returns how many probes they may turn into by being sent on. */
     private int probe(Superstep step, Heights heights, int search, long allowed, Rows own) {
         int seen = visits.count(search);
         long ceiling = ceilingOf(heights, search);
@@ -560,7 +626,7 @@ final class Searches {
         return wave.size() * (1 + ahead);
     }
 
-    /** Puts the younger searches off when memory is short. The oldest always goes on, so each cohort gets something done. */
+    /** Stops the newer searches, to be started again later, when memory is short. The oldest always goes on, so that progress is made. */
     private void thinOut() {
         boolean isFirstTime = !counts.is(Count.IS_THINNED);
         if (visits.size() <= (isFirstTime ? 1 : 2L) * reach.mostHeld() || counts.get(Count.RUNNING) <= 1) {

@@ -65,7 +65,10 @@ public final class HeightParts {
     /** Messages to roots about their trees that were left over when a pass ended. The next pass sends them. */
     public static final ArchiveSpec UNSENT_NEWS = new ArchiveSpec("unsent-tree-news", 5);
 
-    /** By tree, how many links its flood has gone, if that is far more than a well connected ring would need. It is only a hint. */
+    /**
+     * For each tree of heights, how many links deep its flood has gone, if that is far more than a well connected ring would need.
+     * It is only a hint, which makes removals there use detours.
+     */
     public static final TableSpec FLOOD_DEPTHS = new TableSpec("flood-depths", 2).startingEmpty();
 
     static final List<TableSpec> TABLES = List.of(ROWS, SPARSE_ROWS, CODES, PLANTINGS, FLOOD_TAKEN, FLOOD_DEPTHS);

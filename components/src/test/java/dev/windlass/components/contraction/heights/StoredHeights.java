@@ -73,7 +73,7 @@ public final class StoredHeights {
         return ranked.size();
     }
 
-    /** Returns the accounts of the link down from the account with so many lower ones, in the strongest tree. */
+    /** Returns the two accounts of one link of the strongest tree: the link down from the account that has {@code lower} lower accounts. */
     public static List<AccountId> linkDown(PublishedWindow window, int lower) {
         Map<Long, Row> rows = rowsOf(window);
         Row row = rows.values().stream()
@@ -124,7 +124,7 @@ public final class StoredHeights {
         TableView plantings = state.table(HeightParts.PLANTINGS);
         Rows answer = new Rows(1);
         for (int row = 0; row < plantings.size(); row++) {
-            // The trees of a ring that another has absorbed never count again.
+            // Only roots count: the trees of a ring that another ring has absorbed are never used again.
             if (Forest.isRoot(state.table(Forest.ACCOUNTS), (int) plantings.get(row, 0))) {
                 answer.add(plantings.get(row, 1));
                 answer.add(plantings.get(row, 2));
