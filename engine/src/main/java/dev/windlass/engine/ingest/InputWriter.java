@@ -1,5 +1,6 @@
 package dev.windlass.engine.ingest;
 
+import dev.windlass.engine.Limit;
 import dev.windlass.engine.log.Journal;
 import dev.windlass.engine.log.Span;
 import dev.windlass.engine.protocol.NodeContext;
@@ -15,6 +16,9 @@ import java.util.concurrent.CompletableFuture;
  * several records are being synced. A shared record has each submission's verdict, and all their rows as one batch.
  */
 final class InputWriter {
+    /** That is 10,000 links, and takes a few tenths of a millisecond. On busy cores, a trip to another thread often takes several. */
+    private static final int MAX_BYTES_ENCODED_IN_TURN = 256 << 10;
+
     /**
      * With so many shared records being synced, the journal is behind, and further small submissions wait to share one, which helps
      * it to catch up.
@@ -46,10 +50,14 @@ final class InputWriter {
         this.listener = listener;
     }
 
-    /** Waits for the encoding, which is done beside the fibers, or it would hold up this node's reports. */
+    /** A large record is encoded beside the fibers, or it would hold up this node's reports. The caller waits for that. */
     void writeAlone(Judged submission) {
         InputRecord record = InputRecord.of(List.of(submission), node.settings());
-        append(List.of(submission), record, node.fibers().compute(() -> InputRecord.FORMAT.encode(record)), () -> {});
+        long mostInTurn = Math.min(MAX_BYTES_ENCODED_IN_TURN, node.tuning().limit(Limit.LARGE_MESSAGE_BYTES));
+        byte[] bytes = Backlog.bytesOf(submission.accepted()) <= mostInTurn
+                ? InputRecord.FORMAT.encode(record)
+                : node.fibers().compute(() -> InputRecord.FORMAT.encode(record));
+        append(List.of(submission), record, bytes, () -> {});
     }
 
     /** Adds a small submission to the next record. Call {@link #flush} before the fiber yields. Neither call waits. */
