@@ -42,7 +42,7 @@ Each build had only one of the changes. Two clusters at a time shared eight core
 | 3 | All four | 6.92 | 196 | 126 | 71 |
 
 So the passes gain nearly all of the time, and the merges and images about 15 written bytes each. Shorter blocks show only in the ledgers: 124 bytes written there in place of 128.
-On the quiet machine the acknowledgements' p99 was higher than 0.6.0's in all six pairs, by 6 to 13 ms in the three calmest. We suppose that one larger pass holds the cores for longer, and did not prove it.
+On the quiet machine the acknowledgements' p99 was higher than 0.6.0's in all six pairs, by 6 to 13 ms in the three calmest. We supposed that one larger pass holds the cores for longer, [which was wrong](acknowledgements-that-waited-twice.md).
 
 - **One large early pass** (`3babf6dc`). It starts as long before the close as the last window's took, and one tick more. A window then has two passes. Its larger records are also written once, where small ones went into the store's journal too.
   The price is a larger last pass: on the quiet machine the median window is published after 91 to 95 ms in place of 73 to 76. The p99 until a link is readable stayed at 1.17 to 1.19 s.
