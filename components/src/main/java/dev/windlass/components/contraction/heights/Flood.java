@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -190,18 +191,22 @@ final class Flood {
      * Only links from before {@code joinedBefore} are followed.
      *
      * @param sorts whether to sort the large rings' turns into the link store's order first, which writes each turn a second time
-     * @param skipsGrown whether to leave the turns of large trees that are no longer young
+     * @param onlyWanted if present, the only large tree whose turns are taken, and only while it is young. Other young trees lose their priority.
      */
-    int advance(int entries, long joinedBefore, boolean sorts, boolean skipsGrown) {
+    int advance(int entries, long joinedBefore, boolean sorts, OptionalLong onlyWanted) {
         store();
-        if (sorts && !skipsGrown) {
+        if (sorts && onlyWanted.isEmpty()) {
             sortAhead(Math.ceilDiv(entries, FIRST_LIMIT));
         }
         Rows own = new Rows(WIDTH);
         int left = entries;
         int count = 0;
         int grown = queue(phase, SORTED).size() > 0 ? SORTED : LARGE;
-        for (int queue : skipsGrown ? new int[] {SMALL, YOUNG} : new int[] {SMALL, YOUNG, grown}) {
+        int queues = onlyWanted.isEmpty() ? 3 : onlyWanted.getAsLong() == Tree.NONE ? 1 : 2;
+        if (queues == 2) {
+            putOthersBack(onlyWanted.getAsLong());
+        }
+        for (int queue : List.of(SMALL, YOUNG, grown).subList(0, queues)) {
             Archive archive = queue(phase, queue);
             int from = takenOf(phase, queue);
             Rows turns =
@@ -361,6 +366,22 @@ final class Flood {
         TableView taken = phase.table(HeightParts.FLOOD_TAKEN);
         int row = taken.find(queue);
         return row == KeyedRows.ABSENT ? 0 : (int) taken.get(row, 1);
+    }
+
+    /** If another tree's turn is next among the young trees', moves all turns but those of {@code tree} to the large rings' queue. */
+    private void putOthersBack(long tree) {
+        Archive young = queue(phase, YOUNG);
+        int from = takenOf(phase, YOUNG);
+        int most = Math.clamp(phase.headroom().heapBytes() / HEAP_BYTES_PER_SORTED, 1, Integer.MAX_VALUE);
+        if (from == young.size() || young.get(from, TREE) == tree) {
+            return;
+        }
+        Rows turns = young.read(from, from + Math.min(young.size() - from, most));
+        for (int row = 0; row < turns.size(); row++) {
+            added.get(turns.get(row, TREE) == tree ? YOUNG : LARGE).addCopy(turns, row);
+        }
+        noteTaken(phase, YOUNG, from + turns.size());
+        store();
     }
 
     private int queueOf(long tree) {

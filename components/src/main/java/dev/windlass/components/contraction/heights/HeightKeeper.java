@@ -21,6 +21,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -172,7 +173,7 @@ public final class HeightKeeper {
     private final Set<Integer> changedRoots = new TreeSet<>();
     private final Set<List<Long>> overruns = new HashSet<>();
     private long plantedQueues;
-    private boolean wantsOnlyYoungTrees;
+    private OptionalLong onlyWanted = OptionalLong.empty();
 
     private long stateOfAll;
     private boolean knowsOthers;
@@ -247,7 +248,7 @@ public final class HeightKeeper {
         if (floods && !grows && Flood.waiting(step) != 0) {
             Flood flood = new Flood(step, context, heights, offers::add);
             boolean sorts = step.table(Forest.ACCOUNTS).size() > (long) UNSORTED_ACCOUNTS_PER_ENTRY * sliceEntries;
-            turns = flood.advance(entries, allowance.joinedBefore, sorts, wantsOnlyYoungTrees);
+            turns = flood.advance(entries, allowance.joinedBefore, sorts, onlyWanted);
             flood.store();
         }
         boolean lacksMemory = queues != 0 && lackingMemory(step) > 0;
@@ -270,7 +271,7 @@ public final class HeightKeeper {
         overruns.clear();
         changedRoots.clear();
         plantedQueues = 0;
-        wantsOnlyYoungTrees = false;
+        onlyWanted = OptionalLong.empty();
         return floods && queues != 0;
     }
 
@@ -335,9 +336,9 @@ public final class HeightKeeper {
         news.add(root, News.PLANT.code(), known, anchor, treeOfAnchor);
     }
 
-    /** Declares that in this superstep nothing waits for a large tree's flood to go beyond its first accounts. */
-    void wantOnlyYoungTrees() {
-        wantsOnlyYoungTrees = true;
+    /** Says that in this superstep nothing waits for the flood of any large tree, except for the first turns of {@code tree}, which may be none. */
+    void wantOnlyFirstTurns(long tree) {
+        onlyWanted = OptionalLong.of(tree);
     }
 
     void wear(long tree, long ends) {

@@ -1,6 +1,7 @@
 package dev.windlass.components.contraction.heights;
 
 import dev.windlass.api.Headroom;
+import dev.windlass.api.Superstep;
 
 /**
  * How much work a slice of a large removal does in one superstep. It grows with the number of spare supersteps. That regulates itself,
@@ -25,6 +26,9 @@ enum Pace {
     /** Without time to spare, a slice still does 1/64 of the usual amount. */
     private static final int LEAST_DIVISOR = 64;
 
+    /** An urgent slice with a long queue does that in only one of this many supersteps. */
+    private static final int RESTING_SUPERSTEPS = 8;
+
     private final int leastSpare;
     private final int mostSpare;
 
@@ -37,5 +41,10 @@ enum Pace {
     int shareOf(Headroom room, int usualForThread) {
         int byTime = usualForThread * Math.clamp(room.spareSupersteps(), leastSpare, mostSpare) / USUAL_SPARE;
         return Math.ceilDiv(Math.max(byTime, usualForThread / LEAST_DIVISOR), room.partitionsPerThread());
+    }
+
+    /** Tells whether a long queue should wait in this superstep. A few reads cost several times as much for each, and every superstep would pay. */
+    boolean rests(Superstep step) {
+        return leastSpare == 0 && step.headroom().spareSupersteps() == 0 && step.number() % RESTING_SUPERSTEPS != 0;
     }
 }

@@ -40,6 +40,9 @@ public final class Proof {
     /** The flags below, ORed over all partitions. */
     private static final Aggregate STATE = new Aggregate("proof-state", 0, (left, right) -> left | right);
 
+    /** The strongest tree whose flood a region wants. */
+    private static final Aggregate TREE_OF_REGION = new Aggregate("tree-of-region", Tree.NONE, Math::max);
+
     private static final long IS_SEARCHING = 1;
     private static final long HAS_PARKED = 2;
     private static final long IS_HELD_BACK = 4;
@@ -64,6 +67,7 @@ public final class Proof {
     /** All channels and aggregates that a proof uses, for the job to declare. */
     public static final List<Declaration> DECLARATIONS = List.of(
             STATE,
+            TREE_OF_REGION,
             Ends.UNSETTLED,
             Ends.REMOVED,
             Rings.QUESTIONS,
@@ -74,6 +78,7 @@ public final class Proof {
             Probes.REPORTS,
             Region.LINKS,
             Region.WAYS,
+            Region.SHARES,
             Detours.FACTS,
             Detours.REFUSALS,
             Detours.FACT_COUNT,
@@ -361,7 +366,7 @@ public final class Proof {
         boolean hasParked = (stateOfAll & HAS_PARKED) != 0;
         terms.set(Term.IS_WAITING, (stateOfAll & WANTS_FLOOD) != 0);
         if ((stateOfAll & (WANTS_FLOOD | WANTS_GROWN_TREE)) == WANTS_FLOOD) {
-            keeper.wantOnlyYoungTrees();
+            keeper.wantOnlyFirstTurns(step.aggregated(TREE_OF_REGION));
         }
         terms.set(Term.AWAITS_MEMORY, hasParked && (terms.is(Term.AWAITS_MEMORY) || (stateOfAll & AWAITS_MEMORY) != 0));
         boolean isQuiet = (stateOfAll & ~IS_QUIET) == 0;
@@ -397,7 +402,10 @@ public final class Proof {
         state[0] |= searches.isBusy() || rings.isWaiting() || detours.isOutdated() ? IS_SEARCHING : 0;
         state[0] |= searches.isHeldBack() || region.isHeldBack() ? IS_HELD_BACK : 0;
         state[0] |= searches.wantsFlood() ? WANTS_FLOOD | WANTS_GROWN_TREE : 0;
-        state[0] |= region.wantsFlood(heights) ? WANTS_FLOOD : 0;
+        if (region.wantsFlood(heights)) {
+            state[0] |= WANTS_FLOOD;
+            step.contribute(TREE_OF_REGION, region.strongestTree());
+        }
         step.contribute(STATE, state[0]);
         step.contribute(Ends.UNSETTLED, ends.unsettled());
         if (state[0] != 0 || hasParked || isWaiting()) {

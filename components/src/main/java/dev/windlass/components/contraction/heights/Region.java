@@ -45,6 +45,12 @@ final class Region {
      */
     static final Channel WAYS = Channel.byAddress("region-ways", 5);
 
+    /**
+     * Asks another partition to read its share of an account's links. A row has an address there, the account, the time from which the
+     * account's links do not bind, and the last two fields of {@link #LINKS}. It comes back to the account if that share is too long.
+     */
+    static final Channel SHARES = Channel.byAddress("region-shares", 5);
+
     // The fields of a row of "accounts", after the slot.
     /** The number of links from the nearest end. An end whose own long search was handed over starts at {@link #FAR_DEPTH} instead of 0. */
     private static final int DEPTH = 1;
@@ -95,6 +101,12 @@ final class Region {
     private static final int MOST_DEPTH = 12;
 
     private static final int MOST_LINKS = 32;
+
+    /** An account with more links can never be shown to be cut off. So only this many are followed, which mostly leads to the tree as well. */
+    private static final int LINKS_OF_BUSY = 4;
+
+    /** If a partition has only so many accounts left to read, they do not wait. The last chains would otherwise take many supersteps. */
+    private static final int FEW_TO_READ = 8;
 
     /**
      * An account that enters the region waits up to this many supersteps before its links are read. Heights spread by one link in
@@ -196,7 +208,7 @@ final class Region {
         }
         counts.set(Count.IS_CLOSING, true);
         for (int account = 0; account < accounts.size(); account++) {
-            if (isUndecided(account) && !spreadOwnHeight(step, heights, account) && !is(account, HAS_ALL_LINKS)) {
+            if (isUndecided(account) && !is(account, HAS_ALL_LINKS) && !spreadOwnHeight(step, heights, account)) {
                 spread(step, account, Tree.NONE, 0);
             }
         }
@@ -217,6 +229,11 @@ final class Region {
             for (int row = 0; row < arrived.size(); row++) {
                 takeLink(step, heights, binding, arrived, row);
             }
+        }
+        Rows shares = new Rows(SHARES.width());
+        step.inbox(SHARES).forEach(batch -> shares.addRange(batch, 0, batch.size()));
+        if (!shares.isEmpty()) {
+            readShares(step, binding, new Pages(step, partition, cut), shares);
         }
         Rows lowered = keeper.lowered();
         for (int row = 0; exists() && row < lowered.size(); row++) {
@@ -267,6 +284,11 @@ final class Region {
                 && keeper.isFlooding(tree)
                 && !ends.coverageOf(heights, (int) counts.get(Count.END_OF_STRONGEST), ENDS_FOR_FLOOD)
                         .isEnough();
+    }
+
+    /** Returns the tree whose flood it {@linkplain #wantsFlood may want}. */
+    long strongestTree() {
+        return counts.get(Count.STRONGEST_TREE);
     }
 
     /** Returns the fraction of the region's accounts whose links have been read or skipped, or 1 if it has no accounts. */
@@ -333,6 +355,9 @@ final class Region {
 
     private void read(Superstep step, Heights heights, Binding binding, Pages pages, long joinedBefore) {
         int allowed = pace.shareOf(step.headroom(), READS_PER_THREAD);
+        if (accounts.size() - passed() > allowed && pace.rests(step)) {
+            allowed = 0;
+        }
         if (wantsFlood(heights) && counts.get(Count.FLOOD_WAITS) < MOST_FLOOD_WAITS) {
             counts.add(Count.FLOOD_WAITS, 1);
             counts.set(Count.DEEP_FROM, step.number() + MOST_DELAY + 1L);
@@ -340,7 +365,8 @@ final class Region {
         long mostDepth = step.number() < counts.get(Count.DEEP_FROM) ? DEPTH_BEFORE_FLOOD : Long.MAX_VALUE;
         long room = Math.min(reach.mostHeld() - rows(), keeper.roomForHeights(step) - accounts.size());
         int next = passed();
-        for (; next < accounts.size() && (room <= 0 || accounts.get(next, DUE) <= step.number()); next++) {
+        long dueBy = accounts.size() - next <= FEW_TO_READ ? Long.MAX_VALUE : step.number();
+        for (; next < accounts.size() && (room <= 0 || accounts.get(next, DUE) <= dueBy); next++) {
             if (allowed == 0 || accounts.get(next, DEPTH) > mostDepth) {
                 isHeldBack = true;
                 break;
@@ -356,29 +382,62 @@ final class Region {
             }
         }
         counts.set(Count.PASSED, next);
-        Outbox neighbours = step.outbox(LINKS);
         pages.read((account, page) ->
-                follow(neighbours, account, page, Math.min(joinedBefore, binding.fullSince(slotOf(account)))));
+                follow(step, account, page, Math.min(joinedBefore, binding.fullSince(slotOf(account)))));
     }
 
-    private void follow(Outbox neighbours, int account, Pages.Page page, long before) {
+    private void follow(Superstep step, int account, Pages.Page page, long before) {
+        Outbox neighbours = step.outbox(LINKS);
         long address = addressOf(account);
-        boolean hasAllLinks = page.next == Pages.END;
-        for (int entry = page.from; entry < page.to; entry++) {
+        long depthAndLevel = (accounts.get(account, DEPTH) + 1) << BOUND_BITS | accounts.get(account, BOUND_LEVEL);
+        long boundTree = accounts.get(account, BOUND_TREE);
+        boolean isWhole = page.next == Pages.END;
+        int left = isWhole ? Integer.MAX_VALUE : LINKS_OF_BUSY;
+        for (int entry = page.from; entry < page.to && left > 0; entry++) {
             long neighbour = page.neighbourOf(entry);
-            hasAllLinks &= !page.isMark(entry);
-            if (page.mayBind(entry, before) && neighbour != address && neighbour != accounts.get(account, FROM)) {
+            if (isWhole && page.isMark(entry)) {
+                step.outbox(SHARES).send(page.placeOf(entry), address, before, depthAndLevel, boundTree);
+                hasSent = true;
+            } else if (page.mayBind(entry, before)
+                    && neighbour != address
+                    && neighbour != accounts.get(account, FROM)) {
                 addLink(account, neighbour, page.timeOf(entry));
-                neighbours.send(
-                        neighbour,
-                        address,
-                        page.timeOf(entry),
-                        (accounts.get(account, DEPTH) + 1) << BOUND_BITS | accounts.get(account, BOUND_LEVEL),
-                        accounts.get(account, BOUND_TREE));
+                neighbours.send(neighbour, address, page.timeOf(entry), depthAndLevel, boundTree);
+                hasSent = true;
+                left--;
+            }
+        }
+        accounts.set(account, HAS_ALL_LINKS, isWhole ? 1 : 0);
+    }
+
+    /** A share's links lead to accounts of this partition. Both accounts of each are told of it, as if the other had read it. */
+    private void readShares(Superstep step, Binding binding, Pages pages, Rows shares) {
+        for (int row = 0; row < shares.size(); row++) {
+            long account = shares.get(row, 1);
+            if (Keys.addressPartition(account) == partition) {
+                accounts.set(accounts.find(Keys.addressIndex(account)), HAS_ALL_LINKS, 0);
+            } else {
+                pages.request(account, Pages.FIRST, MOST_LINKS, row);
                 hasSent = true;
             }
         }
-        accounts.set(account, HAS_ALL_LINKS, hasAllLinks ? 1 : 0);
+        pages.read((row, page) -> {
+            long account = shares.get(row, 1);
+            if (page.next != Pages.END) {
+                step.outbox(SHARES).send(account, account);
+                return;
+            }
+            for (int entry = page.from; entry < page.to; entry++) {
+                long neighbour = page.neighbourOf(entry);
+                long time = page.timeOf(entry);
+                if (page.mayBind(entry, shares.get(row, 2))
+                        && binding.admits(Keys.addressIndex(neighbour), time)
+                        && !ends.isLeaving(Keys.addressIndex(neighbour))) {
+                    step.outbox(LINKS).send(neighbour, account, time, shares.get(row, 3), shares.get(row, 4));
+                    step.outbox(LINKS).send(account, neighbour, time, shares.get(row, 3), shares.get(row, 4));
+                }
+            }
+        });
     }
 
     /**
