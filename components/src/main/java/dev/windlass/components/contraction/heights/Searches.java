@@ -130,12 +130,6 @@ final class Searches {
     /** A search is handed over to a {@link Region} once it has seen {@link Reach#mostVisits} divided by this many accounts. */
     private static final int SHARE_BEFORE_REGION = 8;
 
-    /**
-     * A long search that starts at most this many links from the anchor is not handed to a {@link Region}. It is probably on the
-     * ring's larger side, where a region would explore an eighth of the ring in vain.
-     */
-    private static final int DEPTH_BESIDE_ANCHOR = 3;
-
     /** A search's start counts as low if its distance from the anchor is at most the bits of the ring's size, divided by this. */
     private static final int BITS_PER_LOW_LINK = 3;
 
@@ -419,7 +413,7 @@ final class Searches {
             stop(search, Ends.State.IDLE);
         } else if (detours.serve(step, heights, end)
                 && !isMostOfRing
-                && !isLong(heights, search)
+                && !isLong(search)
                 && seen <= reach.mostVisits()) {
             if (searches.get(search, HAS_DETOUR) != 0
                     || seen > growthAfter(ends.hearingsOf(end)) * VISITS_BEFORE_HEARING) {
@@ -429,7 +423,7 @@ final class Searches {
             }
         } else if (searches.get(search, HAS_MET_SENIOR) != 0 && seen > yieldsFrom && !choosesAnchor) {
             stop(search, Ends.State.PARKED);
-        } else if (isLong(heights, search) && !hasNoTree && !isMostOfRing && (isRanked || !awaitsFlood)) {
+        } else if (isLong(search) && !hasNoTree && !isMostOfRing && (isRanked || !awaitsFlood)) {
             ends.handOverToRegion(end);
             stop(search, Ends.State.IDLE);
         } else if (isPreviousAnchor && seen > reach.mostVisits()) {
@@ -474,13 +468,12 @@ final class Searches {
      * Tells whether a {@link Region} should take a search over. A region uses the heap of all partitions, and so can find far larger
      * pieces.
      */
-    private boolean isLong(Heights heights, int search) {
+    private boolean isLong(int search) {
         int end = endOf(search);
         return visits.count(search) > reach.mostVisits() / SHARE_BEFORE_REGION
                 && reach.mostOfPiece() > 0
                 && rings.isKnown(ends.ringOf(end))
-                && !ends.isFarReaching(end)
-                && depthOfStart(heights, search) > DEPTH_BESIDE_ANCHOR;
+                && !ends.isFarReaching(end);
     }
 
     /**
