@@ -17,7 +17,7 @@ final class Bench {
 
     private Bench() {}
 
-    /** Has every window's labels exported and checked too. */
+    /** Runs the benchmark, and has every window's labels exported and checked too. */
     static String run(Path scratch, String arguments) throws IOException, InterruptedException {
         return runAsGiven(scratch, arguments + " --export-every 1");
     }

@@ -21,7 +21,7 @@ class FaultsIT {
         assertPasses(directory, "brief", "--grace=0s", "--min-faults=4");
     }
 
-    /** Long enough for one source to be killed, and for one partition to lag. */
+    /** The run is long enough for one source to be killed, and for one partition to lag. */
     @Test
     void linksFromKafkaCountOnceThoughASourceIsKilled(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) {
         assertPasses(directory, "none", "--clock=kafka-wall", "--nodes=1", "--duration=20s", "--min-faults=2");

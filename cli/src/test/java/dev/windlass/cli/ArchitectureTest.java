@@ -28,7 +28,7 @@ class ArchitectureTest {
     private static final String COMPONENTS = "dev.windlass.components..";
     private static final String SERVER = "dev.windlass.server..";
 
-    /** What a simulation could not replay: clocks, threads, unseeded randomness, sockets and files. */
+    /** Matches the calls that a simulation could not replay: clocks, threads, unseeded randomness, sockets and files. */
     private static final Pattern OUTSIDE_WORLD = Pattern.compile("""
             java\\.lang\\.System\\.(currentTimeMillis|nanoTime)\\(.*
             | java\\.time\\.(Clock\\..* | \\w+\\.now\\(.*)

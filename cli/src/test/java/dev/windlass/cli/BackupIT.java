@@ -47,7 +47,7 @@ class BackupIT {
             IntStream.range(0, 3).forEach(window -> publish(five, window, ""));
             five.ask(0, node -> node.post("/v1/watchlists/cards/add", accounts("7", "card:7")))
                     .text();
-            // Too large for the backup's description.
+            // This list is too large to be stored in the backup's description.
             String large = Caller.toJson(Map.of(
                     "accounts",
                     IntStream.range(0, 10_000)

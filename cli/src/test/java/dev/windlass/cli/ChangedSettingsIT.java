@@ -206,7 +206,7 @@ class ChangedSettingsIT {
         }
     }
 
-    /** It does not wait for a stream's end. */
+    /** Returns a request's HTTP status, without waiting for the end of a streamed body. */
     private static int statusOf(RunningCluster cluster, String path) {
         Caller node = cluster.node(0);
         int[] status = {0};

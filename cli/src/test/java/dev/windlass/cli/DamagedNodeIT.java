@@ -137,7 +137,7 @@ class DamagedNodeIT {
         return Files.readString(log);
     }
 
-    /** The right labels would do no harm while the node is finding out. */
+    /** Tells whether the node serves wrong labels. Serving the right ones would do no harm while it is still finding its damage. */
     private boolean servesOtherLabels() {
         try {
             Answer answer = killed.node(0).get(LABELS);
@@ -172,7 +172,7 @@ class DamagedNodeIT {
         return bytes;
     }
 
-    /** A record is a checksum, a length, and so many bytes. */
+    /** Returns the length of a stored record, which is a checksum, a length, and that many bytes. */
     private static int lengthOfRecordAt(byte[] file, int position) {
         int length = Integer.BYTES;
         for (int next = length;

@@ -96,7 +96,7 @@ class HarmedCopiesIT {
                             channel.write(ByteBuffer.allocate((int) channel.size()), 0);
                         }
                     } catch (NoSuchFileException _) {
-                        // Its node has just deleted it.
+                        // The file's node has just deleted it.
                     }
                 }
                 for (int window = 0; window < labelsByWindow.size(); window++) {

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Scrapes real nodes while they take links, publish and fail. */
 class MetricsIT {
-    /** The Kafka source's metrics have a test of their own. */
+    /** Matches the name of a metric, other than the Kafka source's, which have a test of their own. */
     private static final Pattern NAME = Pattern.compile("windlass_(?!kafka_)[a-z_]*[a-z]\\b");
 
     @Test

@@ -142,7 +142,7 @@ class StoredFormatsIT {
         assertThat(cluster.get(0, "/v1/retractions").text()).contains("\"applied\"", "\"1003-1004\"");
     }
 
-    /** A backup holds one published window, and so none of this. */
+    /** Checks what the sample had that was not published yet. A backup holds one published window, and so none of this. */
     private static void checkWhatWasWaiting(RunningCluster cluster) {
         assertThat(cluster.get(0, "/v1/writers").text()).contains("\"feed\"");
         assertThat(cluster.get(0, "/v1/accounts/1001/links").text()).contains("\"device\"");

@@ -359,7 +359,7 @@ class AutomaticWriterTest {
         }
     }
 
-    /** A program may throw from it to give a call up. */
+    /** The listener must not hear of background calls, since a program may throw from it to give a call up. */
     @Test
     void theListenerForRetriesHearsOnlyOfTheProgramsOwnCalls() throws InterruptedException {
         client.close();

@@ -40,7 +40,7 @@ public final class Broker implements AutoCloseable {
         this("");
     }
 
-    /** Takes further lines for its properties. */
+    /** Starts a broker. {@code settings} has further lines for its properties. */
     public Broker(String settings) throws IOException {
         properties.load(new StringReader(settings));
         id = 1;

@@ -56,7 +56,7 @@ class ChangingConsoleIT {
     static void stop() {
         try (var _ = browser;
                 var _ = cluster) {
-            // Both are closed, whichever of them started.
+            // This closes both, whichever of them was started.
         }
     }
 

@@ -45,7 +45,7 @@ class TruthfulConsoleIT {
     static void stop() {
         try (var _ = browser;
                 var _ = cluster) {
-            // Both are closed, whichever of them started.
+            // This closes both, whichever of them was started.
         }
     }
 

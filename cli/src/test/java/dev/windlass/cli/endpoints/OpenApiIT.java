@@ -72,7 +72,7 @@ class OpenApiIT {
     static void stop() {
         try (var _ = cluster;
                 var _ = otherJob) {
-            // Both are closed, whichever of them started.
+            // This closes both, whichever of them was started.
         }
     }
 
@@ -223,7 +223,7 @@ class OpenApiIT {
         assertThat(body).as("An empty array would hide its items' fields").doesNotContain(":[]");
     }
 
-    /** The published schemas are open, so that clients accept fields that are added later. */
+    /** Makes a schema refuse unknown fields. The published schemas allow them, so that clients accept fields that are added later. */
     private static void forbidOtherFields(JsonNode node) {
         node.forEach(OpenApiIT::forbidOtherFields);
         if (node instanceof ObjectNode schema && schema.has("properties")) {

@@ -148,7 +148,7 @@ class TutorialIT {
                 .json();
     }
 
-    /** Installing from the checkout itself would rewrite jars that other tests are running. */
+    /** Copies the library's modules, since installing from the checkout itself would rewrite jars that other tests are running. */
     private static Path copyOfTheLibrary() throws IOException {
         Path copy = directory.resolve("library");
         for (String module : List.of("api", "engine", "testkit")) {

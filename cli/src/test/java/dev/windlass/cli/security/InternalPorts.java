@@ -141,7 +141,7 @@ final class InternalPorts {
         }
     }
 
-    /** Only the leader listens on its quorum port. */
+    /** Finds ZooKeeper's leader, which is the only voter that listens on its quorum port. */
     int findZooKeeperLeader() {
         int[] node = {0};
         RunningCluster.await("a leader", () -> {
@@ -213,7 +213,10 @@ final class InternalPorts {
         return first >= 0 && first != 21;
     }
 
-    /** The engine never answers. Only the wait for nothing to happen is short, so a slow node cannot fail the test. */
+    /**
+     * Tells whether the engine's port, which never answers, keeps a connection open. Only the wait for nothing to happen is short,
+     * so a slow node cannot fail the test.
+     */
     private static boolean isLeftOpen(Socket socket, boolean expected) throws IOException {
         socket.setSoTimeout(expected ? 1_000 : PATIENCE_MILLIS);
         try {
@@ -263,7 +266,10 @@ final class InternalPorts {
         }
     }
 
-    /** The JDK's own would keep back a certificate from an authority that the server has not named. */
+    /**
+     * A key manager that always presents one certificate. The JDK's own would keep back a certificate from an authority that the
+     * server has not named.
+     */
     private record OneKey(PrivateKey key, X509Certificate certificate) implements X509KeyManager {
         @Override
         public String chooseClientAlias(String[] types, Principal[] issuers, Socket socket) {

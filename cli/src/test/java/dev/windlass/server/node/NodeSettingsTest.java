@@ -397,7 +397,7 @@ class NodeSettingsTest {
         return settings;
     }
 
-    /** Has a control record whose version the test moves, as a running coordinator does. */
+    /** Metadata with a control record whose version the test moves, as a running coordinator does. */
     private final class Coordinated implements Metadata {
         private final Metadata values = new MemoryMetadata();
 

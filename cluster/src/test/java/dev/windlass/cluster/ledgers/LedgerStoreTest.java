@@ -422,7 +422,7 @@ class LedgerStoreTest {
             try {
                 count += Files.readSymbolicLink(descriptor).startsWith(directory.toRealPath()) ? 1 : 0;
             } catch (NoSuchFileException _) {
-                // It has been closed since it was listed.
+                // The descriptor has been closed since it was listed.
             }
         }
         return count;

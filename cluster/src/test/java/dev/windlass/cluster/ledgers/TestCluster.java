@@ -329,7 +329,7 @@ final class TestCluster implements AutoCloseable {
         return () -> Files.move(directory.resolve(levels).resolve("lower"), lower);
     }
 
-    /** Sealing an open ledger would store its last entries a second time. */
+    /** Writes a ledger and waits until it is closed, since sealing an open ledger would store its last entries a second time. */
     long writeAndClose(int entries) throws Exception {
         Ledgers.Writer writer = Samples.write(node(0), entries);
         writer.close();
@@ -337,7 +337,7 @@ final class TestCluster implements AutoCloseable {
         return writer.id();
     }
 
-    /** Has the first of three nodes write a ledger that lies on them, and leaves it open. */
+    /** Makes the first of three nodes write a ledger whose copies lie on those three, and leaves it open. */
     Ledgers.Writer writeOn(int entries, Integer... holders) {
         BookKeeperLedgers first = node(holders[0]);
         first.avoid(Sets.difference(IntStream.range(0, size).boxed().collect(Collectors.toSet()), Set.of(holders)));
@@ -347,7 +347,7 @@ final class TestCluster implements AutoCloseable {
         return writer;
     }
 
-    /** As if the writer had died while it sent the entry. */
+    /** Stores an entry on one node only, as if its writer had died while sending it. */
     void storeOnlyOn(int node, long ledgerId, int index) throws Exception {
         Peers peers = new Peers(config(1), Duration.ofMinutes(10), System::nanoTime);
         long entryId = (long) Entries.FIRST_ENTRY_ID + index;
@@ -433,7 +433,7 @@ final class TestCluster implements AutoCloseable {
                 () -> catalog.generationOf(node).join() > number);
     }
 
-    /** Has a stopped node's store pass for current, like one that is only a moment old. */
+    /** Makes a stopped node's store look current, like one that is only a moment old. */
     void hideAge(int node) throws IOException {
         for (Path file : files(node)) {
             if (file.getFileName().toString().startsWith("generation.")) {

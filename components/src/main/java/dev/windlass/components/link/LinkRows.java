@@ -17,7 +17,10 @@ public final class LinkRows {
 
     static final int HEADER_BYTES = 2;
 
-    /** One is stored for each link that joins, so each bit costs disk. Two links share one with a chance of 1 in 2^48. */
+    /**
+     * The bits of a {@link #tieBreaker}. One is stored for each link that joins, so each bit costs disk. Two links share one with a
+     * chance of 1 in 2^48.
+     */
     private static final int TIE_BREAKER_BITS = 48;
 
     /** Element n is n, so that a length can be appended without allocating. */
@@ -83,7 +86,7 @@ public final class LinkRows {
         return tieBreaker(row, 0);
     }
 
-    /** Returns the same, given the keys of the accounts and any row with the link's bytes. */
+    /** Like the method above, given the keys of the accounts and any row with the link's bytes. */
     public static long tieBreaker(long src, long dst, RowView links, int row) {
         int length = links.bytesLength(row);
         long texts = length == 0 ? 0 : Keys.hash(links.bytes(), links.bytesOffset(row), length);

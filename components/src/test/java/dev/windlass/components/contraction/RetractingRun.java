@@ -214,7 +214,7 @@ final class RetractingRun implements AutoCloseable {
         return runs;
     }
 
-    /** The open window's truth can be fetched once that has run. */
+    /** Ends the open window, and returns its expected results, which can be fetched once the window has run. */
     private Supplier<Truth> endWindow() {
         int window = window();
         batches.clear();
@@ -261,7 +261,7 @@ final class RetractingRun implements AutoCloseable {
                 /* isBehind= */ supersteps == 0));
     }
 
-    /** A standby that takes over has no suspended work. The runner has no call for that, since only these tests need one. */
+    /** Drops a partition's suspended work, as when a standby takes over. It uses reflection, since only these tests need such a call. */
     void loseHeap(int partition) {
         List<?> states = FieldSupport.extraction().fieldValue("states", List.class, runner);
         FieldSupport.extraction()

@@ -85,7 +85,7 @@ final class DirectiveSender {
         send(IntStream.of(target), false, standings());
     }
 
-    /** Has every node report at once, and returns the sequence that their reports will echo. */
+    /** Asks every node to report at once, and returns the sequence number that their reports will echo. */
     long probe() {
         return probe(roster.nodes());
     }
@@ -104,13 +104,13 @@ final class DirectiveSender {
         return sequence + 1;
     }
 
-    /** Has every node report, a few at a time, and returns after the length of a round. */
+    /** Asks every node to report, a few at a time, and returns after the length of a round. */
     void makeRound() {
         int[] nodes = roster.nodes().toArray();
         int turns = Math.ceilDiv(nodes.length, NODES_AT_ONCE);
         long start = node.fibers().now();
         for (int turn = 0; turn < turns; turn++) {
-            // Finding the standings takes a look at every node.
+            // Reuse the standings if nothing has changed, since finding them takes a look at every node.
             Directive.Standings standings =
                     turn > 0 && standingsAsOf == roster.changes() ? Objects.requireNonNull(lastStandings) : standings();
             int first = turn * NODES_AT_ONCE;
@@ -152,7 +152,10 @@ final class DirectiveSender {
         return lastStandings;
     }
 
-    /** Most cuts go both ways, so a new ledger would only wait for them. */
+    /**
+     * Returns the nodes that say that they cannot reach the stores. Most network cuts go both ways, so a new ledger with a copy
+     * there would only wait.
+     */
     private IntStream cutOffNodes() {
         return roster.nodes()
                 .filter(other -> roster.health(other).overdue().contains(Lack.STORAGE) && saysItIsCutOff(other));

@@ -53,13 +53,16 @@ final class Paces {
      */
     private static final double SLOWNESS_OF_SPARED = 1e6;
 
-    /** A new process is slow for a while, until its code is compiled. */
+    /** A machine counts as slow only after so many slow periods in a row, since a new process is slow until its code is compiled. */
     private static final int PERIODS_TO_BE_SLOW = 2;
 
-    /** A machine may only look better for having less work. */
+    /** A slow machine counts as recovered only after so many good periods in a row, since it may only look better for having less work. */
     private static final int PERIODS_TO_RECOVER = 4;
 
-    /** With few partitions, fixed costs can make a machine look slow for good. So it gets its share again after so long, and each time after twice as long. */
+    /**
+     * With few partitions, fixed costs can make a machine look slow for good. So it gets its full share again on trial after so many
+     * periods, and each further time after twice as many.
+     */
     private static final int FIRST_PERIODS_TO_TRIAL = 10;
 
     private static final int MOST_PERIODS_TO_TRIAL = 160;
@@ -213,7 +216,10 @@ final class Paces {
         private final Deque<Double> ratios = new ArrayDeque<>();
         private int periodsToTrial = FIRST_PERIODS_TO_TRIAL;
         private int slowPeriods;
-        /** Its first ratio with its present, smaller share, or 0. Fixed costs then fall on fewer rows, so it may never look typical. */
+        /**
+         * The first ratio that was measured with the node's present, smaller share, or 0. Recovery is judged against it, since fixed
+         * costs then fall on fewer rows, and the node may never look typical.
+         */
         private double firstRatio;
 
         double slowness = 1;
@@ -223,7 +229,7 @@ final class Paces {
             pace.slowness = inherited.slownessHalves() / 2.0;
             pace.slowPeriods = inherited.slowPeriods();
             pace.periodsToTrial = inherited.periodsToTrial();
-            // Or else one good period would count as a recovery.
+            // Start with one slow ratio, or a single good period would count as a recovery.
             pace.ratios.add(pace.slowness);
             return pace;
         }

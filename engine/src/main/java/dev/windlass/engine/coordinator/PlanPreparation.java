@@ -29,10 +29,10 @@ final class PlanPreparation {
     /** A handover holds up windows, so it waits for a lull and for the other handovers, but no longer than this. */
     private static final long MAX_HANDOVER_WAIT_MILLIS = 30_000;
 
-    /** It waits this long for work of the job's own that would have to start again. */
+    /** A handover waits this long for background work of the job that it would force to start again. */
     private static final long MAX_WAIT_FOR_WORK_MILLIS = 120_000;
 
-    /** With everything in its place and no change reported, there is nothing for a review to find. */
+    /** The time between two reviews while everything is in its place and no change is reported, so that there is nothing to find. */
     private static final long AT_REST_MILLIS = 5_000;
 
     private final NodeContext node;
@@ -123,7 +123,8 @@ final class PlanPreparation {
             sinceLoss.restart();
         }
         if (!isReviewed(plan)) {
-            // Or each handover that has just missed a plan would get its own, and undo the running pass again.
+            // Restart the wait under a new plan. Otherwise each handover that has just missed a plan would get one of
+            // its own, and undo the running pass again.
             someReady.stop();
         }
         reviewed = plan;
@@ -212,7 +213,10 @@ final class PlanPreparation {
                         plan, handovers.stream().map(Assignment.Handover::to).toList());
     }
 
-    /** A node that only restarts stays a standby, since it will be back with its copies. */
+    /**
+     * Returns the nodes that may own partitions or be standbys. A node that only restarts is among them, since it will be back with
+     * its copies.
+     */
     private List<Integer> candidates(Plan plan, Copies copies) {
         Set<Integer> unwanted = new HashSet<>(roster.lineup().retiring());
         roster.nodes().filter(damage::keepsOut).forEach(unwanted::add);

@@ -39,10 +39,13 @@ import org.jspecify.annotations.Nullable;
 public final class Exchange implements AutoCloseable {
     private static final long MAX_FRAME_BYTES = 2 << 20;
 
-    /** A frame of twice a small array's size would take a whole region of the heap, and the last parcel may go past the limit. */
+    /**
+     * The size limit of a frame, in small arrays. A frame of twice a small array's size would take a whole region of the heap, and
+     * the last parcel may go past the limit.
+     */
     private static final double SMALL_ARRAYS_PER_FRAME = 1.75;
 
-    /** Three supersteps' mail can be on a node at once, and it shares the heap with state and input. */
+    /** One superstep's mail may take this fraction of the heap. Three supersteps' mail can be on a node at once, beside state and input. */
     private static final int HEAP_PER_MAIL_BYTE = 12;
 
     /**
@@ -51,13 +54,13 @@ public final class Exchange implements AutoCloseable {
      */
     private static final int STARS_FROM_MEMBERS = 16;
 
-    /** Passing this much on takes the network's thread well under a millisecond. */
+    /** Up to this much mail is passed on by the network's thread itself, which takes well under a millisecond. */
     private static final long LIGHT_MAIL_BYTES = 1 << 20;
 
-    /** On busy virtual machines, 99 frames of 100 take under a third of this. */
+    /** A frame counts as missing after this long. On busy virtual machines, 99 frames of 100 take under a third of this. */
     private static final long MISSING_AFTER_MILLIS = 40;
 
-    /** By then the sender repeats its frame by itself. */
+    /** How often a missing frame is asked for. After that its sender repeats it by itself. */
     private static final int TIMES_TO_ASK = 5;
 
     private static final int MOST_MISSING_FRAMES = 2;
@@ -84,8 +87,8 @@ public final class Exchange implements AutoCloseable {
     private Barrier passed = new Barrier(CarriedState.NO_WINDOW, 0, 0);
     private @Nullable Passage passage;
 
-    // All members' messages in the last superstep, and in the last that began a batch. So all expect the same of the
-    // next.
+    // The number of all members' messages in the last superstep, and in the last one that began a batch. All members
+    // have the same numbers, and so expect the same of the next superstep.
     private long lastMessages;
     private long lastEntryMessages = Long.MAX_VALUE;
 
@@ -161,14 +164,17 @@ public final class Exchange implements AutoCloseable {
         return scratchFailure;
     }
 
-    /** Comes before anything leaves this node that a job has made of its mail, since the job may have swallowed the failure. */
+    /**
+     * Fails if mail could not be read from scratch space. Call it before anything that a job has made of its mail leaves this node,
+     * since the job may have swallowed that failure.
+     */
     public void requireWholeMail() {
         if (scratchFailure.isDone()) {
             throw scratchFailure.join();
         }
     }
 
-    /** Takes in a frame of this epoch. It never waits, whatever this member is doing. */
+    /** Accepts a frame of this epoch. It never blocks, whatever this member is doing. */
     public void receive(Frame frame) {
         if (frame.barrier().compareTo(passed) <= 0) {
             return;
@@ -179,7 +185,7 @@ public final class Exchange implements AutoCloseable {
         }
     }
 
-    /** Takes in that a node is waiting for a frame of this member's. */
+    /** Handles another node's notice that it is still waiting for a frame from this member. */
     public void noteMissing(int asker, MissingFrame missing) {
         if (takesDetours && missing.epoch() == epoch) {
             int through;
@@ -222,7 +228,10 @@ public final class Exchange implements AutoCloseable {
         }
     }
 
-    /** Among thousands of links, one often holds a frame for 0.2 s or more, as after the loss of a last packet. All would wait for that. */
+    /**
+     * Waits for the other members' frames, and asks for those that are missing. Among thousands of connections, one often holds a
+     * frame for 0.2 s or more, as after the loss of a last packet, and all members would wait for it.
+     */
     private void awaitOthers(Passage current) {
         for (int asked = 0; takesDetours && asked < TIMES_TO_ASK; asked++) {
             if (arrived.await(() -> !current.awaitsOthers(), MISSING_AFTER_MILLIS)) {
@@ -264,7 +273,7 @@ public final class Exchange implements AutoCloseable {
         private boolean hasSent;
         private long sentAt;
 
-        /** What has gone wrong in another's turn, for the loop to report. */
+        /** A failure that happened on another fiber, kept for the loop to report. */
         private @Nullable EngineException failure;
 
         Passage(Barrier barrier, Round round, boolean byStars, Tally own, BinaryOperator<Tally> sum) {
@@ -316,7 +325,7 @@ public final class Exchange implements AutoCloseable {
                     .filter(member -> !round.talliesOf(hop).containsKey(member));
         }
 
-        /** If many are missing, their senders are late and not their links. */
+        /** Asks for missing frames, unless many are missing: then their senders are late, and not their connections. */
         void askForMissingFrames() {
             if (awaited().count() <= MOST_MISSING_FRAMES) {
                 MissingFrame missing =
@@ -347,7 +356,10 @@ public final class Exchange implements AutoCloseable {
             sentAt = node.fibers().now();
         }
 
-        /** In the order of the members, so that all who fold the same floating-point parts round them alike. */
+        /**
+         * Adds the members' tallies up in the order of the members, so that all who fold the same floating-point parts round them
+         * alike.
+         */
         private void addUp(Hop hop) {
             SortedMap<Integer, Tally> parts = new TreeMap<>(round.talliesOf(hop));
             if (!hop.bringsTotal()) {

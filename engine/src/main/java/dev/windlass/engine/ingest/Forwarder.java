@@ -25,7 +25,10 @@ import org.jspecify.annotations.Nullable;
  * with those that are there when it is sent.
  */
 final class Forwarder {
-    /** A call that takes longer, as when one of its journals is stalled, holds up no further ones. */
+    /**
+     * Submissions wait at most this long for the previous call, so that a slow call, as for a stalled journal, holds up no further
+     * ones.
+     */
     private static final long MAX_GATHERING_MILLIS = 25;
 
     private final NodeContext node;
@@ -57,7 +60,7 @@ final class Forwarder {
         this.credit = credit;
     }
 
-    /** Does not wait. The future completes on a fiber, just after {@code onVerdict} has been told. */
+    /** Sends a submission without blocking. The future completes on a fiber, just after {@code onVerdict} has been called. */
     CompletableFuture<Verdict> send(Submit request, Consumer<Verdict> onVerdict) {
         Pending pending = new Pending(request, fibers.now(), onVerdict, new CompletableFuture<>());
         Plan plan = node.view().plan();
@@ -99,7 +102,7 @@ final class Forwarder {
         } else {
             callTogether(group.members);
         }
-        // The next group still refers to this one.
+        // Free the members, since the next group still refers to this one.
         group.members.clear();
     }
 
@@ -111,7 +114,10 @@ final class Forwarder {
         }
     }
 
-    /** In a failover the call follows its first partition, whose new owner sends the others back. */
+    /**
+     * Sends several submissions in one call. In a failover the call follows the first one's partition, whose new owner sends back
+     * those that it does not own.
+     */
     private void callTogether(List<Pending> members) {
         try {
             Submits request = new Submits(members.stream().map(Pending::request).toList());

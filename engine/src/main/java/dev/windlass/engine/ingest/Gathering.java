@@ -6,7 +6,7 @@ import dev.windlass.engine.Tuning;
 
 /** Which submissions share a call to their owner and a record of its journal. All work on them is done in a fiber's turn. */
 final class Gathering {
-    /** Up to here, the work on a submission's rows costs less than handing it to another thread. */
+    /** The largest submission that counts as small. Up to this size, the work on its rows costs less than handing it to another thread. */
     private static final int MAX_SUBMISSION_BYTES = 16 << 10;
 
     /**
@@ -18,12 +18,15 @@ final class Gathering {
 
     private static final int LARGEST_IN_GROUP = 8;
 
-    /** About what a key and its verdict take. */
+    /** About how many bytes a submission's key and its verdict take. */
     private static final int OVERHEAD_BYTES = 100;
 
     private Gathering() {}
 
-    /** A key with a turn has mostly been used before, and the job gets an ordered submission as a batch of its own. */
+    /**
+     * Tells whether a submission may be gathered with others. One with a turn may not, since its key has mostly been used before.
+     * Nor may an ordered one, which the job gets as a batch of its own.
+     */
     static boolean takes(Submission submission, Tuning tuning) {
         return submission.turn() == null
                 && !Submission.isOrdered(submission.key())

@@ -5,13 +5,13 @@ package dev.windlass.engine.memory;
  * all share. Parts are in thousandths of the heap.
  */
 public enum Use {
-    /** Most of a job's objects cannot be measured, so a pass's size follows from this part. */
+    /** The heap for passes. Most of a job's objects cannot be measured, so the size of a pass is derived from this share. */
     PASSES("passes", Urgency.VITAL, 220, 1_000),
     MAIL("messages of loops", Urgency.VITAL, 20, 250),
     INPUT("accepted input", Urgency.VITAL, 40, 1_000),
     JOURNALS("reads of journals", Urgency.VITAL, 30, 250),
     NETWORK("frames between nodes", Urgency.VITAL, 10, 1_000),
-    /** A voter's copy of the metadata, which is counted as it is found. */
+    /** A voter's copy of the metadata, which is measured from time to time and not reserved beforehand. */
     METADATA("a voter's metadata", Urgency.VITAL, 0, 1_000),
     /**
      * One for each copy of a partition: the indexes of its sets, and its job's memos. They grow with its data, so they are measured
@@ -30,13 +30,13 @@ public enum Use {
     CONTROL("status and administration", Urgency.CLIENT, 10, 100),
     CONNECTIONS("connections", Urgency.CLIENT, 20, 100);
 
-    /** In the order in which waiting reservations are served. */
+    /** How urgent a use of memory is, in the order in which waiting reservations are served. */
     enum Urgency {
         /** Windows and recovery depend on it. It never waits behind a request, and is never refused for good. */
         VITAL,
-        /** Another node has begun a call, and holds memory until it is answered. */
+        /** For a call from another node, which holds memory there until it is answered. */
         PEER,
-        /** Its client can be told to come back. */
+        /** For a client's request, which can be refused and tried again. */
         CLIENT
     }
 

@@ -55,7 +55,7 @@ final class ComputePool implements Executor {
         }
     }
 
-    /** Does not count the calling thread until the result is run. */
+    /** Stops counting the calling thread as one of the pool's, until the returned task is run. */
     Runnable leaveOutCurrentThread() {
         Thread current = Thread.currentThread();
         leftOut.add(current);

@@ -7,7 +7,7 @@ package dev.windlass.engine.read;
 final class UsualTime {
     private static final int LATE_AFTER_TIMES = 4;
 
-    /** It remembers the requests of about so long, but within these numbers. */
+    /** The average covers the requests of about this long, but no fewer and no more than the numbers below. */
     private static final double REMEMBERED_MILLIS = 200;
 
     private static final double FEWEST_REMEMBERED = 16;
@@ -16,7 +16,10 @@ final class UsualTime {
     private volatile double millis;
     private volatile long notedAt;
 
-    /** One that was repeated took the time that it was given, and must not raise that time by much in its turn. */
+    /**
+     * Adds a request's time to the average. A request that had to be repeated took as long as it was allowed, and must not raise
+     * that allowance by much.
+     */
     void note(long begunAt, long now) {
         double usual = millis;
         double weight = Math.clamp((now - notedAt) / REMEMBERED_MILLIS, 1 / MOST_REMEMBERED, 1 / FEWEST_REMEMBERED);

@@ -34,7 +34,7 @@ final class NumbersCodec extends Delimited {
         }
     }
 
-    /** Each number takes a byte at least, which bounds their count. */
+    /** Reads packed numbers. Each takes at least one byte, which bounds their count. */
     @Override
     Object readContent(Input in) throws IOException {
         int most = in.stream().getBytesUntilLimit();

@@ -116,7 +116,7 @@ final class Bench {
         return new JournalView(node.storage(), ledgers.outline());
     }
 
-    /** Each window adds its own number. */
+    /** Writes a range of windows, each of which adds its own number. */
     void writeWindows(long from, long to) {
         LongStream.range(from, to).forEach(window -> write(window, window));
     }

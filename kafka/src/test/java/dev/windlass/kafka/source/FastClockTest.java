@@ -52,7 +52,7 @@ class FastClockTest extends SourceFixture {
         assertThatWindowSixWaitsForItsLinks(RUN / 2);
     }
 
-    /** The cluster does not take the far part of the run, so the links behind it stay undelivered. */
+    /** The cluster refuses the far part of the run, so the links behind it stay undelivered. */
     @Test
     void aFewLinksBehindAVeryLongRunFromAFastClockHoldTheirWindow() throws Exception {
         int part = 4 * Batch.SAFE_LINKS;
@@ -288,7 +288,7 @@ class FastClockTest extends SourceFixture {
         await(() -> checkMayEnd.getNumberOfDependents() > 0);
     }
 
-    /** Until {@link #checkMayEnd} is complete, a check hands over the time of each link that it reads. */
+    /** Until {@link #checkMayEnd} is complete, passes the time of each link that a check reads to {@code action}. */
     private void inEachCheck(LongConsumer action) {
         parser = (value, timestamp) -> {
             var links = parse(value, timestamp);

@@ -28,7 +28,7 @@ import org.junit.jupiter.api.Test;
 
 /** Each link counts once, whatever becomes of the group's offsets and however long the sources are down. */
 class ForgetfulGroupTest extends SourceFixture {
-    /** More runs of rejected records than a bookmark lists. */
+    /** The number of runs of rejected records, which is more than a bookmark lists. */
     private static final int RUNS = 2 * Rejections.SPANS_PER_PAGE + 4;
 
     private final long timestamp = System.currentTimeMillis();
@@ -121,7 +121,7 @@ class ForgetfulGroupTest extends SourceFixture {
         restoreKafka();
     }
 
-    /** With its marker, it takes two offsets. */
+    /** Writes one record in a transaction and aborts it. With its marker, that takes two offsets. */
     private void abortOneRecord() throws Exception {
         try (var transactional = openTransaction(0, List.of(link(99, 0)))) {
             transactional.abortTransaction();
@@ -615,7 +615,10 @@ class ForgetfulGroupTest extends SourceFixture {
         assertThat(cluster.accepted()).isEqualTo(ids(35));
     }
 
-    /** Does what their time-out would. A consumer does not leave a group that a restore has taken back to an earlier generation. */
+    /**
+     * Removes the group's members, as their time-out would. A consumer does not leave a group that a restore has taken back to an
+     * earlier generation.
+     */
     private void endSessions() throws Exception {
         if (admin.describeConsumerGroups(List.of(group)).all().get().values().stream()
                 .anyMatch(found -> !found.members().isEmpty())) {

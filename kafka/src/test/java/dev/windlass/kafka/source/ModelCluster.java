@@ -50,24 +50,27 @@ public final class ModelCluster implements AutoCloseable {
 
     private record Decided(String body, Object verdict, long turn, String memo, long window) {}
 
-    /** It is asked for each batch. An empty one loses only its first reply, since no link can come before that is answered. */
+    /**
+     * Asked for each batch, whether its reply is lost. An empty batch loses only its first reply, since no link can come before that
+     * is answered.
+     */
     volatile BooleanSupplier losesReply = () -> false;
 
     volatile int maxBodyBytes = 4 << 20;
 
-    /** Only batches that the first open window waits for are taken. */
+    /** If set, only batches that the first open window waits for are accepted. */
     volatile boolean isFullOfLaterWindows;
 
-    /** Not even those that it waits for are taken, unless they have a link for it. */
+    /** If set, not even the batches that the first open window waits for are accepted, unless they have a link for that window. */
     volatile boolean isOutOfMemory;
 
-    /** A batch that has a link of such a time is not taken. */
+    /** A batch is refused if it has a link whose time passes this test. */
     volatile LongPredicate refusesTime = _ -> false;
 
-    /** The last such batch, for a test to send later as a slow network would. */
+    /** The last batch that was refused for a link's time, for a test to send later as a slow network would. */
     volatile @Nullable Batch lastRefused;
 
-    /** The status is that of a node which is starting, and has the wrong clock. The others take batches. */
+    /** If set, the status is that of a node which is starting, and has the wrong clock. Batches are still accepted. */
     volatile boolean isUnsure;
 
     /** While this window is open, the cluster is not ready. */
@@ -246,7 +249,7 @@ public final class ModelCluster implements AutoCloseable {
         greatestReplayedWindow = 0;
     }
 
-    /** Does what an hour does. */
+    /** Forgets the keys without a turn, as a real cluster does after an hour. */
     synchronized void forgetKeys() {
         decided.values().removeIf(verdict -> verdict.turn() == 0);
     }

@@ -78,7 +78,7 @@ public abstract class SourceFixture {
     boolean restamps;
     boolean believesOffsets;
 
-    /** Whether the test changes the log or the options under a batch that a source will repeat. */
+    /** Whether the test changes the log or the options between a batch and its repeat by a source. */
     boolean changesABatch;
 
     Duration grace = Duration.ZERO;

@@ -25,7 +25,7 @@ class ChangedEnumTest {
 
     public record Sighting(String account) {}
 
-    /** The parameters stand for other jars. */
+    /** A job whose parameters simulate different versions of its jar. */
     public static final class KindsJob implements Job {
         @Override
         public void define(Dataflow flow) {

@@ -65,7 +65,7 @@ class ListsTest extends ServedInMemory {
         assertThat(dataOfWindow0()).isEqualTo("data: {\"from\":0,\"to\":0}");
     }
 
-    /** The line is empty if the stream passes over that window. */
+    /** Returns the stream's data line for window 0, which is empty if the stream skips that window. */
     private String dataOfWindow0() {
         try (Stream<String> lines = node.send(
                         node.request("/v1/watchlists/case-1/events?window=0"), BodyHandlers.ofLines())

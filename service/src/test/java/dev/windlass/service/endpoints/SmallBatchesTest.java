@@ -48,7 +48,7 @@ class SmallBatchesTest extends ServedInMemory {
                 + key + "\r\n";
     }
 
-    /** A batch does get a thread when the deny-list's lease has run out. */
+    /** Repeats a request until it is served without a thread. A batch does get a thread when the deny-list's lease has run out. */
     private List<String> sendWithoutThread(String head, String body) throws IOException {
         int before = engine.begunWithoutThread.get();
         while (true) {

@@ -665,7 +665,7 @@ class BackupTest {
         return all;
     }
 
-    /** Only its last name is of an account. */
+    /** Returns a retraction of many ids, of which only the last is an account that exists. */
     private static Rows retractMany(Scenario s, RetractedLinks workload, int window) {
         RetractionRows names = new RetractionRows();
         IntStream.range(1_000, 2_100).forEach(unseen -> names.addAccount(AccountId.of(unseen)));
