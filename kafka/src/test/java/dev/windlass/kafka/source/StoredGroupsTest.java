@@ -25,7 +25,7 @@ import tools.jackson.databind.json.JsonMapper;
 class StoredGroupsTest extends SourceFixture {
     private static final Path SAMPLES = Path.of("src/test/resources/stored");
 
-    /** The number of records that have their verdicts. Their rejections fill more than a page. */
+    /** Their rejections fill more than a page. */
     private static final int SETTLED = 300;
 
     private static final int DENIED = 305;
@@ -194,7 +194,7 @@ class StoredGroupsTest extends SourceFixture {
                 .toString();
     }
 
-    /** Writes records with a fixed timestamp, since a record's checksum covers that too. */
+    /** A checksum covers the timestamp too. */
     private void write(int from, int until) {
         for (int offset = from; offset < until; offset++) {
             var _ = producer.send(new ProducerRecord<>(topic, 0, 1_000L, null, valueAt(offset)));
