@@ -16,7 +16,10 @@ import java.util.concurrent.CompletableFuture;
  * several records are being synced. A shared record has each submission's verdict, and all their rows as one batch.
  */
 final class InputWriter {
-    /** That is 10,000 links, and takes a few tenths of a millisecond. On busy cores, a trip to another thread often takes several. */
+    /**
+     * A journal record of up to this size is encoded on the fiber itself. That is 10,000 links, and takes a few tenths of a
+     * millisecond. On busy cores, a trip to another thread often takes several milliseconds.
+     */
     private static final int MAX_BYTES_ENCODED_IN_TURN = 256 << 10;
 
     /**
@@ -50,7 +53,10 @@ final class InputWriter {
         this.listener = listener;
     }
 
-    /** A large record is encoded beside the fibers, or it would hold up this node's reports. The caller waits for that. */
+    /**
+     * Writes one submission as a record of its own. A large record is encoded on a compute thread, or it would hold up this node's
+     * reports. The caller waits for that.
+     */
     void writeAlone(Judged submission) {
         InputRecord record = InputRecord.of(List.of(submission), node.settings());
         long mostInTurn = Math.min(MAX_BYTES_ENCODED_IN_TURN, node.tuning().limit(Limit.LARGE_MESSAGE_BYTES));

@@ -66,10 +66,16 @@ final class Flood {
     private static final int LARGE = 1;
     private static final int SORTED = 2;
 
-    /** The first turns in a large ring. Searches wait for those, and each of their levels would otherwise wait for a level of another giant. */
+    /**
+     * The queue of the first turns of a large ring's new tree. Searches wait for these turns, so they go before those of other large
+     * rings, behind which each level would otherwise wait.
+     */
     private static final int YOUNG = 3;
 
-    /** A tree is young until it has this many times the square root of a partition's accounts there. That is more than a {@link Region} needs. */
+    /**
+     * A tree counts as young in a partition until it has this many times the square root of that partition's accounts. That is more
+     * than a {@link Region} needs.
+     */
     private static final int YOUNG_PER_ROOT = 16;
 
     /**
@@ -90,13 +96,22 @@ final class Flood {
     /** The flood stops at this level, about a thousand links from the anchor. Accounts that are further away get no height. */
     private static final long LAST_LEVEL = 1_024 * Heights.GAP;
 
-    /** A tree is deep from this many links for each bit of its ring's size. A random ring of mean degree 3 needs about one. */
+    /**
+     * A tree counts as deep once its depth reaches this many links for each bit of its ring's size. A random ring of mean degree 3
+     * needs about one for each bit.
+     */
     private static final int DEEP_LINKS_PER_BIT = 2;
 
-    /** A flood in a square grid has two accounts for each, and one in a denser map has more. */
+    /**
+     * A tree counts as deep while it has fewer accounts than this times its depth squared. A flood in a square grid has 2 times its
+     * depth squared, and one in a denser map has more.
+     */
     private static final int ACCOUNTS_PER_SQUARED_DEPTH = 16;
 
-    /** Removals in a ring of under 4,096 accounts always wait for heights, which also spare later paths a search. */
+    /**
+     * A ring of under 4,096 accounts never counts as deep. Removals there wait for heights, which also spare later path queries a
+     * search.
+     */
     private static final int LEAST_DEEP_CLASS = 13;
 
     private final ForestPhase phase;

@@ -336,7 +336,10 @@ public final class HeightKeeper {
         news.add(root, News.PLANT.code(), known, anchor, treeOfAnchor);
     }
 
-    /** Says that in this superstep nothing waits for the flood of any large tree, except for the first turns of {@code tree}, which may be none. */
+    /**
+     * Declares that in this superstep nothing waits for the flood of any large tree, except for the first accounts of {@code tree},
+     * which may be {@link Tree#NONE}.
+     */
     void wantOnlyFirstTurns(long tree) {
         onlyWanted = OptionalLong.of(tree);
     }

@@ -26,7 +26,7 @@ enum Pace {
     /** Without time to spare, a slice still does 1/64 of the usual amount. */
     private static final int LEAST_DIVISOR = 64;
 
-    /** An urgent slice with a long queue does that in only one of this many supersteps. */
+    /** Without time to spare, an urgent slice with a long queue reads in only one of this many supersteps. */
     private static final int RESTING_SUPERSTEPS = 8;
 
     private final int leastSpare;
@@ -43,7 +43,10 @@ enum Pace {
         return Math.ceilDiv(Math.max(byTime, usualForThread / LEAST_DIVISOR), room.partitionsPerThread());
     }
 
-    /** Tells whether a long queue should wait in this superstep. A few reads cost several times as much for each, and every superstep would pay. */
+    /**
+     * Tells whether an urgent slice with a long queue should skip its reads in this superstep. Reading only a few accounts costs
+     * several times as much for each, and would slow every superstep.
+     */
     boolean rests(Superstep step) {
         return leastSpare == 0 && step.headroom().spareSupersteps() == 0 && step.number() % RESTING_SUPERSTEPS != 0;
     }

@@ -40,7 +40,7 @@ public final class Proof {
     /** The flags below, ORed over all partitions. */
     private static final Aggregate STATE = new Aggregate("proof-state", 0, (left, right) -> left | right);
 
-    /** The strongest tree whose flood a region wants. */
+    /** The strongest tree of heights whose flood some partition's {@link Region} is waiting for. */
     private static final Aggregate TREE_OF_REGION = new Aggregate("tree-of-region", Tree.NONE, Math::max);
 
     private static final long IS_SEARCHING = 1;

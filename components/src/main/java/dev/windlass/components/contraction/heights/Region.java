@@ -102,10 +102,16 @@ final class Region {
 
     private static final int MOST_LINKS = 32;
 
-    /** An account with more links can never be shown to be cut off. So only this many are followed, which mostly leads to the tree as well. */
+    /**
+     * How many links of an account are followed if it has too many to read them all. Such an account can never be shown to be cut
+     * off, and these few mostly lead to the tree as well.
+     */
     private static final int LINKS_OF_BUSY = 4;
 
-    /** If a partition has only so many accounts left to read, they do not wait. The last chains would otherwise take many supersteps. */
+    /**
+     * If a partition has at most this many accounts left to read, it reads them without waiting. The last chains of accounts would
+     * otherwise take many supersteps.
+     */
     private static final int FEW_TO_READ = 8;
 
     /**
@@ -286,7 +292,7 @@ final class Region {
                         .isEnough();
     }
 
-    /** Returns the tree whose flood it {@linkplain #wantsFlood may want}. */
+    /** Returns the tree whose flood this region {@linkplain #wantsFlood may want}. */
     long strongestTree() {
         return counts.get(Count.STRONGEST_TREE);
     }
@@ -410,7 +416,10 @@ final class Region {
         accounts.set(account, HAS_ALL_LINKS, isWhole ? 1 : 0);
     }
 
-    /** A share's links lead to accounts of this partition. Both accounts of each are told of it, as if the other had read it. */
+    /**
+     * Reads this partition's shares of other partitions' accounts' links, which lead to accounts of this partition. Both accounts of
+     * each link are told of it, as if the other had read it.
+     */
     private void readShares(Superstep step, Binding binding, Pages pages, Rows shares) {
         for (int row = 0; row < shares.size(); row++) {
             long account = shares.get(row, 1);
