@@ -34,7 +34,11 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Forecasts the cluster's memory, disk, rows and metadata from the nodes' reports, and shares out the input for which there is room. */
+/**
+ * Forecasts from the nodes' reports how near the cluster is to four limits: memory, disk, the number of rows that a
+ * partition's table or archive can hold, and the voters' heap for metadata. It shares out the input for which there is
+ * room.
+ */
 final class Budget {
     private static final Logger LOG = LoggerFactory.getLogger(Budget.class);
 

@@ -13,14 +13,18 @@ import java.util.stream.IntStream;
 /**
  * Answers the questions that {@link Searches} ask about one partition's accounts. It keeps no state.
  *
- * <p>A <em>probe</em> is a message that reaches an account over a link. If the account's height is low enough, the search has found
- * its goal. Otherwise the account's links are read, and become further probes. A few of those are sent on at once, which saves the
- * superstep of going back through the search. The others are returned to the search as <em>leads</em>. A probe may also follow the
- * tree's links downwards, which reads nothing and takes one superstep for each link.
+ * <p>A search checks whether an account that has lost a link is still connected to its ring. The ring has a tree of
+ * links, in which an account's <em>height</em> rises with its distance from the root. The search's goal is an account
+ * of that tree that is {@linkplain #isLowEnough far enough below} the one at which it started.
  *
- * <p>A <em>blind</em> search is one from an account without a height, for which any account of the tree is a goal. Its further
- * probes mostly only <em>peek</em>: they check an account's height without reading its links. Most accounts that a search knows of
- * are at its rim, so that saves most reads.
+ * <p>A <em>probe</em> is a message that reaches an account over a link. If that account is not a goal, its links are
+ * read, and become further probes. A few of those are sent on at once, which saves the superstep of going back through
+ * the search. The others are returned to the search as <em>leads</em>. A probe may also follow the tree towards its
+ * root, where the heights are lower. That reads no stored links, and takes one superstep for each link.
+ *
+ * <p>A <em>blind</em> search is one from an account without a height, for which any account of the tree is a goal. Its
+ * further probes mostly only <em>peek</em>: they check an account's height without reading its links. Most accounts
+ * that a search knows of are those furthest from its start, so that saves most reads.
  */
 final class Probes {
     // The fields of a lead, which is a probe that a search has yet to send. Field 0 is the address that it is for.

@@ -115,7 +115,12 @@ public final class WatermarkLimit {
         }
     }
 
-    /** Notes the latest time that a restamped row has got. That is past every retracted range, which may reach a row from a fast clock. */
+    /**
+     * Notes the latest time that restamping gave to a row, so that the file may close that row's window too. The time
+     * can be in the future: a restamped row is put after every retracted range of time, and such a range may extend to
+     * a link that was dated by a clock that is ahead. The window then stays open if closing it would also close the
+     * window of the present, or leap past the open windows that come first.
+     */
     public void noteRestamped(long time) {
         long window = cluster.windowOf(time);
         if (window <= lastToClose.orElse(-1)) {
