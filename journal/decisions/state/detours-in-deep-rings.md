@@ -24,7 +24,7 @@ A link is *lost* if it is removed, or if one of its accounts leaves. Lost links 
 
 Two ends are connected if both are firm, or if a search has led from one to the other, which is a *detour*. Ends with a height still have to be firm, so the trees' invariant is untouched. Only ends without one may rely on detours.
 
-- **A tree is *deep*** once its flood has gone two links for each bit of the ring's size: 46 among 5 million. Rings of under 4,096 accounts never are.
+- **A tree is *deep*** once its flood has gone two links for each bit of the ring's size, which is 46 among 5 million, for as long as it has under 16 times the square of its depth in accounts. Rings of under 4,096 accounts never are.
 - There, an end without a height searches until it meets a neighbour that it has lost, or has seen 128 accounts.
 - When no search runs, all partitions send their ends, lost links and detours to the first. That *hearing* is two union-finds, and keeps no state. An end that it refuses searches four times as far, and from 1,024 accounts on the flood goes on beside it.
 - Any later change calls the hearing off. So a proof ends only on a hearing that had all facts.
@@ -34,11 +34,39 @@ Ordinary repairs of either forest use detours, and the slices of a large removal
 
 **Paths** went round removed links by heights, or else by one search from the first gap to the last. In a grid those two can be thousands of links apart. If that search passes its limit, the gaps are now crossed one by one.
 
+## What it costs
+
+These are counts of `RemovalCosts grid 5000000 1000 8` with `-Dspare=12`, as first built. A batch has 1,000 links.
+
+| | Supersteps | Messages | Lookups |
+|---|---|---|---|
+| The first batch, until the tree turns out deep | 381 | 2.6 million | 675,000 |
+| Later batches: median | 84 | 340,000 | 75,000 |
+| For comparison, a random giant with heights | 31 | 55,000 | 8,400 |
+
+Counting an end's hearings apart from its earlier waits, and calling a tree deep from two links for each bit in place of three, then cut the first search from 345 supersteps to 150.
+[The figures on a cluster](peeking-searches.md#on-a-cluster) are with those of the other shapes.
+
+## What failed
+
+- **The wrong guess: that depth alone tells a grid.** A barely connected random giant is 80 links deep too, but its cycles are long. Its ends searched for detours that do not exist, and kept the flood waiting. Searches took 250 to 400 supersteps in place of 70, and the median went from 1.6 to 2.9 s.
+  Its tree grows by a fifth with each link, and a grid's with the square of its depth, so the rule now counts accounts too.
+- **A cycle gains nothing,** since a removed link has no short way round. Its repair is given up after the same 402 supersteps as before.
+
+## What is left
+
+- Slices of a large removal hold no hearings. Their facts would have to be stored from one slice to the next.
+- Both ends of a link search, and a refused end starts again from nothing. One end, and a search that only pauses, might halve the messages.
+- If a piece that leaves gets a new link meanwhile, all detours are searched again. Only those near it would have to be.
+
 ## Checked
 
 `DetoursTest` changes two short stretches of a long strip at random, with lost searches, and compares every window with an oracle. `DetourJudgeTest` has the rules of a hearing.
 
 Three rules were left out in turn. **The first version of the random test caught none of them,** although it held hundreds of hearings: a strip six accounts wide hardly ever parts. With widths of two to four, and cuts that take whole rows out, it fails without the leavers' own links.
 The rule about detours through leavers is caught only by the judge's own test. No test needs a hearing to be called off by a late fact alone, since in all our runs a search did that too.
+
+The other random tests have rings that are too small to be deep. So for one run every tree was made to count as deep, floods stopped after two links, and searches after one account. `HeightRepairTest`, `SplitTest`, `PreparedRemovalTest`, `ForgettingTest` and the simulation's
+`RetractedRunTest` then held 2,400 hearings, with caps, failures and restores, and every answer was exact.
 
 The check of the heights' invariant had also looked at the trees of absorbed rings, which never count again. Before, every end left such a tree. Now an end may keep its row there, so the check skips those.
