@@ -6,6 +6,8 @@ It was [prepared in slices](preparing-a-large-removal.md): 48 s of searching, 1.
 **Outcome.** Ends without a height explore one *region* together, in which each account is read once. Slices use the time that passes have to spare, and a small share of late ones.
 On eight local cores, a hub in proportion shows after 7 s, with links readable after 1.5 s. The move is hardly faster than it was. **On twelve machines the goals are still missed:** two runs took 101 and 67 s, both with failing or slow machines. [Those runs](#on-twelve-machines) say why, and what to do next.
 
+[A later entry](urgent-work-gets-overtime.md) has the causes that those runs hid, and the rule that replaced the share of late windows for a hub.
+
 ## What the log said
 
 We had put the time down to the searches. The trace of that run shows something else as well. Each of the 684 searching supersteps had 170,000 to 250,000 messages, whatever the searches were doing. That is the rate of a flood that a repair waits for.
