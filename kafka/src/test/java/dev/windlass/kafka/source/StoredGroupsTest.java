@@ -35,6 +35,16 @@ class StoredGroupsTest extends SourceFixture {
     record Sample(long offset, String metadata, List<Held> batches) {}
 
     @Test
+    void aGroupOfRelease7GoesOnAndKnowsItsRejectionsAfterAReset() throws Exception {
+        assertThatItGoesOnAndKnowsItsRejections("0.7.0");
+    }
+
+    @Test
+    void oneOfRelease7GoesOnWithoutItsCommit() throws Exception {
+        assertThatItGoesOnAfterAReset("0.7.0");
+    }
+
+    @Test
     void aGroupOfRelease6GoesOnAndKnowsItsRejectionsAfterAReset() throws Exception {
         assertThatItGoesOnAndKnowsItsRejections("0.6.0");
     }
