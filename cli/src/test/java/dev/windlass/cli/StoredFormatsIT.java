@@ -65,6 +65,9 @@ class StoredFormatsIT {
             checkLatestWindow(cluster);
             checkLists(cluster);
             cluster.send(0, "6", "30,31,300001\n");
+            if (listsWriters(backup)) {
+                checkThatTheWriterIsAwaited(cluster);
+            }
             checkOpenWindow(cluster);
             checkRestored(cluster, true);
             checkClaimsAboutTime(cluster, backup);
@@ -132,6 +135,19 @@ class StoredFormatsIT {
     /** The link store came in 0.5.0, with retractions, tags and writers. */
     private static boolean hasLinkStore(Path sample) {
         return !sample.getFileName().toString().matches("0\\.[1-4]\\..*");
+    }
+
+    /** From 0.7.0 on, a backup names the writers that a replay waits for. */
+    private static boolean listsWriters(Path backup) {
+        return !backup.getFileName().toString().matches("0\\.[1-6]\\..*");
+    }
+
+    /** It then moves that writer's mark, so that window 5 may close. */
+    private static void checkThatTheWriterIsAwaited(RunningCluster cluster) {
+        cluster.ask(0, node -> node.watermark(360_000)).problem(409, "'feed'");
+        assertThat(cluster.ask(0, node -> node.post("/v1/writers/feed", "{\"mark\": 360000}"))
+                        .status())
+                .isEqualTo(200);
     }
 
     private static void checkCorrections(RunningCluster cluster) {
