@@ -18,11 +18,14 @@ import dev.windlass.components.contraction.store.Nodes;
 public final class ExpiryRoom {
     private static final int BYTES_PER_HEIGHT = 8;
 
+    /** An extra node's row, with its index. */
+    private static final int BYTES_PER_EXTRA_ROW = 40;
+
     /**
-     * The bytes reserved for a row of {@link Nodes#EXTRA}. It takes about 40 with its index. Without the slack, a small full cluster
-     * could not expire links.
+     * For what an expiry takes besides, before its rebuild begins: its masks, and tables' unfilled pages. It is counted for each row that
+     * the rebuild has yet to add, so it stays after heights and moves have taken their shares.
      */
-    private static final int BYTES_PER_EXTRA_ROW = 64;
+    private static final int SLACK_BYTES_PER_ACCOUNT = 6;
 
     private ExpiryRoom() {}
 
@@ -39,7 +42,7 @@ public final class ExpiryRoom {
                 - live.table(Nodes.EXTRA).size();
         finish.publish(
                 Finish.RESERVED_MEMORY,
-                (long) second.missingRows() * Rebuild.MEMORY_PER_ACCOUNT
+                (long) second.missingRows() * (Rebuild.MEMORY_PER_ACCOUNT + SLACK_BYTES_PER_ACCOUNT)
                         + Math.max(0, heights) * BYTES_PER_HEIGHT
                         + Math.max(0, extraRows) * BYTES_PER_EXTRA_ROW);
         finish.publish(Finish.RESERVED_DISK, slots * Rebuild.DISK_PER_ACCOUNT);
