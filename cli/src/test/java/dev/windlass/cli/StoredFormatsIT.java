@@ -142,9 +142,11 @@ class StoredFormatsIT {
         return !backup.getFileName().toString().matches("0\\.[1-6]\\..*");
     }
 
-    /** It then moves that writer's mark, so that window 5 may close. */
+    /** That writer's mark then closes window 5, so the window's last batch goes first. */
     private static void checkThatTheWriterIsAwaited(RunningCluster cluster) {
         cluster.ask(0, node -> node.watermark(360_000)).problem(409, "'feed'");
+        assertThat(cluster.send(0, "5", "3,-5,300000,device\n").get("accepted").asInt())
+                .isOne();
         assertThat(cluster.ask(0, node -> node.post("/v1/writers/feed", "{\"mark\": 360000}"))
                         .status())
                 .isEqualTo(200);
