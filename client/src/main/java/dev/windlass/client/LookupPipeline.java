@@ -28,8 +28,9 @@ import org.jspecify.annotations.Nullable;
  * ready. If the whole cluster is slow it must not get everything twice, so only a few of a silent node's lookups are sent again
  * until another node has answered some.
  *
- * <p>While its node is far behind, as when failures have brought that node too many clients, new lookups <em>spill over</em> to the
- * next. The pipeline switches once that node has been far quicker several times in a row.
+ * <p>It also leaves a node that answers slowly, as when failures have brought that node too many clients. While its node is slow, a
+ * lookup is now and then also sent to the next node as a <em>trial</em>. The pipeline switches once that node has been far quicker
+ * several times in a row.
  */
 public final class LookupPipeline implements AutoCloseable {
     private static final long WATCH_MILLIS = 2;
@@ -52,26 +53,12 @@ public final class LookupPipeline implements AutoCloseable {
     private static final long SLOW_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     /**
-     * The least time between two comparisons of the current node with the next. A winning series then lasts longer than the work at
-     * a window's end, which briefly slows every busy node.
+     * The time between two trial lookups at the next node. A series of trials then outlasts the work at a window's end, which
+     * briefly slows every busy node.
      */
-    private static final long JUDGING_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+    private static final long TRIAL_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
 
-    /**
-     * For this long after a node has refused a lookup, none spills over to it. Its wins in comparisons are also forgotten after this
-     * long.
-     */
-    private static final long SPARE_RESTS_NANOS = TimeUnit.SECONDS.toNanos(1);
-
-    /**
-     * New lookups spill over to the next node while the current node's oldest lookup has waited this long, plus a multiple of the
-     * wait at the next node.
-     */
-    private static final long SPILL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-
-    private static final int SPILL_TIMES = 2;
-
-    private static final int WINS_TO_SWITCH = 5;
+    private static final int TRIALS_TO_WIN = 5;
     private static final int TIMES_QUICKER_TO_WIN = 3;
 
     private static final long DEAD_AFTER_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -94,8 +81,8 @@ public final class LookupPipeline implements AutoCloseable {
     private @Nullable Line current;
     private @Nullable URI lastChosen;
     private long usualNanos;
-    private long judgedAtNanos = System.nanoTime();
-    private int winsOfSpare;
+    private long triedAtNanos = System.nanoTime();
+    private int trialsWon;
 
     /** When the most recent of the lookups that have been answered was sent. */
     private long lastAnsweredWasSentAtNanos = System.nanoTime();
@@ -166,36 +153,28 @@ public final class LookupPipeline implements AutoCloseable {
             turnToNextNode();
         }
         if (current != null) {
-            lessBusyOf(current).send(lookup);
+            current.send(lookup, /* isTrial= */ false);
+            tryNextNodeIfSlow(lookup);
         } else {
             retryLater(lookup);
         }
     }
 
-    /**
-     * Returns the connection to the next node if {@code line} is far behind and the next node is not. Otherwise it returns
-     * {@code line}.
-     */
-    private Line lessBusyOf(Line line) {
-        long now = System.nanoTime();
-        long excess = line.behindNanos(now) - SPILL_NANOS;
-        Line spare = excess > 0 ? lineAfter(lastChosen) : null;
-        return spare != null && spare.takesSpill(now) && SPILL_TIMES * spare.behindNanos(now) < excess ? spare : line;
+    private void tryNextNodeIfSlow(PendingLookup lookup) {
+        if (usualNanos < SLOW_NANOS) {
+            trialsWon = 0;
+        } else if (System.nanoTime() - triedAtNanos >= TRIAL_GAP_NANOS) {
+            triedAtNanos = System.nanoTime();
+            Line spare = lineAfter(lastChosen);
+            if (spare != null && spare.sent.isEmpty()) {
+                spare.send(lookup, /* isTrial= */ true);
+            }
+        }
     }
 
-    /**
-     * Compares the latency of a lookup that spilled over with the current node's usual one, and switches to the next node once that
-     * has been far quicker several times in a row.
-     */
-    private void judgeSpare(long nanos, long now) {
-        if (now - judgedAtNanos < JUDGING_GAP_NANOS) {
-            return;
-        }
-        boolean isInARow = now - judgedAtNanos < SPARE_RESTS_NANOS;
-        judgedAtNanos = now;
-        boolean hasWon = usualNanos >= SLOW_NANOS && TIMES_QUICKER_TO_WIN * nanos < usualNanos;
-        winsOfSpare = !hasWon ? 0 : isInARow ? winsOfSpare + 1 : 1;
-        if (winsOfSpare == WINS_TO_SWITCH) {
+    private void judgeTrial(boolean hasValues, long nanos) {
+        trialsWon = hasValues && TIMES_QUICKER_TO_WIN * nanos < usualNanos ? trialsWon + 1 : 0;
+        if (trialsWon == TRIALS_TO_WIN) {
             usualNanos = nanos;
             turnToNextNode();
         }
@@ -211,7 +190,7 @@ public final class LookupPipeline implements AutoCloseable {
         Line next = lineAfter(lastChosen);
         if (next != null) {
             current = next;
-            winsOfSpare = 0;
+            trialsWon = 0;
             lastChosen = next.node;
             Line spare = lineAfter(lastChosen);
             lines.values().stream()
@@ -310,7 +289,7 @@ public final class LookupPipeline implements AutoCloseable {
         return (one, other) -> Long.signum(nanos.applyAsLong(one) - nanos.applyAsLong(other));
     }
 
-    private record Sent(PendingLookup lookup, long nanos) {}
+    private record Sent(PendingLookup lookup, long nanos, boolean isTrial) {}
 
     /** One connection to a node, and the lookups that await a reply on it. The pipeline's lock guards its fields. */
     private final class Line implements RespLine.Listener {
@@ -321,7 +300,6 @@ public final class LookupPipeline implements AutoCloseable {
         private long silentSinceNanos;
         private boolean isGreeted;
         private long heardAtNanos = System.nanoTime();
-        private long refusedAtNanos = heardAtNanos - SPARE_RESTS_NANOS;
 
         /** How many of the oldest lookups in {@link #sent} have also been sent to another node. */
         private int handedOn;
@@ -334,19 +312,9 @@ public final class LookupPipeline implements AutoCloseable {
             this.connection = new RespLine(node, login, this);
         }
 
-        void send(PendingLookup lookup) {
-            sent.add(new Sent(lookup, System.nanoTime()));
+        void send(PendingLookup lookup, boolean isTrial) {
+            sent.add(new Sent(lookup, System.nanoTime(), isTrial));
             connection.send(lookup.command);
-        }
-
-        boolean takesSpill(long now) {
-            return isGreeted && now - refusedAtNanos >= SPARE_RESTS_NANOS;
-        }
-
-        /** Returns how long the oldest unanswered lookup on this connection has waited. */
-        long behindNanos(long now) {
-            Sent oldest = sent.peek();
-            return oldest == null ? 0 : now - oldest.nanos;
         }
 
         void leaveIfSilent(long now) {
@@ -397,7 +365,6 @@ public final class LookupPipeline implements AutoCloseable {
             } else {
                 synchronized (LookupPipeline.this) {
                     lastFailure = node + ": " + text;
-                    refusedAtNanos = heardAtNanos;
                     if (equals(current)) {
                         turnToNextNode();
                     }
@@ -420,16 +387,16 @@ public final class LookupPipeline implements AutoCloseable {
                     return null;
                 }
                 Sent first = sent.remove();
-                Reply reply = new Reply(first.lookup, handedOn > 0);
+                Reply reply = new Reply(first.lookup, handedOn > 0 || first.isTrial);
                 if (hasValues && first.nanos - lastAnsweredWasSentAtNanos > 0) {
                     lastAnsweredWasSentAtNanos = first.nanos;
                 }
                 if (handedOn > 0) {
                     handedOn--;
+                } else if (first.isTrial) {
+                    judgeTrial(hasValues, heardAtNanos - first.nanos);
                 } else if (hasValues && equals(current)) {
                     usualNanos += (heardAtNanos - first.nanos - usualNanos) / USUAL_WEIGHT;
-                } else if (hasValues) {
-                    judgeSpare(heardAtNanos - first.nanos, heardAtNanos);
                 }
                 return reply;
             }

@@ -58,7 +58,7 @@ class LookupPipelineTest {
         }
     }
 
-    /** The slow node answers a lookup every 2 ms, so it never counts as silent, but it has a queue of 200. */
+    /** The slow node answers a lookup every 2 ms, so it is never silent, and has 200 of them to do. */
     @Test
     void aNodeThatAnswersSlowlyIsLeftForAQuickOne() throws IOException, InterruptedException {
         AtomicInteger moreAtQuickNode = new AtomicInteger();
@@ -80,65 +80,6 @@ class LookupPipelineTest {
 
         assertThat(pipeline.lookUp(List.of("b"), LONG).join().accounts())
                 .containsExactly(new WindowReader.Account("b", "ring", 2));
-    }
-
-    @Test
-    void aNodeThatHasBeenSlowForLongGetsNotEvenALoneLookup() throws IOException, InterruptedException {
-        AtomicInteger atSlowNode = new AtomicInteger();
-        LookupPipeline pipeline = pipelineTo(slowNode(atSlowNode), node(LookupPipelineTest::answerTo));
-
-        Semaphore room = new Semaphore(200);
-        int before;
-        do {
-            for (long start = System.nanoTime(); System.nanoTime() - start < 600_000_000; ) {
-                room.acquire();
-                var _ = pipeline.lookUp(List.of("a"), LONG).thenRun(room::release);
-            }
-            room.acquire(200);
-            room.release(200);
-            before = atSlowNode.get();
-            assertThat(pipeline.lookUp(List.of("b"), LONG).join().window()).isEqualTo(7);
-        } while (atSlowNode.get() > before);
-    }
-
-    /** Both nodes are equally slow and never silent, so only spilling over can make the pipeline use both. */
-    @Test
-    void whatOneNodeCannotKeepUpWithSpillsOverToTheNext() throws IOException, InterruptedException {
-        AtomicInteger atFirst = new AtomicInteger();
-        AtomicInteger atSecond = new AtomicInteger();
-        LookupPipeline pipeline = pipelineTo(slowNode(atFirst), slowNode(atSecond));
-
-        Semaphore room = new Semaphore(200);
-        int sent = 0;
-        // Wait for five rounds in a row in which both nodes get lookups. A mere switch from one node to the other would
-        // not give that.
-        for (int sideBySide = 0; sideBySide < 5; ) {
-            atFirst.set(0);
-            atSecond.set(0);
-            while (atFirst.get() + atSecond.get() < 100) {
-                room.acquire();
-                var _ = pipeline.lookUp(List.of("id" + sent++), LONG).thenRun(room::release);
-            }
-            sideBySide = Math.min(atFirst.get(), atSecond.get()) >= 10 ? sideBySide + 1 : 0;
-        }
-
-        assertThat(pipeline.lookUp(List.of("b"), LONG).join().accounts())
-                .containsExactly(new WindowReader.Account("b", "ring", 2));
-    }
-
-    @Test
-    void aNextNodeThatRefusesDoesNotKeepLookupsFromTheSlowOne() throws IOException, InterruptedException {
-        AtomicInteger answered = new AtomicInteger();
-        LookupPipeline pipeline = pipelineTo(slowNode(answered), node(_ -> "-TRYAGAIN Not now\r\n"));
-
-        Semaphore room = new Semaphore(50);
-        for (int sent = 0; sent < 300; sent++) {
-            room.acquire();
-            var _ = pipeline.lookUp(List.of("a"), LONG).thenRun(room::release);
-        }
-        room.acquire(50);
-
-        assertThat(answered.get()).isGreaterThanOrEqualTo(300);
     }
 
     @Test
@@ -187,14 +128,6 @@ class LookupPipelineTest {
         for (List<String> ids : List.of(List.<String>of(), List.of("\ud800"), List.of("x".repeat(129)))) {
             assertThatThrownBy(() -> pipeline.lookUp(ids, LONG).join()).isInstanceOf(IllegalArgumentException.class);
         }
-    }
-
-    private URI slowNode(AtomicInteger answered) throws IOException {
-        return node(id -> {
-            LockSupport.parkNanos(2_000_000);
-            answered.incrementAndGet();
-            return answerTo(id);
-        });
     }
 
     private static String answerTo(String id) {
