@@ -67,7 +67,6 @@ Both failing seeds of the simulation have passes of 128 bytes, windows of 100 ms
 
 ## What is left
 
-- An id that is seen often and stays just under its cap is read from the store again and again. A note of its known neighbours, in the heap, would spare most of those reads.
-- Such a read also passes over the id's links of kinds that cannot bind.
+- Repeats made ids be read from the store again and again. That [has since been mended](repeats-at-capped-ids.md).
 - Removing a full hub reads all its links, though few of them bind.
 - Each window that applies a retraction goes through the table of full ids.
