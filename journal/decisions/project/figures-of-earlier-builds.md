@@ -359,7 +359,7 @@ Loading the accounts took 622 and 721 s on 25 machines, and 572 s on 200. The jo
 
 These comparisons stood in the manual until 0.7.0. It still has the columns of 0.5.0, with the command and the machine of each table. The releases ran in turn.
 
-[Lookups](../../../docs/performance.md#lookups):
+Lookups by HTTP, on five nodes with eight cores and beside 20,000 links a second. The manual no longer has these:
 
 | Three runs each | Goal | 0.4.0 | 0.5.0 |
 |---|---|---|---|

@@ -4,7 +4,7 @@
 
 At 250,000 lookups a second, twelve nodes had [a p99 of 15 to 17 ms](the-asker-walks.md#the-tail-that-is-left) against a goal of 10. Most slow lookups came just after a commit, and I had blamed the standbys, which all apply the window at that moment.
 
-**The goal is still missed.** This entry says where the time goes, and what did and did not help. [Performance](../../../docs/performance.md#pipelined-lookups) has the present figures.
+**The goal was still missed** when I wrote this, and [a later entry](the-wait-for-a-core.md) corrects the causes. This entry says where the time goes, and what did and did not help. [Performance](../../../docs/performance.md#pipelined-lookups) has the present figures.
 
 ## Where the slow lookups are
 
