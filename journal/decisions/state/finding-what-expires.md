@@ -80,3 +80,9 @@ Reserving the rebuild's 13 bytes alone would not do, since heights and moves wou
 
 The reserve for an extra node was once cut from 64 bytes to the 40 that one takes. `BudgetTest` then showed a small, full cluster whose expiry never took effect, for lack of room for a rebuild. With 64 again it passes.
 So the reserve holds there with little to spare, and what uses up the difference is not known. Tables grow by whole pages, which is one guess.
+
+**The reserve now has slack of its own,** 6 bytes for each row that a rebuild has yet to add. The old slack was part of the share for moves, and so was gone once they had been made. An extra node counts as 40 bytes again, and the whole reserve is 29.5 bytes for each account, where it was 25.
+By arithmetic, a cluster of integer ids with `--expire` so takes 8% fewer accounts, and one of UUIDs 4%.
+
+We could not repeat the failure. At `a3d8c599` that test passes with a slack of 6, 2 and 0, and the last is the reserve with which it had failed. So its margin is at least 6 bytes, and the cause is still unknown.
+One hole is left, by reading: a repair may use all spare memory for its moves, the rebuild's share included. Keeping that share from repairs in a cluster whose links expire is the next thing to try.
