@@ -107,3 +107,21 @@ A trial build changes those three by the window's number, so that all meet the s
 
 A large removal now takes few, large supersteps, a far slower machine gets no partitions, and lookups ask both holders at once where answers are slow. All three answer to the delays of real machines.
 **Does the hub now take 20 s, and what are the lookups' times at the full rate and around a pause?**
+
+## The fifth run
+
+The fourth is in [what a window waits for](../loop/what-a-window-waits-for.md). This is one run of `f0b9ab7a`, with `--phases calm@1:0.128,calm@1:0.128,hub@1:0.128,calm@1:0.128,calm,calm,pause`. All 109 million answers were exact.
+The hosts took 10% of the median machine's time, and 28% of two machines'. One of those two was given no partitions. The figures are the first client's.
+
+| Phases of 30 s | Lookups a second | From acknowledged to readable, p99 | Removals' median | Lookups: median; p99 | Bare round trip: median; p99 |
+|---|---|---|---|---|---|
+| Calm, twice | 32,000 | 2.2; 2.0 s | 4.3; 3.6 s | 33; 124 ms | 2.9; 23 ms |
+| A hub of 3 million, which took **30 s** | 32,000 | **7.5 s** | 19 s | 37; 139 ms | 2.9; 23 ms |
+| Calm, twice | 250,000 | 1.5; 2.0 s | 2.9; 3.1 s | 43; 95 ms, and 53; 168 ms | 4.1; 24 ms |
+| A pause | 250,000 | 3.7 s | 5.8 s | 50; 505 ms | 4.6; 28 ms |
+
+The hub waited 3.6 s for two ordinary repairs. Its search took 17.6 s and 242 supersteps, reading 3.4 s, the last check 1.5 s and the move 2.9 s.
+
+## The question for a sixth run
+
+The search has since lost three causes of delay, which [the hub's page](../state/a-hub-costs-what-it-cuts-off.md) lists. **What is left of its 242 supersteps?** There is still time to act on the answer.
