@@ -125,3 +125,8 @@ The hub waited 3.6 s for two ordinary repairs. Its search took 17.6 s and 242 su
 ## The question for a sixth run
 
 The search has since lost three causes of delay, which [the hub's page](../state/a-hub-costs-what-it-cuts-off.md) lists. **What is left of its 242 supersteps?** There is still time to act on the answer.
+
+## The question for the last runs
+
+The sixth run is on [the page about overtime](../state/urgent-work-gets-overtime.md). It had an eighth of the lookups, and no faults.
+**Does the release hold the whole schedule at the full rates throughout, the hub included?** And where twelve machines miss a goal, **do twice as many meet it?**
