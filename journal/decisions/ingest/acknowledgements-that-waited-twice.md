@@ -60,3 +60,5 @@ Two receipts cannot be under way to one notary at once: they have the same id, s
 
 Acknowledgements are two to three times as slow during a pass as between passes, because five nodes then want more cores than there are. Each node also stops for about 10 ms every 3 s to collect garbage, and a batch needs four nodes.
 So more than one batch in a hundred meets a collection, in both releases.
+
+On a quiet machine, beside 0.6.0, the p99 is now 33, 37 and 31 ms against 32, 36 and 27 in batches of 500. In batches of 10,000 it is 34, 37 and 29 against 30, 32 and 28. That is about what [receipts cost by themselves](../storage/receipts-on-a-fourth-node.md#sixteen-nodes-on-a-quiet-machine).

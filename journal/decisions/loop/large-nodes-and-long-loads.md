@@ -32,6 +32,7 @@ The node that founds a cluster decides the partitions, and the others take the s
 | Receiving the window's input, before the pass | 140 | The same two threads, and the fibers' one. |
 
 If only the first row took three times as long on eight cores, the ratio would be 1.9. So 2.4 needs several threads for a node's ledgers, and the next pass to start while this one is synced. Neither is built.
+[A later trace](../ingest/the-cost-of-a-link-in-0.7.0.md#a-large-node) shows that those would gain little.
 
 ## A long load
 

@@ -411,3 +411,44 @@ Acknowledgement p99 was 0.19 to 0.26 s, against 0.27 to 0.40 s with 0.4.0.
 | The same after the first quarter | | 1.30; 1.34; 1.36 |
 | Its processor time, s | 71; 75; 76 | 86; 89; 91 |
 | Sink, million changes a second | | 0.53; 0.74; 0.76 |
+
+## Freshness, the link store and a history, before the last measurements of 0.7.0
+
+### From acknowledged to readable
+
+Six nodes on one otherwise idle 32-core AMD EPYC machine took 50,000 links a second from the Java client, in one-second windows with `--grace 0s` and `--max-retry-wait 0s`.
+These are three runs of `windlass bench fresh --cluster-option=--memory=1500m` at `6ceb8baf`, with 60 windows for each row. One reader asked for the latest window every 10 ms, and looked up both ends of 16 links of each new one.
+Those answers were exact, and no link was late. Today [`bench whole`](../../../docs/benchmarks.md#everything-at-once) measures the same, with `--links 50000 --removals 0 --phases calm,kill,pause --fault-every 10s --fault-length 5s`.
+
+| Faults | Goal | p99 until a lookup shows a link | Longest | Acknowledgement p99 | Requests retried |
+|---|---|---|---|---|---|
+| none | 1.3 s | 1.10; 1.11; 1.13 s | 1.16 s | under 0.02 s | 0% |
+| a node killed every 10 s | 2.5 s | 1.13; 1.40; 1.58 s | 2.17 s | 0.03 to 0.13 s | 0.2 to 0.3% |
+| a node paused every 10 s | 4 s | 2.23; 2.44; 2.50 s | 2.86 s | 0.79 to 0.94 s | 0.8 to 1.1% |
+
+A victim is away for 5 s, and every third is the coordinator. A second of each figure is the window's own length. The [journal](../closing/leaving-a-silent-node-sooner.md) says where a pause's time goes.
+
+Windows of 250 ms are steady on five nodes, at the same rate. The p99 was 0.38, 0.38 and 0.41 s, and 0.46, 0.51 and 1.36 s with a worker killed. While it stayed dead, windows were again published 0.1 s after their end.
+Those runs add `--nodes 5 --window 250ms --links 12500 --warm-up 40 --windows 120 --faults none,kill --fault-every 9s --fault-length 8s`.
+
+### The link store
+
+Here nine links in ten are repeats. The first two rows are of `SetsBenchmark` at `5fb82bdc`, in three runs on a busy machine: five hours of one-second windows in a partition of 1.25 million accounts.
+A day with 6 million took 1,700 ns and up to 157 bytes at `bb89e698`.
+[The journal](../state/the-link-store-in-short-windows.md) has the methods and the floors.
+
+| Measure | Goal | Result |
+|---|---|---|
+| Processor time for a link, without messages and ledgers | 500 ns | 1,300 to 1,380 ns |
+| Disk for a distinct link, as five times one copy, without [recent repeats](../../../docs/running.md#sizing) | 130 bytes | peaks of 141 |
+| A hub's first 1,000 links, on three busy nodes | 20 ms | a median of 5 to 8 ms, and a p99 of 10 to 22 ms |
+
+### A history in short windows
+
+`windlass ingest` loaded a CSV file of 4.2 million synthetic links between text ids, spread over 90 days, into three nodes of `3g` with `--keep 100d`. The nodes and the command shared eight cores of an idle machine.
+These are three runs at `8f48b561`. Each gave the same counts of accounts and components.
+
+| Windows | Until all is published | The nodes' processor time | Disk of all nodes |
+|---|---|---|---|
+| 90 of a day | 17 to 18 s | 84 to 87 s | 1.9 GB |
+| 129,600 of a minute | 88 to 97 s | 355 to 398 s | 3.0 GB |
