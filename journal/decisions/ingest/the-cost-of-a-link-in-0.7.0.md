@@ -11,7 +11,7 @@ This entry sets each goal for links beside its last measurement and its floor. *
 | Batches of 500 | 150 | 304 to 319 | 220 to 228 | 167 | The same. The floor has 32 more, since each of a request's four syncs writes one page of 4 KiB again. |
 | Bytes kept | 90 | 115 to 125 | 118 to 122 | 110 | Runs that wait for their merge. The floor is 50 of raw links, 36 of state journals and 24 of replaced times. |
 | `bench manual` over the union-find | 3.5 | 8.0 to 8.6 | 6.2 to 9.0 | 4.5 | Compiling, collecting and merges. The union-find itself varies by a quarter. |
-| 24 cores over 8 | 2.4 | | 1.6 to 1.8 | 2.3, as a ceiling | See below. |
+| 24 cores over 8 | 2.4 | | 1.6 to 1.8 | 2.2, as a ceiling | See below. |
 | Twelve machines, calm, p99 until readable; one run of `f0b9ab7a` | 2 s | 3.0 to 5.7 | 1.5 to 2.2, and 3.4 just after a hub | 1.03 | [Barriers on busy hosts](../loop/what-a-window-waits-for.md) |
 | 200 million links from Parquet; one run of `571cbd94` | an hour | | 166 million in at most 6 minutes | | The disk was full. It was [not run again](../loop/large-nodes-and-long-loads.md#a-long-load), for lack of one with 66 GB free. |
 
@@ -48,12 +48,12 @@ so the next window's input arrives meanwhile and holds nothing up. These are the
 | | 8 cores | 24 cores |
 |---|--:|--:|
 | Seven large supersteps | 818 | 407 |
-| The small ones | 35 | 31 |
+| The small ones | 39 | 30 |
 | The finish and the encoding | 92 | 72 |
 | The sync | 57 | 49 |
 | The whole pass | 992 | 578 |
 
-If the large supersteps got three times as fast, the ratio would be 2.3. With no sync at all, and those as they are, it would be 1.8. So more threads for the ledgers would gain under a tenth, and were not built.
+If the large supersteps got three times as fast, the ratio would be 2.2. With no sync at all, and those as they are, it would be 1.8. So more threads for the ledgers would gain under a tenth, and were not built.
 In most passes on 24 cores, one large superstep takes 50 to 100 ms longer than in the others. We suppose that is a collection, and did not prove it. Nor do we know how many of those virtual cores share a physical one.
 
 On four cores with `--memory 16g`, the same load made 500 collections in 40 s, and the collector took a fifth of the time. `windlass cluster` kept that heap at 1 GiB, while the size of a pass follows the heap's limit.

@@ -61,6 +61,7 @@ The hosts took 10% of the median machine's time in both, and 45 and 29% of the w
 | Acknowledgements, p99, ms | 189 | 114 |
 
 The other calm phases of the later run had 1.5, 2.0 and 2.2 s, and the one just after a hub 3.4 s. On the quiet hosts of the trial, a window was published after 215 ms, and the p99 was 1.3 to 1.6 s. One phase there had 4.6 s, whose cause we did not look for.
+A run after that, on hosts that took at most 12%, had direct frames too. Its calm windows were published after 315 ms, and their p99 was 1.4 s.
 
 ## What is left
 
