@@ -4,7 +4,7 @@
 The hub was [prepared in slices](a-hub-costs-what-it-cuts-off.md) that used the time which passes had to spare. Those machines had none, even when calm.
 
 **Outcome.** A job can call its work *urgent*. The engine then lets it make windows late by a fixed amount, and gives it a third of each window beyond that. The search also does far less, since most of its work had gone into another giant's flood.
-On twelve quiet machines the hub then took 13.6 s, with links readable after 3.9 s. On busy ones, and without the last changes, it took 30 s and 7.5 s. **The move still holds a window for over its 2 s.**
+On twelve quiet machines the hub then took 13.6 s, with links readable after 3.9 s. **On busy ones, beside 250,000 lookups a second, it took 25 s and 10.9 s, which misses both goals.** **The move still holds a window for over its 2 s.**
 
 ## What the trace said
 
@@ -88,6 +88,9 @@ We had expected 90 supersteps in the middle run. Its trace led to `5cbd5d3a`:
 - **Half of the reads were beyond the pieces that are cut off,** mostly of merchants' customers.
 - **Without time to spare a partition still read 48 accounts in each superstep,** which added about 10 ms to each. A long queue now waits.
 
+A last run of the finished code had 250,000 lookups a second, on hosts that took 12% of the median machine's time and 27% of the worst one's. **The hub took 24.9 s, and links were readable after 10.9 s.** Searching took 12.5 s and 183 supersteps, reading 3.8 s and the move 3.5 s.
+The worst lag came after the move. The repair of the 36,000 links that had waited began in the move's own pass, which counted as on time. Its search then took part in every superstep of the late windows, and added 30 to 40 ms of computing to each for 7 s. By its messages, that was mostly a flood that it waited for.
+
 The stand-in above, with a node killed twice during the search, took 27 s and was exact.
 
 ## The move
@@ -101,3 +104,4 @@ It now fits one pass where the heap allows, which saves a sync. In the middle ru
 2. The accounts that leave are read twice, which takes 2 to 3 s. A region could keep their links only if new links to an account were noted from the moment that it is read.
 3. A failure still costs the running slice, which is now the whole search. A region knows what is cut off only at its end.
 4. A busy account's pages are flooded in the order of the partitions, so the last partition decides when a flood has got far enough. The first ones then have several times what is needed.
+5. The repair that follows a move should wait until the cluster has caught up. An ordinary search that has begun does not pause in late windows.
