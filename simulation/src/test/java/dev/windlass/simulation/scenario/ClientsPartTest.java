@@ -536,8 +536,8 @@ class ClientsPartTest {
             s.world.after(50_000, () -> machine.setComputeDelayMillis(0));
             Writer writer = s.clients.newSlowestWriter();
             long start = now();
-            // A small batch would need no compute thread, and so would not get stuck.
-            writer.submitAt(LongStream.generate(() -> start).limit(2_000).toArray());
+            // A batch of up to 256 KiB would need no compute thread, and so would not get stuck.
+            writer.submitAt(LongStream.generate(() -> start).limit(20_000).toArray());
             assertThat(now() - start).isGreaterThan(95_000);
 
             for (long time = now() - 83_000; time < start + 100_000; time += 1_000) {

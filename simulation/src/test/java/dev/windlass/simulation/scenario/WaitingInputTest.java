@@ -33,7 +33,8 @@ class WaitingInputTest {
                     s.submit(1, 500);
                 }
             });
-            assertThat(s.clients.status().backlogBytes()).isGreaterThan(s.memoryBytes);
+            // The status has the backlog of the node's last report.
+            s.await("a backlog above the memory", () -> s.clients.status().backlogBytes() > s.memoryBytes);
 
             s.clients.publish(1);
             s.clients.verify(2);
