@@ -13,12 +13,13 @@ import java.util.Map;
 import java.util.function.Function;
 
 /** The jobs that keep components. Their stored state differs, so a cluster keeps the job that it started with. */
-@SuppressWarnings("ImmutableEnumChecker") // Jobs hold no state.
+@SuppressWarnings("ImmutableEnumChecker") // The job in each constant holds no state, so the enum is immutable.
 public enum ComponentsJob implements Job {
     /**
-     * Takes about three fewer supersteps on an easy window. It is not the default because contraction takes a third of
-     * the CPU and a fifth of the heap, has no windows of hundreds of supersteps, and can explain a merge. Choose it
-     * only to compare the two. See journal/decisions/loop/propagation-or-contraction.md.
+     * Label propagation, which takes about three fewer supersteps than contraction on a window that relabels little. It
+     * is not the default because contraction takes a third of the CPU and a fifth of the heap, has no windows of
+     * hundreds of supersteps, and can explain a merge. Choose it only to compare the two. See
+     * journal/decisions/loop/propagation-or-contraction.md.
      */
     PROPAGATION(new Propagation(), Propagation::reader),
     CONTRACTION(new Contraction(), Contraction::reader);
@@ -51,7 +52,7 @@ public enum ComponentsJob implements Job {
         job.define(flow);
     }
 
-    /** Returns the parameters for a run that only needs the components. */
+    /** Returns the job's parameters that turn the link store off, for a run that needs only the components. */
     public Map<String, String> withoutLinkStore() {
         return this == CONTRACTION ? Map.of(Contraction.LINK_STORE, "off") : Map.of();
     }

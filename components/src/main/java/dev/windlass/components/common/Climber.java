@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param windows null if all rows climb in {@code window}. Otherwise each row's own window, indexed by the number in the row's first
  *     field.
  */
-@SuppressWarnings("ArrayRecordComponent") // It is never compared.
+@SuppressWarnings("ArrayRecordComponent") // Arrays would break equals(), but this record is never compared.
 record Climber(PublishedWindow window, Query climb, long @Nullable [] windows) {
     /** The field of a climbing row that holds the address which it has reached. The other fields are the caller's. */
     static final int ADDRESS = 1;

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param request rows of an address, the row's own number, and any {@linkplain LabelQueries#WINDOW window}
  * @param numbers for each given address, the number of its row
  */
-@SuppressWarnings("ArrayRecordComponent") // It is never compared.
+@SuppressWarnings("ArrayRecordComponent") // Arrays would break equals(), but this record is never compared.
 record DistinctAddresses(Rows request, int[] numbers) {
     /** Builds a request for {@code count} addresses. If {@code windows} is null, all are asked about in the window that is being read. */
     static DistinctAddresses of(int count, IntToLongFunction addresses, @Nullable IntToLongFunction windows) {

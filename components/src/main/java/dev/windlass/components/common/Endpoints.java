@@ -11,7 +11,7 @@ import dev.windlass.components.link.LinkEnd;
  * account is, its owner hears of it at most once from each partition.
  */
 public final class Endpoints {
-    /** The field of a question that holds the address to answer: the asker, and the endpoint's number there. */
+    /** The field of a question with the address to answer to: the asking partition, and the account's number there. */
     public static final int REPLY_TO = 1;
 
     private final int partition;
@@ -23,7 +23,7 @@ public final class Endpoints {
         this.questions = new KeyedRows(width);
     }
 
-    /** Returns the number of one end of a link. */
+    /** Returns the number of one of a link's two accounts, and adds the account if it is new. */
     public int add(Rows links, int row, LinkEnd end) {
         int number = questions.insert(
                 end.key(links, row), links.bytes(), end.textOffset(links, row), end.textLength(links, row));
@@ -39,12 +39,15 @@ public final class Endpoints {
         return questions.size();
     }
 
-    /** Adds one to a further field of an endpoint's question. */
+    /** Adds one to a counter in the question about an account. {@code field} is one of the caller's own fields. */
     public void increment(int number, int field) {
         questions.set(number, field, questions.get(number, field) + 1);
     }
 
-    /** Sends the questions from a number on, each with one more field, and keeps them. */
+    /**
+     * Sends the questions about the accounts from number {@code from} on, each with {@code further} as an extra field.
+     * They are kept, so that the accounts keep their numbers.
+     */
     public void ask(Outbox owners, int from, long further) {
         Rows rows = questions.rows();
         for (int number = from; number < rows.size(); number++) {

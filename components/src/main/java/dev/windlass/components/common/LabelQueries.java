@@ -14,7 +14,7 @@ import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 
-/** The partitions' side of a {@link LabelReader}. */
+/** The queries by which partitions answer a {@link LabelReader}. */
 public final class LabelQueries {
     public static final Aggregate ACCOUNTS = Aggregate.sum("account-count");
     public static final Aggregate COMPONENTS = Aggregate.sum("component-count");
@@ -23,8 +23,8 @@ public final class LabelQueries {
     public static final Aggregate OTHER_ROWS = Aggregate.sum("other-rows");
 
     /**
-     * Stands in an answer in place of a number, to tell that the window has tags. A total would tell too, but reading it may take a
-     * call to the coordinator.
+     * Stands in an answer in place of an account's number, to say that the window has tags. A published total could say
+     * that too, but reading one may take a call to the coordinator.
      */
     static final long HAS_TAGS = -1;
 
@@ -77,7 +77,10 @@ public final class LabelQueries {
         declareIn(flow, flow::declare);
     }
 
-    /** Declares this class's parts. Each query is passed to {@code declare}, so that the caller can wrap it. */
+    /**
+     * Declares the tables, totals and queries that lookups need. Each query is passed to {@code declare}, so that the
+     * caller can wrap it.
+     */
     public void declareIn(Dataflow flow, Consumer<Query> declare) {
         flow.declare(layout.table(), AccountLayout.LABEL_TEXTS, ACCOUNTS, COMPONENTS, OTHER_ROWS);
         Stream.of(find, climb, page, walk.step, tagsOfRoots).forEach(declare);
@@ -169,7 +172,10 @@ public final class LabelQueries {
         return answer;
     }
 
-    /** Loads the next accounts with no branch on their values, so that the cache misses overlap. */
+    /**
+     * Loads the rows of the next accounts into the CPU's cache. It does not branch on their values, so that the cache
+     * misses overlap.
+     */
     private static void prefetch(TableView accounts, Rows request, int from, long[] loaded) {
         for (int row = from; row < Math.min(from + PREFETCH_ROWS, request.size()); row++) {
             int slot = Keys.addressIndex(request.get(row, 0));

@@ -35,7 +35,10 @@ public class LabelReader implements ComponentsReader {
     /** The most roots whose tags are fetched in one round, since one ring may have over 4 kB of tags. */
     private static final int ROOTS_PER_ROUND_OF_TAGS = 2_048;
 
-    /** Most have a few bytes, and a round costs a call to every node. */
+    /**
+     * If a round's answers about tags took fewer bytes than this, the next round asks about more roots. Most rings'
+     * tags take only a few bytes, and each round costs a call to every node.
+     */
     private static final int SMALL_ROUND_BYTES = 256 << 10;
 
     private static final int GROWTH_OF_SMALL_ROUND = 4;
@@ -142,7 +145,10 @@ public class LabelReader implements ComponentsReader {
         return new TaggedLabels(found.labels(), tags, found.full());
     }
 
-    /** Returns the counts of tags for each of some roots' addresses. Each is unpacked when it is read, since maps are large. */
+    /**
+     * Returns the counts of tags for each of some roots' addresses. Each stays packed until it is read, since maps take
+     * much more heap.
+     */
     private List<Map<String, Long>> tagsOf(long[] roots, long @Nullable [] windows, LongConsumer hold) {
         int[] seen = IntStream.range(0, roots.length)
                 .filter(index -> roots[index] != NO_ROOT)
@@ -231,7 +237,10 @@ public class LabelReader implements ComponentsReader {
         };
     }
 
-    /** Labels the rows of a query that gives pages as {@link LabelQueries#page} does, after {@code amend} has seen each. */
+    /**
+     * Returns labels for the rows of a paged query, whose rows start like those of {@link LabelQueries#page}.
+     * {@code amend} may change each page first, and {@code filter} chooses the rows that are returned.
+     */
     protected final Iterator<Labels> label(Query pages, Consumer<Rows> amend, LabelStream.Filter filter) {
         Part part = new Part(window, pages, 0, 1);
         return new LabelStream(

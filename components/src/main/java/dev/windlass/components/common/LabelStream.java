@@ -13,15 +13,18 @@ import java.util.function.LongConsumer;
  * has, so every round is full: rows that have reached their roots leave, and new ones take their places.
  */
 public final class LabelStream implements Iterator<Labels> {
-    /** Enough that a call's rows cost more than the call. */
+    /**
+     * A round has about this many rows for each partition, so that the work on a call's rows outweighs the cost of the
+     * call.
+     */
     private static final int ROWS_PER_PARTITION = 256;
 
-    /** As many as stay in a core's cache. */
+    /** The fewest rows in a round. This many still fit a core's cache. */
     private static final int MIN_ROWS = 1 << 15;
 
     private static final int MAX_ROWS = 1 << 19;
 
-    /** Rounds of longer ids have fewer rows. */
+    /** A round's size is limited in bytes, at this many for each row. So a round with long text ids has fewer rows. */
     private static final int BYTES_PER_ROW = 16;
 
     private final Climber climber;
@@ -30,12 +33,15 @@ public final class LabelStream implements Iterator<Labels> {
     private final long roundBytes;
     private Rows climbing = new Rows(1);
 
-    /** Decides on a row, given another whose key is its label. */
+    /** Decides whether a row is part of the result, given a row of {@code labels} whose key is its label. */
     public interface Filter {
         boolean keeps(Rows rows, int row, Rows labels, int label);
     }
 
-    /** The pages' rows start with an id and any address in its component. */
+    /**
+     * Creates a stream over {@code pages}. Each of their rows starts with an id and the address of any account in its
+     * component.
+     */
     LabelStream(Climber climber, Iterator<Rows> pages, Filter filter) {
         this(climber, pages, filter, roundRows(climber.window().partitions()));
     }
@@ -55,7 +61,7 @@ public final class LabelStream implements Iterator<Labels> {
         return Math.clamp(maxRows, MIN_ROWS, roundRows(partitions));
     }
 
-    /** Returns how many streams together have no more rows than the largest round. */
+    /** Returns how many streams may run at once, so that their rounds together have at most {@link #MAX_ROWS}. */
     static int fitting(int partitions) {
         return MAX_ROWS / roundRows(partitions);
     }
@@ -70,7 +76,7 @@ public final class LabelStream implements Iterator<Labels> {
         return next(_ -> {});
     }
 
-    /** {@code roots} gets the address of each row's root. */
+    /** Returns the next page of labels, and passes the address of each row's root to {@code roots}. */
     Labels next(LongConsumer roots) {
         if (!hasNext()) {
             throw new NoSuchElementException();

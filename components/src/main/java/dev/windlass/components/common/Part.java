@@ -9,8 +9,9 @@ import java.util.Iterator;
 import java.util.NoSuchElementException;
 
 /**
- * The pages of one of several equal parts of a window. Partitions are cut into as few slices as can be shared evenly,
- * and dealt out in turn. Nodes get their partitions in turn too, so with a part for each node, part I is on node I.
+ * Iterates over the pages of one of several equal parts of a window's accounts. Partitions are cut into as few slices
+ * as can be shared evenly, and the slices are dealt out to the parts in turn. Nodes get their partitions in turn too,
+ * so with as many parts as nodes, each part lies on one node.
  */
 final class Part implements Iterator<Rows> {
     private final PublishedWindow window;
@@ -18,12 +19,18 @@ final class Part implements Iterator<Rows> {
     private final int parts;
     private final int slices;
 
-    /** Counts the first slice of every partition, then the second, and so on. */
+    /**
+     * The number of the slice that is being read. The numbers run through the first slice of every partition, then
+     * through the second, and so on.
+     */
     private long turn;
 
     private int offset;
 
-    /** The query goes from (partition and offset, slice, slices) to a page, which is full unless it is the last. */
+    /**
+     * Creates the iterator for one of {@code parts} parts. {@code query} takes (partition and offset, slice, number of
+     * slices), and answers with a page, which is full unless it is the slice's last.
+     */
     Part(PublishedWindow window, Query query, int part, int parts) {
         if (part < 0 || part >= parts) {
             throw new IllegalArgumentException("There is no part " + part + " of " + parts + ": parts count from 0");

@@ -7,7 +7,10 @@ import dev.windlass.components.read.TagCounts;
 import java.util.Arrays;
 import java.util.Map;
 
-/** Tells how many accounts of a root's component have each tag. In a row, that follows the label's text. */
+/**
+ * Tells how many accounts of a root's component have each tag. In an answer's row, those counts follow the label's text
+ * in the bytes.
+ */
 public interface RingTags {
     RingTags NONE = new RingTags() {
         @Override
@@ -21,9 +24,9 @@ public interface RingTags {
         }
     };
 
-    /** Writes the counts of one partition's roots. */
+    /** Writes the counts of tags of one partition's roots into an answer. */
     interface Appender {
-        /** Appends a root's counts that are not 0 to the bytes of the last row. */
+        /** Appends a root's counts of tags, except those of 0, to the bytes of the last row of {@code out}. */
         void appendTo(Rows out, int root);
     }
 
@@ -40,7 +43,7 @@ public interface RingTags {
         return AccountId.read(label, 0, 0);
     }
 
-    /** Reads the counts that follow the first {@code skipped} bytes of a row. */
+    /** Reads the counts of tags that follow the first {@code skipped} bytes of a row. */
     static Map<String, Long> read(Rows rows, int row, int skipped) {
         int start = rows.bytesOffset(row);
         int length = rows.bytesLength(row);

@@ -22,11 +22,17 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** Finds each account's root with a row that goes from partition to partition, and returns only at the end. */
+/**
+ * Finds accounts' roots for lookups. Each account gets a row that is sent from partition to partition along its
+ * parents, and comes back only once it has reached the root.
+ */
 final class RootWalk {
     private static final int NEXT = 0;
 
-    /** The field with the key of the account's id at the start, and of the label at the end. The row's bytes have the text. */
+    /**
+     * The field that has the key of the account's id when the row sets out, and that of the label once it has reached
+     * the root. The row's bytes have the text.
+     */
     private static final int ID = 1;
 
     private static final int ACCOUNT = 2;
@@ -39,7 +45,7 @@ final class RootWalk {
     private static final int WANTS_ADDRESS = ROOT;
 
     private static final int SIZE = 4;
-    /** At the end, how many of the row's bytes are the label's. The {@link RingTags} follow. */
+    /** Once the row has reached the root, how many of its bytes are the label's. The {@link RingTags} follow those. */
     private static final int LABEL_BYTES = 5;
 
     private static final int WIDTH = 6;
@@ -60,7 +66,7 @@ final class RootWalk {
         this.layout = layout;
     }
 
-    /** Returns nothing for an account that the window has not seen. */
+    /** Returns an account's address and its root, or nothing if the account does not exist in the window. */
     Optional<LabelReader.Located> locate(PublishedWindow window, AccountId account) {
         Rows end = window.follow(step, starts(window, AccountIds.of(account), /* wantAddresses= */ true));
         if (end.get(0, ACCOUNT) == NOWHERE) {

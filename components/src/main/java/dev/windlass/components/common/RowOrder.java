@@ -4,7 +4,7 @@ import dev.windlass.api.Rows;
 import java.util.Comparator;
 import java.util.stream.IntStream;
 
-/** Sorts rows without moving them. */
+/** Works out the sorted order of some rows, without moving them. */
 public final class RowOrder {
     private RowOrder() {}
 

@@ -5,11 +5,14 @@ import dev.windlass.api.LoopContext;
 import dev.windlass.api.Rows;
 import dev.windlass.components.contraction.store.Handle;
 
-/** What one partition has learned of which accounts are above which. The accounts are <em>nodes</em>, numbered from 0. */
+/**
+ * A union-find structure in which one partition notes what it has learned of which accounts are above which in the
+ * forest. It numbers the accounts from 0, and calls those numbers <em>nodes</em>.
+ */
 final class Ancestry {
     private static final int HANDLE = 1;
 
-    /** A node above this one, plus one, or 0 if none is known. */
+    /** The field with the number of a node that is known to be above this one, plus one. It is 0 if none is known. */
     private static final int ABOVE = 2;
 
     private final KeyedRows nodes;
@@ -18,14 +21,19 @@ final class Ancestry {
         nodes = context.keyedRows(name, 3);
     }
 
-    /** Returns an account's node. Of its handles, the highest is kept. */
+    /**
+     * Returns the number of a handle's account, and adds the account if it is new. Of the handles given for one
+     * account, the one with the highest rank is kept.
+     */
     int add(long handle) {
         int node = nodes.insert(Handle.address(handle));
         nodes.set(node, HANDLE, Math.max(handle, handle(node)));
         return node;
     }
 
-    /** Comes before the handles in a field of the next messages are added. */
+    /**
+     * Loads into the CPU's cache the rows that {@link #add} will need for the handles in a field of the next messages.
+     */
     void prefetch(Lookahead ahead, Rows messages, int from, int field) {
         ahead.load(nodes, messages, from, field, Handle.ADDRESS_MASK);
     }
@@ -46,7 +54,7 @@ final class Ancestry {
         nodes.set(node, ABOVE, above + 1L);
     }
 
-    /** Returns the highest node that is known to be above one, or else that one. */
+    /** Returns the highest node that is known to be above {@code node}, or {@code node} itself if none is. */
     int top(int node) {
         int top = node;
         for (int above = above(top); above >= 0; above = above(top)) {

@@ -17,8 +17,9 @@ import dev.windlass.components.contraction.store.Handle;
 import dev.windlass.components.contraction.tags.TagPass;
 
 /**
- * Writes a window's result. Each partition attaches its hooked roots to their survivors, and tells each survivor about
- * its whole {@link Group} here in one message. So a giant's root hears from each partition once, however much it grows.
+ * Writes a pass's merges of rings into the forest. Each partition attaches its hooked roots to their survivors, and
+ * tells each survivor about its whole {@link Group} here in one message. So a huge ring's root hears from each
+ * partition once, however much it grows.
  */
 final class Attachment {
     static final Channel GROUPS = Channel.byAddress("groups", Group.WIDTH).asTrailing();
@@ -33,7 +34,10 @@ final class Attachment {
         received = context.rows("groups", GROUPS.width());
     }
 
-    /** Attaches all hooked roots, each of which must point to its survivor. */
+    /**
+     * Gives each root that this pass has hooked its survivor as its parent. Pointer jumping must have found all
+     * survivors.
+     */
     void attach(Superstep step, Hooks hooks, PointerJumping jumping) {
         int[] survivors = hooks.topsOfUnattached();
         int[] order = CountingSort.order(survivors, jumping.targets());
@@ -65,7 +69,10 @@ final class Attachment {
         Deferred.addAll(phase.inbox(GROUPS), received);
     }
 
-    /** Adds the groups to this partition's survivors, and stores the hooks that replace those of earlier passes. */
+    /**
+     * Adds the sizes and labels of the attached rings to this partition's surviving roots, and stores the hooks that
+     * replace those of earlier passes.
+     */
     void finish(Finish finish, Hooks hooks) {
         collect(finish);
         ForestWriter forest = new ForestWriter(finish, context, horizon.next(finish));
@@ -91,7 +98,7 @@ final class Attachment {
         return CountingSort.order(numbers, survivors.size());
     }
 
-    /** Adds some groups to their survivors. */
+    /** Adds each received {@link Group} of attached rings to the size and label of its surviving root. */
     static void grow(Rows received, ForestWriter forest) {
         int[] rows = inOrderOfSurvivors(received);
         int[] slots = new int[rows.length];

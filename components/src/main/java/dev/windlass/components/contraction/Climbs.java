@@ -17,9 +17,10 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
- * Weeds out the links that join nothing, which most do, so that the solver gets few of them. The two accounts of a repeated link mostly
- * have the same parent, and nearly always meet within two levels. So while an account's owner answers with the parent, it also has the
- * parent's owner tell the asker of the grandparent. Meanwhile the asker holds its edges here.
+ * Weeds out the links whose accounts are in one ring already, as most are, so that the solver gets few of them. The two
+ * accounts of a repeated link mostly have the same parent, and nearly always meet within two levels. So while an
+ * account's owner answers with the parent, it also has the parent's owner tell the asker of the grandparent. Meanwhile
+ * the asker, the partition that has the link, holds its edges here.
  */
 final class Climbs {
     /** Asks a parent's owner for the grandparent. A row has the parent's address, and the address to answer to. */
@@ -43,11 +44,17 @@ final class Climbs {
     private static final int LEAST_BUSY_COUNT = 4;
     private static final int EARLIEST = 1;
 
-    /** Stands in {@link #questions} for an edge between two busy parents, neither of which was asked. */
+    /**
+     * Stands in {@link #questions} for an edge whose two parents have so many links that neither was asked for its own
+     * parent.
+     */
     private static final long BOTH_BUSY = -1;
 
     private final Rows edges;
-    /** For each edge that has them, the numbers of its two ends' questions, packed into one long. Those edges come first. */
+    /**
+     * For each edge, the numbers of the look-ups of its two accounts, packed into one long, by which the answers about
+     * grandparents are matched to it. Edges without those come last, and have no row here.
+     */
     private final Rows questions;
 
     Climbs(LoopContext context, String name) {
@@ -80,8 +87,8 @@ final class Climbs {
     }
 
     /**
-     * Answers the questions for grandparents. It answers only for a parent that was attached in an earlier window, since only that
-     * is sure to be before the asker's links.
+     * Answers the questions for grandparents. It answers only for a parent that was attached in an earlier window,
+     * since only then is the parent sure to have been joined to the grandparent before the time of the asker's links.
      */
     static void answer(Superstep step) {
         for (Rows asked : step.inbox(QUESTIONS)) {
@@ -104,14 +111,18 @@ final class Climbs {
         return edges;
     }
 
-    /** Notes which questions the ends of the newest edge came from. Edges without any must come after all others. */
+    /**
+     * Notes the numbers of the look-ups that gave the newest edge its two ends. Edges that have none must be added
+     * after all others.
+     */
     void noteQuestions(int near, int far, boolean bothAreBusy) {
         questions.add(bothAreBusy ? BOTH_BUSY : Endpoints.pair(near, far));
     }
 
     /**
-     * Sends edges to meet their repeats, if those are likely to be in many partitions. That is so between two busy parents. In a backlog it is
-     * also so between two roots, since the links of its first windows come again in later ones, and their accounts have no parents yet.
+     * Sends edges to a partition chosen by their two ends, where duplicates are dropped, if those are likely to be in
+     * many partitions. That is so between two busy parents. When several windows share the pass it is also so between
+     * two roots, since the links of the first windows come again in later ones, and their accounts have no parents yet.
      */
     void sendPairs(Superstep step, boolean isBacklog) {
         boolean[] gone = new boolean[edges.size()];

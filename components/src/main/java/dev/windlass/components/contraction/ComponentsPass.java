@@ -16,7 +16,7 @@ final class ComponentsPass implements Loop {
     private final boolean expires;
     private final BiFunction<LoopContext, @Nullable Rows, ContractionLoop> contraction;
 
-    /** A flag, set by adding a row: the pass's first superstep has chosen to run in stages. */
+    /** A flag, set by adding a row: the pass's first superstep has chosen to run as a {@link RetractingPass}. */
     private final Rows staged;
 
     private @Nullable Loop loop;

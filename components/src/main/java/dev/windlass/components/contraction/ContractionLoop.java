@@ -42,10 +42,16 @@ import org.jspecify.annotations.Nullable;
  * joined, and a later pass of their window may replace them.
  */
 final class ContractionLoop implements Loop {
-    /** Counts the links and edges that have not yet been dropped, used for a hook or handed to the solver. It never rises. */
+    /**
+     * Counts the links and edges that have not yet been dropped, used for a hook or handed to the solver. It never
+     * rises within a pass.
+     */
     static final Aggregate OPEN_EDGES = Aggregate.sum("open-edges");
 
-    /** Counts the partitions whose messages may still lead to a hook or to a question. */
+    /**
+     * Counts the partitions whose messages may still change a hook, or cause a further question of
+     * {@link PointerJumping}.
+     */
     static final Aggregate UNSETTLED = Aggregate.sum("unsettled");
 
     static final int ANSWERING = 1;
@@ -73,7 +79,8 @@ final class ContractionLoop implements Loop {
     private final RetractionIntake retractions;
     private @Nullable Joining joining;
 
-    // This partition's numbers of accounts, of rings and of ids with tags, as the last finish has left them.
+    // This partition's numbers of accounts, of rings and of ids with tags, at the end of the window that has finished
+    // last.
     private long accounts;
     private long rings;
     private long marked;
@@ -306,7 +313,10 @@ final class ContractionLoop implements Loop {
         whole.advance(step, edges);
     }
 
-    /** Keeps this superstep's new edges in this partition and counts them, so that the {@link Course} can decide how they are joined. */
+    /**
+     * Keeps this superstep's new edges here instead of sending them on, and counts them, so that the {@link Course} can
+     * decide how they are joined.
+     */
     private void hold(Superstep step) {
         Climbs.answer(step);
         Rows held = climbs.edges();
@@ -356,8 +366,8 @@ final class ContractionLoop implements Loop {
     }
 
     /**
-     * Tells whether this partition still has links to join. Later windows' changes of tags count too, until the solver has been told
-     * of them.
+     * Tells whether this partition still has links to join. The changes of tags in later windows that share the pass
+     * count as such too, until the solver has been told of them.
      */
     private boolean hasLinksLeft() {
         return waiting.size() > 0

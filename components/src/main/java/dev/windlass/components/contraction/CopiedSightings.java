@@ -3,7 +3,7 @@ package dev.windlass.components.contraction;
 import dev.windlass.api.Rows;
 import dev.windlass.components.link.LinkRows;
 
-/** Hands each link on, and also adds it to some rows as two addresses, its time and its kind. */
+/** Passes each link on to {@code next}, and also adds it to {@code copies} as two addresses, its time and its kind. */
 record CopiedSightings(Sightings next, Rows copies) implements Sightings {
     @Override
     public void addOwn(long own, long other, long time, Rows links, int row) {

@@ -25,38 +25,53 @@ import java.util.List;
 final class Course {
     enum Way {
         UNDECIDED,
-        /** All edges go to the solver: a {@link WholePass}. */
+        /** All edges go to one partition, the solver, which joins them alone: a {@link WholePass}. */
         WHOLE,
-        /** They are {@linkplain Joining joined} in rounds. */
+        /** All partitions {@linkplain Joining join} the edges together, in rounds. */
         HOOKING
     }
 
-    /** The rows that the partitions have read of later windows. */
+    /** How many rows of input all partitions together have read of the later windows that may share this pass. */
     static final Aggregate LATER_ROWS = Aggregate.sum("later-rows");
     /** How many edges fit into the solver's heap. */
     static final Aggregate SOLVER_ROOM = Aggregate.sum("solver-room");
 
-    /** The edges that are on their way to the solver of a whole pass. */
+    /** The number of edges that have just been sent to the solver of a {@link WholePass}. */
     static final Aggregate SOLVER_EDGES = Aggregate.sum("solver-edges");
 
     private static final List<Way> WAYS = List.of(Way.values());
 
-    /** Links that outnumber a solver's edges so many times leave too many of those, unless nearly all are repeats. */
+    /**
+     * If a pass has over this many times as many links as the solver can take edges, all partitions join them in
+     * rounds. Dropping repeats would hardly leave few enough.
+     */
     private static final int BULK_LINKS_PER_EDGE = 6;
-    /** After a pass that was too large for the solver, more are likely among the next few. */
+    /** After a pass that was too large for the solver, this many further passes are expected to be large too. */
     private static final int PASSES_AFTER_BULK = 4;
-    /** In those a partition asks only about this share of {@link Strategy#fewLinks}. */
+    /**
+     * While large passes are expected, a partition looks up both accounts of its links at once only if it has at most
+     * {@link Strategy#fewLinks} divided by this for each window.
+     */
     private static final int FEWER_AFTER_BULK = 4;
 
-    /** Weeding may leave as few, which is worth the superstep that counts them again. */
+    /**
+     * {@link Climbs} may drop all but one in this many edges. So with up to this many times as many as the solver
+     * takes, the pass waits a superstep and counts them again.
+     */
     private static final int EDGES_PER_WEEDED_ONE = 3;
 
     private static final int HEAP_BYTES_PER_LINK = 400;
     private static final int COPIES_OF_TEXT = 10;
-    /** Twice what an edge takes with its nodes and messages, so that the solver leaves half of its node's room to others. */
+    /**
+     * The heap reckoned for each of the solver's edges. That is twice what one takes with its accounts and messages, so
+     * that the solver leaves half of its node's spare heap to other partitions.
+     */
     private static final int HEAP_BYTES_PER_EDGE = 1_000;
 
-    /** The next windows may have more edges than the last ones had. */
+    /**
+     * When estimating how many windows the next pass can take, plan to fill only this share of the solver's heap, since
+     * the next windows may have more edges than the last ones had.
+     */
     private static final double PLANNED_SHARE_OF_ROOM = 0.8;
 
     private static final int WAY = 0;
@@ -66,9 +81,12 @@ final class Course {
 
     private final LoopContext context;
     private final Strategy strategy;
-    /** One row of the fields above, from the entry on. A loop that another release saved has none, and its messages mean other things. */
+    /**
+     * One row with the fields above, added in the pass's first superstep. It is missing if another release saved this
+     * loop, whose messages would mean other things.
+     */
     private final Rows state;
-    /** The later windows that the engine has offered. */
+    /** The later windows that the engine has offered to let share this pass. */
     private final Rows offered;
 
     Course(LoopContext context, Strategy strategy) {
@@ -79,14 +97,14 @@ final class Course {
     }
 
     /**
-     * Returns the address to which the solver's messages go. It is the same in every window, since a node that solved only one in hundreds
-     * would never have that code compiled.
+     * Returns the address to which the solver's messages go. It is the same in every window, since on a node that
+     * solved only one window in hundreds the JIT would never compile that code.
      */
     static long solverOf(LoopContext context) {
         return Keys.address(context.partitions() - 1, 0);
     }
 
-    /** Returns for how many plain links some input counts in the heap. */
+    /** Returns the heap that some input needs, counted in links with integer ids and no kind. */
     static long weightOf(List<Rows> input) {
         long weight = 0;
         for (Rows batch : input) {
@@ -96,14 +114,17 @@ final class Course {
     }
 
     /**
-     * Returns how many later windows the solver is likely to have room for. Any more would be looked up only to be dropped, in one pass after
-     * the other, and a cluster that is behind would so get ever slower.
+     * Returns how many later windows the solver is likely to have room for. The links of any more would be looked up
+     * only to be dropped, in pass after pass, so that a cluster that is behind would get ever slower.
      */
     static int laterWindowsToTry(Superstep step) {
         return step.memo(LastPass.class, LastPass::new).laterWindowsThatFit;
     }
 
-    /** Returns for how many links, in so many windows, a partition may ask about both ends. */
+    /**
+     * Returns the most links, in {@code windows} windows together, for which a partition may look up both accounts at
+     * once. With more, it sends each link to its accounts' owners in turn.
+     */
     long linksToAsk(Superstep step, int windows) {
         long forEach = step.memo(LastPass.class, LastPass::new).bulkIsExpectedFor > 0
                 ? strategy.fewLinks() / FEWER_AFTER_BULK
@@ -113,7 +134,10 @@ final class Course {
                 Math.max(strategy.fewLinks() / FEWER_AFTER_BULK, step.headroom().heapBytes() / HEAP_BYTES_PER_LINK));
     }
 
-    /** {@code read} are the later windows that this partition can take part in. */
+    /**
+     * Starts the pass's counts, in its first superstep. {@code read} are the later windows that this partition allows
+     * to share the pass.
+     */
     void enter(Superstep step, List<LaterWindow> read) {
         state.add();
         step.laterWindows().forEach(later -> offered.add(later.window()));
@@ -129,7 +153,10 @@ final class Course {
         }
     }
 
-    /** Comes first in each later superstep. Tells whether the way has just been decided. */
+    /**
+     * Decides how the edges are to be joined, as far as the counts allow. Call it first in each superstep but the
+     * pass's first. Tells whether that has just been decided.
+     */
     boolean advance(Superstep step) {
         if (state.isEmpty()) {
             throw new IllegalStateException("Another release saved this loop, so the window has to start again");
@@ -171,12 +198,15 @@ final class Course {
         return offered.isEmpty() ? context.window() : Math.max(context.window(), time / context.windowMillis());
     }
 
-    /** Returns how many edges the solver takes after rounds of hooking, when it saves only the last few of those. */
+    /**
+     * Returns how few edges must be left after rounds of hooking for the solver to take over. That is less than
+     * {@link #solverEdges}, since it then saves only the last few rounds.
+     */
     long remainderEdges() {
         return Math.max(strategy.fewLinks(), solverEdges() / 4);
     }
 
-    /** Returns how many it takes in a whole pass. */
+    /** Returns how many edges the solver takes if it does all of a pass's joining. */
     private long solverEdges() {
         return Math.min(state.get(0, ROOM), strategy.solverEdges(context.partitions()) * (1 + sharing()));
     }
@@ -202,7 +232,8 @@ final class Course {
         } else if (sharing() == 0 && (areWeeded || edges > EDGES_PER_WEEDED_ONE * solverEdges())) {
             take(Way.HOOKING);
         } else if (areWeeded) {
-            // Unless the heap is the limit, the average window has too many by itself.
+            // Let fewer windows share the pass. Unless the solver's heap is the limit, the average window has too many
+            // edges by itself, so let none share it.
             long fitting = solverEdges() < state.get(0, ROOM) ? 1 : (1 + sharing()) * solverEdges() / edges;
             state.set(0, SHARING, Math.max(0, fitting - 1));
         }

@@ -8,15 +8,19 @@ import dev.windlass.components.contraction.store.Edge;
 import dev.windlass.components.contraction.store.Handle;
 
 /**
- * Proposes a partition's edges to their lower ends. Edges that share their lower end first go through a {@link JoinTree} here, which leaves
- * one hook for each account. So an account hears from each partition at most twice, however busy it is.
+ * Sends each of a partition's edges to its lower end, in the order of {@link Handle#priority}, as a proposal for that
+ * account's hook. Edges that share their lower end first go through a {@link JoinTree} here, which leaves one hook for
+ * each account. So an account hears from each partition at most twice, however busy it is.
  */
 final class EdgeRouter {
     private static final int HANDLE = 1;
 
     private EdgeRouter() {}
 
-    /** Returns how many edges it has proposed. The others are redundant. It changes the rows. */
+    /**
+     * Sends the edges to their lower ends, and returns how many it has sent. The others are dropped, since earlier
+     * edges already join their ends. It overwrites the rows of {@code edges}.
+     */
     static int propose(Superstep step, Rows edges, Strategy strategy) {
         turnUpwards(edges, step.memo(KnownRanks.class, KnownRanks::new));
         Repeats lowerEnds = new Repeats(edges.size(), 2);
@@ -28,7 +32,7 @@ final class EdgeRouter {
         return edges.size() - sharing.size() + sendThroughTree(sharing, proposals);
     }
 
-    /** Makes each edge's lower end its near one. */
+    /** Turns each edge so that its field {@link Edge#NEAR} has the end with the lower {@link Handle#priority}. */
     private static void turnUpwards(Rows edges, KnownRanks ranks) {
         for (int row = 0; row < edges.size(); row++) {
             long near = ranks.raise(edges.get(row, Edge.NEAR));
@@ -37,7 +41,7 @@ final class EdgeRouter {
         }
     }
 
-    /** Returns the edges that it has not sent. */
+    /** Sends each edge whose lower end no other edge has, and returns the rest. */
     private static Rows sendUnlessSharing(Rows edges, Repeats lowerEnds, Outbox proposals) {
         Rows sharing = new Rows(Edge.WIDTH);
         for (int row = 0; row < edges.size(); row++) {
@@ -67,7 +71,10 @@ final class EdgeRouter {
         return sendHooks(tree, nodes, proposals);
     }
 
-    /** Returns an account's node. Of its handles, the highest is kept. */
+    /**
+     * Returns the number of a handle's account in {@code nodes}, and adds it if it is new. Of the handles given for one
+     * account, the one with the highest rank is kept.
+     */
     private static int add(KeyedRows nodes, long handle) {
         int node = nodes.insert(Handle.address(handle));
         nodes.set(node, HANDLE, Math.max(handle, nodes.get(node, HANDLE)));

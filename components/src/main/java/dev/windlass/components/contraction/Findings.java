@@ -10,17 +10,23 @@ import dev.windlass.components.contraction.store.Edge;
 import dev.windlass.components.contraction.store.Handle;
 import java.util.Arrays;
 
-/** What the solver has heard of the {@link Remainder}: the edges, and what is above their ends. Accounts are <em>nodes</em> here. */
+/**
+ * What the solver has been told of the {@link Remainder}: the edges, and the hooks and parents above their ends. It
+ * numbers the accounts from 0, and calls those numbers <em>nodes</em>.
+ */
 final class Findings {
-    /** Takes the place of the solver's address in an edge that has arrived: the nodes of its two ends. */
+    /**
+     * Once an edge has arrived, its first field no longer needs the solver's address, and holds the nodes of its two
+     * ends instead.
+     */
     private static final int NODES = Edge.NEAR;
 
     private final Rows edges;
     private final Rows hooks;
     private final Ancestry trees;
-    /** Each node that an earlier window attached, and its parent's. */
+    /** A row for each node that an earlier window attached: that node, and the node of its parent. */
     private final Rows parents;
-    /** For each node up to the last root, its {@link #rootNumber} plus one. */
+    /** For each node, its {@link #rootNumber} plus one. Nodes beyond the last row are not roots. */
     private final Rows roots;
 
     Findings(LoopContext context) {
@@ -41,7 +47,10 @@ final class Findings {
         step.inbox(Solver.REPORTS).forEach(this::noteReports);
     }
 
-    /** Notes that the handles in a field of some rows, from one on, are those of roots. Each gets the number of its row. */
+    /**
+     * Notes that the handles in one field of {@code rows}, from row {@code from} on, are those of roots. Each root's
+     * {@link #rootNumber} is the number of its row.
+     */
     void noteRoots(Lookahead ahead, Rows rows, int field, int from) {
         for (int row = from; row < rows.size(); row++) {
             if ((row - from) % Lookahead.ROWS == 0) {
@@ -51,7 +60,7 @@ final class Findings {
         }
     }
 
-    /** Returns the number that a root was given, or -1 for any other node. */
+    /** Returns the number that {@link #noteRoots} gave a root, or -1 for a node that is not a root. */
     int rootNumber(int node) {
         return node < roots.size() ? (int) roots.get(node, 0) - 1 : -1;
     }
@@ -76,7 +85,10 @@ final class Findings {
         return isRoot(trees.top(node));
     }
 
-    /** Tells whether the traces of each edge have met or reached their roots. */
+    /**
+     * Tells whether enough has been reported to solve all edges: for each, the paths up from its two ends have met, or
+     * have both reached a root.
+     */
     boolean isComplete() {
         for (int row = 0; row < edges.size(); row++) {
             int near = trees.top(near(edges, row));
@@ -95,8 +107,8 @@ final class Findings {
     }
 
     /**
-     * Tells whether a node that a tree of those rows has hooked needs a new hook. One that keeps its link needs no new target: the old one
-     * is still joined to that link's far account.
+     * Tells whether {@code tree}, which was built from {@link #edgesAndHooks}, has hooked a node by another link than
+     * the one that it had. If not, the node keeps its old target, which is still joined to that link's far account.
      */
     boolean isNewHook(JoinTree tree, int node) {
         return tree.row(node) < edges.size() - hooks.size() || near(edges, tree.row(node)) != node;
@@ -107,7 +119,10 @@ final class Findings {
         hooks.clear();
     }
 
-    /** A node that has not reported may have understated its rank, but it is above all that is known to be joined to it. */
+    /**
+     * Returns each node's {@link Handle#priority}. A node that has not been reported on, and has nothing known above
+     * it, gets the highest: its handle may understate its rank, but it is above all that is known to be joined to it.
+     */
     long[] priorities() {
         long[] priorities = new long[trees.size()];
         Arrays.setAll(
@@ -118,7 +133,7 @@ final class Findings {
         return priorities;
     }
 
-    /** Returns for each node the highest that earlier windows are known to have joined to it. */
+    /** Returns, for each node, the highest node that earlier windows are known to have joined to it. */
     int[] parts() {
         int[] parts = new int[trees.size()];
         Arrays.setAll(parts, node -> node);

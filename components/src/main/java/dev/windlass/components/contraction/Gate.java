@@ -52,7 +52,10 @@ final class Gate {
     /** The edges from this pass's links that wait to hear whether their accounts are full. */
     private final Climbs waiting;
 
-    /** The {@link HeldEdges} of earlier passes. They join {@link #waiting} once its edges within one ring have been dropped. */
+    /**
+     * The {@link HeldEdges} of earlier passes. They are added to {@link #waiting} only after that has dropped the edges
+     * whose ends are already in one ring.
+     */
     private final Rows taken;
 
     /** Each account that the {@link Census} has reported as full, and from which window. */
@@ -92,7 +95,10 @@ final class Gate {
         return (int) offered.stream().takeWhile(LaterWindow::hasLastInput).count();
     }
 
-    /** Advances the {@link Census} and takes in its verdicts. Call it first in each superstep after the pass's first. */
+    /**
+     * Advances the {@link Census} and takes in its reports of full accounts. Call it first in each superstep after the
+     * pass's first.
+     */
     void advance(Superstep step) {
         if (step.number() == ContractionLoop.ANSWERING) {
             state.set(State.UNFINISHED, step.aggregated(UNFINISHED));

@@ -10,7 +10,10 @@ import dev.windlass.components.contraction.store.Handle;
 import dev.windlass.components.link.LinkEnd;
 import dev.windlass.components.link.LinkRows;
 
-/** Links of which one end has been looked up, on their way to the owner of the other, where they become {@linkplain Edge edges}. */
+/**
+ * Links of which one account has been looked up, on their way to the owner of the other, where they become
+ * {@linkplain Edge edges}.
+ */
 final class HalfLinks {
     private static final int KNOWN_END = 1;
     private static final int KNOWN_ACCOUNT = 2;

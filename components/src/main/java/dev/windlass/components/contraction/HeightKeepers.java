@@ -38,8 +38,8 @@ final class HeightKeepers {
     }
 
     /**
-     * Tells whether the live forest's flood of heights had no memory or disk to work with in this pass, so that another pass for it
-     * would be useless.
+     * Tells whether the live forest's flood of heights had no spare memory or disk in this pass, so that another pass
+     * for it would be useless.
      */
     boolean lackedRoom(Finish finish) {
         return of(ForestPhase.live(finish, context.window())).lackedRoom();

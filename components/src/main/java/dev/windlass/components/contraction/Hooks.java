@@ -21,43 +21,63 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * One partition's share of a window's hooks, as far as this pass has met them. Across all partitions they are one {@link JoinTree},
- * whose nodes are the previous window's roots and the new accounts, and whose edges move as messages.
+ * One partition's share of a window's hooks, as far as this pass has made or loaded them. Across all partitions they
+ * are one {@link JoinTree}, whose nodes are the previous window's roots and the new accounts, and whose edges move as
+ * messages.
  *
- * <p>A hook of an earlier window is before every edge, so an edge passes such an account on the way to its parent. A hook of this
- * window stays only until an earlier edge displaces it. The account is then still joined to its parent, so labels do not notice.
+ * <p>A hook of an earlier window is older than every edge, so an edge at such an account moves on to its parent. A hook
+ * of this window stays only until an earlier edge displaces it. The account is then still joined to its parent, so no
+ * label changes.
  */
 final class Hooks {
-    /** An {@link Edge} on its way to the lower of its two ends, which is its near one. */
+    /**
+     * Takes an {@link Edge} to the lower of its two ends, which is in its field NEAR, as a proposal for that account's
+     * hook.
+     */
     static final Channel PROPOSALS = Channel.byAddress("proposals", Edge.WIDTH);
 
     static final int NONE = -1;
 
-    /** The row of an account's hook in {@link #edges}, plus one. */
+    /** The field of {@link #accounts} with the row of the account's hook in {@link #edges}, plus one. */
     private static final int EDGE = 1;
 
-    /** For a root that this pass has hooked: its first target in {@link #jumping}, plus one. */
+    /**
+     * For a root that this pass has hooked: the number, plus one, under which {@link #jumping} follows the account that
+     * it was first hooked to.
+     */
     private static final int TARGET = 2;
 
-    /** For a root that is not hooked: its latest row of {@link #waiters}, plus one. */
+    /**
+     * For a root that is not hooked: the latest question in {@link #waiters} that waits for it to be hooked, as its row
+     * plus one.
+     */
     private static final int WAITER = 3;
 
-    /** For an attached account whose hook has been loaded, and which so has no waiters: its former ring. */
+    /**
+     * For an attached account whose hook has been loaded: its row of former rings, the ring whose root it was. Such an
+     * account has no waiters, so it shares their field.
+     */
     private static final int FORMER_RING = WAITER;
 
     private final int partition;
     private final PointerJumping jumping;
 
-    /** The accounts that have had a proposal, a question or a trace, by slot. */
+    /** A row for each account that this pass has proposed a hook to, asked about or traced, keyed by slot. */
     private final KeyedRows accounts;
 
-    /** Hooks, also those that have been displaced. The near end is the account's true handle. */
+    /**
+     * The hooks as edges, including those that earlier links have displaced since. The near end of each is the hooked
+     * account's handle, with its exact rank.
+     */
     private final Rows edges;
 
-    /** Where to answer a question about a root once it is hooked, and the previous such row plus one. */
+    /**
+     * The questions of {@link PointerJumping} that wait until a root is hooked. A row has the address to answer to, and
+     * the root's previous row here plus one.
+     */
     private final Rows waiters;
 
-    /** The rows of {@link #accounts} of the roots that are hooked, and not attached yet. */
+    /** The rows of {@link #accounts} of the roots that have a hook, but have not been given their parent yet. */
     private final Rows unattached;
 
     /** The row of {@link #accounts} and of {@link #edges} for each hook that has displaced that of an attached account. */
@@ -76,9 +96,10 @@ final class Hooks {
     }
 
     /**
-     * Leaves each account with the earliest edge that leads up from it. All other edges go on from above their near end.
+     * Gives each account the earliest of the edges proposed to it as its hook. All other edges are added to
+     * {@code passedOn}, with their near end moved up to the account above.
      *
-     * @param own further proposals, which have not been in any message
+     * @param own further proposals from this partition itself, which were not sent as messages
      */
     void acceptProposals(Superstep step, Rows own, Rows passedOn) {
         Table forest = step.table(Forest.ACCOUNTS);
@@ -104,7 +125,7 @@ final class Hooks {
             return;
         }
         long[] wanted = storedAndNotLoaded(phase.table(Forest.ACCOUNTS), Joins.firstOfWindow(phase), addresses);
-        // In this order each block is read once.
+        // Sort by the hooks' rows, so that each block of the archive is read only once.
         Arrays.sort(wanted);
         Joins joins = new Joins(phase, partition);
         edges.reserve(wanted.length);
@@ -116,13 +137,19 @@ final class Hooks {
         }
     }
 
-    /** Returns the row of {@link #edges()} with an account's hook, or {@link #NONE} if it has none in this window that is loaded. */
+    /**
+     * Returns the row of {@link #edges()} with an account's hook, or {@link #NONE} unless this pass has made or loaded
+     * a hook for it.
+     */
     int find(long address) {
         int account = accounts.find(Keys.addressIndex(address));
         return account == KeyedRows.ABSENT ? NONE : edgeOf(account);
     }
 
-    /** For an attached account whose hook has been loaded. */
+    /**
+     * Returns an attached account's row of former rings, which describes the ring whose root it was. Its hook must have
+     * been loaded.
+     */
     int formerRing(int slot) {
         return (int) accounts.get(accounts.find(slot), FORMER_RING);
     }
@@ -131,14 +158,15 @@ final class Hooks {
         return edges;
     }
 
-    /** Gives an account the hook that the solver chose, whose near end is {@code handle}. */
+    /** Gives the account of {@code handle} the hook that the solver has chosen for it. */
     void accept(long handle, Rows solutions, int row, long survivor, Outbox askers) {
         hook(accounts.insert(Keys.addressIndex(handle)), handle, solutions, row, survivor, askers);
     }
 
     /**
-     * Answers the questions of {@link PointerJumping}, or keeps them for later. Tells whether this superstep has given any
-     * answer that is not a survivor.
+     * Answers the questions of {@link PointerJumping}, or keeps those about a root until it is hooked. Tells whether
+     * any answer of this superstep named an account that is not known to be a survivor, so that more questions may
+     * follow.
      */
     boolean answerJumps(Superstep step) {
         Table forest = step.table(Forest.ACCOUNTS);
@@ -156,7 +184,10 @@ final class Hooks {
         return unattached.size();
     }
 
-    /** Returns for each of them the highest {@linkplain PointerJumping target} that is known to be above it. */
+    /**
+     * Returns, for each hooked root that has yet to be attached, the highest account known to be above it, by its
+     * number in {@link PointerJumping}.
+     */
     int[] topsOfUnattached() {
         int[] tops = new int[unattached.size()];
         for (int root = 0; root < tops.length; root++) {
@@ -165,7 +196,10 @@ final class Hooks {
         return tops;
     }
 
-    /** Lists the slot of each of them, and its row of {@link #edges()}, at the given places. */
+    /**
+     * Writes the slot of each hooked root that has yet to be attached, and its row of {@link #edges()}, into the two
+     * arrays. {@code places} gives each root's index in those.
+     */
     void listUnattached(int[] places, int[] slots, int[] edgeRows) {
         for (int root = 0; root < places.length; root++) {
             slots[places[root]] = (int) accounts.get(accountOf(root), 0);
@@ -173,7 +207,10 @@ final class Hooks {
         }
     }
 
-    /** Comes after all hooked roots have been attached. The hooks stay, because other partitions may still ask about them. */
+    /**
+     * Notes that all hooked roots have been attached. Their hooks are kept, because other partitions may still ask
+     * about them.
+     */
     void noteAttached() {
         unattached.clear();
     }
@@ -187,7 +224,10 @@ final class Hooks {
         }
     }
 
-    /** Returns the row in the {@link Joins} and in {@link #accounts} of each, as a pair. */
+    /**
+     * Finds the accounts among {@code addresses} whose hook an earlier pass of this window has stored, and that is not
+     * loaded yet. Returns a pair for each: its row in the {@link Joins}, and its row in {@link #accounts}.
+     */
     private long[] storedAndNotLoaded(TableView forest, int firstHook, Rows addresses) {
         long[] wanted = new long[addresses.size()];
         int count = 0;
@@ -197,7 +237,7 @@ final class Hooks {
             if (!Forest.isRoot(state) && Forest.hookIn(state) >= firstHook) {
                 int account = accounts.insert(slot);
                 if (edgeOf(account) == NONE) {
-                    // Any edge will do until the real one is read: it keeps the account from being listed twice.
+                    // Set a placeholder until the real hook is read, so that the account is not listed twice.
                     accounts.set(account, EDGE, 1);
                     wanted[count++] = Endpoints.pair(Forest.hookIn(state), account);
                 }
@@ -212,7 +252,11 @@ final class Hooks {
         jumping.reserve(proposals);
     }
 
-    /** Passes on the edges that are later than an attached account's {@link Horizon}. Those that may not be are {@code early}. */
+    /**
+     * Handles the proposals to accounts that are already attached. An edge that is later than the account's
+     * {@link Horizon} moves on to its parent. Any other might displace the account's hook, and is added to
+     * {@code early}.
+     */
     private static void passAttached(
             Rows proposals, long[] aboves, TableView forest, Horizon.Earlier horizons, Rows passedOn, Rows early) {
         for (int row = 0; row < aboves.length; row++) {
@@ -234,7 +278,10 @@ final class Hooks {
         return handles;
     }
 
-    /** Offers each proposal whose near end is the account of the true handle beside it. */
+    /**
+     * Calls {@link #offer} for each proposal whose near end is the account of the handle at the same index of
+     * {@code handles}. The others have been passed on already.
+     */
     private void offerAll(Rows proposals, long[] handles, Rows passedOn, Outbox askers, Lookahead ahead) {
         for (int row = 0; row < handles.length; row++) {
             if (row % Lookahead.ROWS == 0) {
@@ -248,7 +295,10 @@ final class Hooks {
         }
     }
 
-    /** Takes one step of {@link JoinTree#add}, at the account whose true handle is given. */
+    /**
+     * Offers an account an edge as its hook, which is one step of {@link JoinTree#add}. The earlier of the edge and the
+     * present hook stays, and the other is passed on. {@code handle} must have the account's exact rank.
+     */
     private void offer(long handle, Rows proposals, int row, Rows passedOn, Outbox askers) {
         int account = accounts.insert(Keys.addressIndex(handle));
         int held = edgeOf(account);
@@ -257,7 +307,8 @@ final class Hooks {
         if (order > 0) {
             passOn(edges.get(held, Edge.FAR), proposals, row, passedOn);
         } else if (order < 0 && Handle.priority(handle) > Handle.priority(far)) {
-            // The sender had understated this end's rank.
+            // The sender had understated this account's rank, so it is really the edge's higher end. Send the edge to
+            // the other one.
             passOn(handle, proposals, row, passedOn);
         } else if (order < 0) {
             hook(account, handle, proposals, row, far, askers);
@@ -267,7 +318,10 @@ final class Hooks {
         }
     }
 
-    /** Adds an edge with a new near end, unless that is its far end too. */
+    /**
+     * Copies an edge to {@code out} with {@code near} as its near end. It is dropped if its two ends are then the same
+     * account.
+     */
     private static void passOn(long near, Rows source, int row, Rows out) {
         long far = source.get(row, Edge.FAR);
         if (!Handle.isSameAccount(near, far)) {
@@ -275,7 +329,10 @@ final class Hooks {
         }
     }
 
-    /** {@code pointer} is where a root that had no hook starts to look for its survivor. */
+    /**
+     * Makes an edge an account's hook. If the account is a root that had none, {@link PointerJumping} starts to look
+     * for its survivor at {@code pointer}.
+     */
     private void hook(int account, long handle, Rows source, int row, long pointer, Outbox askers) {
         boolean wasHooked = edgeOf(account) != NONE;
         int edge = Edge.add(edges, handle, source.get(row, Edge.FAR), source, row, false);

@@ -12,26 +12,26 @@ import dev.windlass.components.contraction.store.RowSearch;
 import java.util.Arrays;
 
 /**
- * A pass's <em>horizon</em> is the latest time of any link that it or an earlier pass over the window has taken. An account is joined to its
- * parent by the horizon of the pass that stored its hook. So a later edge goes straight to the parent, and no hook is read from the disk. Most
- * traffic is later than all but the last few passes.
+ * A pass's <em>horizon</em> is the latest time of any link that it or an earlier pass over the window has taken. An
+ * account is joined to its parent by the horizon of the pass that stored its hook. So a later edge goes straight to the
+ * parent, and no hook is read from the disk. Most links are later than the horizons of all but the last few passes.
  */
 final class Horizon {
     static final Aggregate LATEST_TIME = Aggregate.max("latest-time");
 
-    // The table has a row for each pass that had input or stored hooks here: its horizon, and the row of the Joins
-    // after its last.
+    // The table has a row for each pass that had input or stored hooks here: its horizon, and the row of Joins that
+    // follows the pass's last hook.
     private static final int TIME = 1;
     private static final int HOOKS_END = 2;
 
-    /** The latest time in this pass, once all partitions have told theirs. */
+    /** One row with the latest time of any link in this pass, once all partitions have reported theirs. */
     private final Rows latestOfPass;
 
     Horizon(LoopContext context) {
         latestOfPass = context.rows("latest-time", 1);
     }
 
-    /** The horizons of the earlier passes. */
+    /** A copy of the horizons of this window's earlier passes, for quick look-ups. */
     static final class Earlier {
         private final int firstHookOfWindow;
         private final long[] times;
@@ -50,12 +50,16 @@ final class Horizon {
             lastHooksEnd = last(table, HOOKS_END, 0);
         }
 
-        /** Tells whether a time is after {@link #joinedBy}. In a load in the order of time it is after all passes, which is quick to see. */
+        /**
+         * Tells whether the account with a given hook is known to have been joined to its parent before {@code time}.
+         * The first test is a short cut for links that arrive in the order of their times, and so are later than all
+         * earlier passes.
+         */
         boolean isJoinedBefore(int hook, long time) {
             return (time > latestTime && hook < lastHooksEnd) || time > joinedBy(hook);
         }
 
-        /** Returns a time by which the account with that hook was joined to its parent. */
+        /** Returns a time by which the account whose hook is in that row of {@link Joins} was joined to its parent. */
         long joinedBy(int hook) {
             if (hook < firstHookOfWindow) {
                 return Long.MIN_VALUE;
@@ -65,23 +69,32 @@ final class Horizon {
         }
     }
 
-    /** For the entry. Only the partitions that had a part in the earlier passes know their horizon. */
+    /**
+     * Contributes the previous pass's horizon to {@link #LATEST_TIME}, since partitions that had no part in that pass
+     * do not know it. Call it in a pass's first superstep.
+     */
     static void recall(Superstep step) {
         step.contribute(LATEST_TIME, last(table(step), TIME, Long.MIN_VALUE));
     }
 
-    /** For the superstep after the entry, in which partitions contribute to {@link #LATEST_TIME}. */
+    /**
+     * Remembers the latest time of all partitions' links. Call it in the pass's second superstep, when
+     * {@link #LATEST_TIME} has that.
+     */
     void learn(Superstep step) {
         latestOfPass.add(step.aggregated(LATEST_TIME));
     }
 
-    /** Returns this pass's horizon. */
+    /** Returns this pass's horizon: the latest time of any link in it or in the window's earlier passes. */
     long next(LoopPhase phase) {
         long last = last(table(phase), TIME, Long.MIN_VALUE);
         return latestOfPass.isEmpty() ? last : Math.max(last, latestOfPass.get(0, 0));
     }
 
-    /** Comes after the pass has stored its hooks. A partition that had no part in it is left with nothing to log. */
+    /**
+     * Stores this pass's horizon. Call it after the pass has stored its hooks. A partition without input or new hooks
+     * stores nothing, so that it need not write to its journal.
+     */
     void finish(Finish finish) {
         Table table = table(finish);
         boolean hadPart =
@@ -91,7 +104,10 @@ final class Horizon {
         }
     }
 
-    /** Stores a pass's horizon, after its hooks. The latest time of its edges will do, in all partitions together. */
+    /**
+     * Stores a pass's horizon. Call it after its hooks are stored. It is enough for {@code horizon} to be the latest
+     * time of the pass's edges in all partitions.
+     */
     static void note(Finish finish, long horizon) {
         Table table = table(finish);
         table.setPair(table.insert(table.size()), TIME, horizon, Joins.next(finish));

@@ -12,13 +12,15 @@ import dev.windlass.components.link.LinkRows;
 import java.util.List;
 
 /**
- * Starts one partition's links on their way to becoming {@linkplain Edge edges} between handles. Most go to the owner of their {@code src},
- * and from there as {@link HalfLinks} to the owner of their {@code dst}. Two kinds are {@link WaitingLinks} instead:
+ * Starts one partition's links on their way to becoming {@linkplain Edge edges} between handles. Most go to the owner
+ * of their {@code src}, and from there as {@link HalfLinks} to the owner of their {@code dst}. Two kinds are
+ * {@link WaitingLinks} instead:
  *
  * <ul>
  *   <li>Those of a busy account, which would swamp its owner.
- *   <li>All, if there are few. That takes twice the messages, but has both ends looked up a superstep sooner.
- *       Only then can later windows share the pass, since their {@link Newcomers} must follow all of its own.
+ *   <li>All, if there are few. That takes twice the messages, but has both ends looked up a superstep sooner. Only
+ *       then can later windows share the pass, since the new accounts of those windows must get their slots after
+ *       all of this window's (see {@link Newcomers}).
  * </ul>
  */
 final class Intake {

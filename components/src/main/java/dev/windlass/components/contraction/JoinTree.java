@@ -19,10 +19,16 @@ final class JoinTree {
     private final long[] priorities;
     private final int[] targets;
 
-    /** Twice the row of each node's edge, plus one if the node is on the side of that row's far end. */
+    /**
+     * For each node, twice the row of the edge that hooks it, plus one if the node is on the side of that row's far
+     * end.
+     */
     private final int[] hooks;
 
-    /** Creates a tree without hooks, of nodes with distinct priorities. That of a node without a hook may be raised later. */
+    /**
+     * Creates a tree without hooks. The nodes' priorities must be distinct, and that of a node without a hook may be
+     * raised later.
+     */
     JoinTree(Rows edges, long[] priorities) {
         this.edges = edges;
         this.priorities = priorities;
@@ -31,7 +37,10 @@ final class JoinTree {
         Arrays.fill(targets, NONE);
     }
 
-    /** Adds a row of the edges, between the nodes of its near and its far end. Returns the node that so gets its first hook, or {@link #NONE}. */
+    /**
+     * Adds the edge in {@code row} between two nodes. Returns the node that gets its first hook by that, or
+     * {@link #NONE} if the two were already joined.
+     */
     int add(int row, int nearNode, int farNode) {
         int near = nearNode;
         int far = farNode;
@@ -49,7 +58,7 @@ final class JoinTree {
             if (order < 0) {
                 targets[near] = far;
                 hooks[near] = edge;
-                // The displaced edge keeps its end at the old target, which becomes the near one.
+                // Go on with the displaced edge. Turn it round, since its end at the old target is now its near end.
                 edge = held ^ 1;
             }
             if (order == 0 || target == NONE) {
@@ -60,7 +69,7 @@ final class JoinTree {
         return NONE;
     }
 
-    /** Returns the node that one is hooked under, or {@link #NONE}. */
+    /** Returns the node that {@code node} is hooked under, or {@link #NONE}. */
     int target(int node) {
         return targets[node];
     }
@@ -70,7 +79,7 @@ final class JoinTree {
         return hooks[node] / 2;
     }
 
-    /** Returns the highest node that is joined to one. */
+    /** Returns the highest node that {@code node} is joined to, which is the top of its tree. */
     int top(int node) {
         int top = node;
         while (targets[top] != NONE) {
@@ -79,7 +88,10 @@ final class JoinTree {
         return top;
     }
 
-    /** Adds a hooked node's link to other edges, seen from that node and with the given ends. */
+    /**
+     * Adds the link that hooks {@code node} to {@code out}, as an edge with the ends {@code near} and {@code far}, and
+     * with the node's side as the near one.
+     */
     int addHook(int node, long near, long far, Rows out) {
         return Edge.add(out, near, far, edges, row(node), hooks[node] % 2 == 1);
     }

@@ -6,7 +6,10 @@ import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
 import dev.windlass.components.contraction.store.Edge;
 
-/** The half of a pass that turns edges into hooks, and stores those. {@link ContractionLoop} tells how. */
+/**
+ * The second half of a pass, which turns edges into hooks and stores those. {@link ContractionLoop} describes the
+ * steps.
+ */
 final class Joining {
     private final Strategy strategy;
     private final long solverEdges;

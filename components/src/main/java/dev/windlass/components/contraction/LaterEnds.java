@@ -10,7 +10,10 @@ import dev.windlass.components.contraction.store.LinkStore;
 import dev.windlass.components.contraction.store.Register;
 import dev.windlass.components.contraction.store.Staged;
 
-/** Holds back the ends of links that belong to later windows, until the {@link LinkStore} has moved on to those. */
+/**
+ * Holds back the {@link LinkStore}'s entries for links of later windows that share this pass, until each of those
+ * windows is finished in turn.
+ */
 final class LaterEnds {
     private static final int VALUE = 1;
     private static final int FIRST_TIME = 2;

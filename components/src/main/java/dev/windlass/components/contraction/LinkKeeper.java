@@ -16,36 +16,53 @@ import dev.windlass.components.contraction.store.LinkStore;
 import dev.windlass.components.link.LinkRows;
 
 /**
- * Puts each link into the {@link LinkStore} once both of its accounts have been looked up. It is valid for one superstep.
+ * Puts each link into the {@link LinkStore} once both of its accounts have been looked up. It is valid for one
+ * superstep.
  *
- * <p>The owner of one end stores that, and sends the other end to its owner. Of any account it sends only the first few, keeps the
- * rest itself, and tells the owner so. So a hub's owner gets a few messages from each partition, however many links the hub has.
+ * <p>A link has an entry for each of its two accounts. The owner of one stores its entry, and sends the other entry to
+ * the other's owner. For any one account it sends only the first few, stores the rest itself, and tells the owner so.
+ * So a hub's owner gets a few messages from each partition, however many links the hub has.
  */
 final class LinkKeeper implements Sightings {
-    /** An account, a value for its set, and the times below, with the kind as the bytes. */
+    /**
+     * Takes an entry for the link store to its account's owner. A row has the account, the value that names the
+     * neighbour, and the first and last time. Its bytes are the link's kind.
+     */
     private static final Channel ENDS = Channel.byAddress("link-ends", 4).asTrailing();
 
-    /** The same for a single sighting, which most are. */
+    /** Like {@link #ENDS} with only one time, for a link that was seen once, as most are. */
     private static final Channel SINGLE_ENDS =
             Channel.byAddress("single-link-ends", 3).asTrailing();
 
-    /** Like the first, with a busy neighbour in place of the value. The account's owner sees to both ends. */
+    /**
+     * Takes a link between an account and a busy neighbour to the account's owner, which stores the entries of both. A
+     * row is like those of {@link #ENDS}, with the neighbour's address in place of the value.
+     */
     private static final Channel WITH_BUSY = Channel.byAddress("links-with-busy", 4);
 
-    /** The accounts that there were before the store. */
+    /** How many accounts the cluster had before it had a link store. If there were any, the store lacks their links. */
     private static final Aggregate EARLIER_ACCOUNTS = Aggregate.sum("accounts-before-links");
 
     private static final int OTHER = 1;
     private static final int FIRST_TIME = 2;
     private static final int LAST_TIME = 3;
 
-    /** A link between any two accounts has the pair of their numbers as its key, and this after the fields above. */
+    /**
+     * The field of {@link #betweenAny} with the link's {@code src}. Such a row's key is the pair of its accounts'
+     * {@link #numbers}.
+     */
     private static final int SRC = 4;
 
-    /** An account is busy if all partitions together might send its owner this share of what a partition has to store. */
+    /**
+     * An account counts as busy if the entries that all partitions might send for it exceed what one partition has to
+     * store, divided by this.
+     */
     private static final int ENDS_PER_BUSY_ACCOUNT = 32;
 
-    /** Reading an account's links asks each partition that has kept some, so ordinary repeats should not count. */
+    /**
+     * An account needs at least this many links in a superstep to count as busy. A busy account's links are stored in
+     * several partitions, which every read must then ask, so a few ordinary repeats should not count.
+     */
     private static final int LEAST_BUSY_COUNT = 5;
 
     private final int partition;
@@ -56,19 +73,22 @@ final class LinkKeeper implements Sightings {
     private final Outbox withBusy;
     private final Repeats sent;
 
-    /** Each account whose owner has been sent a mark, and the window of the last plus one. */
+    /**
+     * Each account whose owner has been told that this partition stores some of its links, and the window in which it
+     * was last told, plus one.
+     */
     private final KeyedRows keptHere = new KeyedRows(2);
 
     private final KeyedRows numbers = new KeyedRows(1);
     private final KeyedRows betweenAny = new KeyedRows(SRC + 1);
 
-    /** The kind of the link at hand. */
+    /** The kind of the link that is being stored, as a range of a byte array. */
     private byte[] kind = {};
 
     private int kindOffset;
     private int kindLength;
 
-    /** {@code links} is about how many all partitions have in this superstep. */
+    /** {@code links} is about how many links all partitions together have in this superstep. */
     private LinkKeeper(Superstep step, LoopContext context, LaterEnds later, long links) {
         this.later = later;
         partition = context.partition();
@@ -84,21 +104,30 @@ final class LinkKeeper implements Sightings {
         flow.declare(LinkStore.LINKS, ENDS, SINGLE_ENDS, WITH_BUSY, EARLIER_ACCOUNTS);
     }
 
-    /** For the entry, before any account is added. */
+    /**
+     * Counts the accounts that are older than the link store, if that has not been started yet. Call it in a pass's
+     * first superstep, before any account is added.
+     */
     static void enter(Superstep step) {
         if (step.sets(LinkStore.LINKS).isEmpty()) {
             step.contribute(EARLIER_ACCOUNTS, step.table(Forest.ACCOUNTS).size());
         }
     }
 
-    /** For the superstep after that. */
+    /**
+     * Starts the link store if it is empty, and records whether the cluster had accounts before it. Call it in the
+     * superstep after {@link #enter}.
+     */
     static void startIfEmpty(Superstep step) {
         if (step.sets(LinkStore.LINKS).isEmpty()) {
             LinkStore.start(step.sets(LinkStore.LINKS), step.aggregated(EARLIER_ACCOUNTS) == 0);
         }
     }
 
-    /** For each later superstep. Stores what has arrived, and returns a keeper for the links that the step looks up. */
+    /**
+     * Stores the entries that have arrived, and returns a keeper for the links that this superstep looks up. Call it in
+     * each superstep but the pass's first.
+     */
     static LinkKeeper open(Superstep step, LoopContext context, LaterEnds later, long links) {
         storeEnds(step, later);
         LinkKeeper keeper = new LinkKeeper(step, context, later, links);
@@ -115,7 +144,10 @@ final class LinkKeeper implements Sightings {
         return keeper;
     }
 
-    /** Also for the finish. */
+    /**
+     * Stores the entries that other partitions have sent. {@link #open} does that in a superstep, and the pass's finish
+     * must call it too.
+     */
     static void storeEnds(LoopPhase phase, LaterEnds later) {
         LaterEnds.Store store = later.open(phase);
         phase.inbox(SINGLE_ENDS).forEach(batch -> storeEnds(batch, FIRST_TIME, store));
@@ -141,7 +173,7 @@ final class LinkKeeper implements Sightings {
         keep(own, other, time, time);
     }
 
-    /** Repeats are folded before anything is sent, since one pair may fill a window. */
+    /** Merges repeats of one link before anything is sent, since one pair may fill a window. */
     @Override
     public void add(long src, long dst, long time, Rows links, int row, boolean mayRepeat) {
         if (!mayRepeat) {
@@ -169,7 +201,10 @@ final class LinkKeeper implements Sightings {
         betweenAny.clear();
     }
 
-    /** The first few links of any account go to both owners at once, which needs no further superstep. */
+    /**
+     * Sends a link's two entries to the owners of both its accounts at once, which needs no further superstep. If one
+     * account is busy, the other's owner gets the whole link instead.
+     */
     private void sendBoth(long src, long dst, long first, long last) {
         boolean srcIsBusy = isBusy(src);
         boolean dstIsBusy = isBusy(dst);
@@ -196,7 +231,7 @@ final class LinkKeeper implements Sightings {
         }
     }
 
-    /** Counts one more of an account's links. */
+    /** Counts one more link of an account, and tells whether it has had enough in this superstep to count as busy. */
     private boolean isBusy(long account) {
         sent.add(account);
         return sent.isFrequent(account);

@@ -4,7 +4,10 @@ import dev.windlass.api.KeyedRows;
 import dev.windlass.api.LoopPhase;
 import dev.windlass.api.Rows;
 
-/** Loads the keyed rows that the next messages will need. A partition's turn starts with cold caches, and misses are cheap only if they overlap. */
+/**
+ * Prefetches the keyed rows that the next messages will need into the CPU's cache. A partition starts each superstep
+ * with cold caches, and misses are cheap only if they overlap.
+ */
 final class Lookahead {
     static final int ROWS = 256;
 
@@ -16,7 +19,10 @@ final class Lookahead {
         return phase.memo(Lookahead.class, Lookahead::new);
     }
 
-    /** Loads the rows whose keys are some bits of a field, in up to {@link #ROWS} messages from one on. */
+    /**
+     * Prefetches the rows for up to {@link #ROWS} messages, starting at {@code from}. A row's key is the message's
+     * {@code field}, masked by {@code keyMask}.
+     */
     void load(KeyedRows rows, Rows messages, int from, int field, long keyMask) {
         count = Math.min(ROWS, messages.size() - from);
         for (int index = 0; index < count; index++) {
@@ -25,7 +31,10 @@ final class Lookahead {
         rows.prefetch(keys, count, slots);
     }
 
-    /** Goes on to the rows of {@code others} that those refer to, by their number plus one. */
+    /**
+     * Prefetches the rows of {@code others} that the rows of the last {@link #load} refer to. Their {@code field} has
+     * such a row's number plus one.
+     */
     void follow(KeyedRows rows, int field, Rows others) {
         if (rows.size() > 0 && !others.isEmpty()) {
             for (int index = 0; index < count; index++) {

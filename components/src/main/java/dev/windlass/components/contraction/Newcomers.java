@@ -12,14 +12,18 @@ import dev.windlass.components.contraction.store.RowSearch;
 import java.util.List;
 
 /**
- * The accounts that later windows will bring to one partition, or bring back after a retraction. None may be in the forest before its
- * window. But nodes are numbered in the order in which they are added, so each one's address is known at once.
+ * The accounts that later windows which share this pass will bring to one partition, or bring back after a retraction.
+ * None may be in the forest before its window. But nodes are numbered in the order in which they are added, so each
+ * one's future address can be worked out at once.
  */
 final class Newcomers {
     private static final int WINDOW = 1;
     private static final int NODE = 2;
 
-    /** By their ids, in the order of their windows: those that need a slot, and those that need an extra node. */
+    /**
+     * The expected accounts by id, in the order of their windows. The unseen ones need a slot. The returning ones have
+     * a slot but are gone, and need an extra node.
+     */
     private final KeyedRows unseen;
 
     private final KeyedRows returning;
@@ -31,7 +35,10 @@ final class Newcomers {
         returning = context.keyedRows("returning-accounts", NODE + 1);
     }
 
-    /** Returns the node that an id without one will get. Windows must come in order, and after the pass's own has added its accounts. */
+    /**
+     * Returns the node that an id without a node will get in {@code window}. Call it for the windows in order, and only
+     * after the pass's own window has added its accounts.
+     */
     int expect(TableView accounts, Rows ids, int row, boolean hasSlot, long window) {
         KeyedRows list = hasSlot ? returning : unseen;
         int known = list.size();
@@ -63,7 +70,7 @@ final class Newcomers {
         return Nodes.isExtra(node) ? returning : unseen;
     }
 
-    /** Returns the row of a newcomer's id in its {@linkplain #listOf list}. */
+    /** Returns the row that has an expected account's id, in the {@linkplain #listOf list} for its node. */
     int placeOf(int node) {
         return node - (int) listOf(node).get(0, NODE);
     }
@@ -72,7 +79,7 @@ final class Newcomers {
         return listOf(node).get(placeOf(node), WINDOW);
     }
 
-    /** Adds those of the next window to the forest, and returns how many. */
+    /** Adds the accounts that are expected in {@code window} to the forest, and returns how many those are. */
     int arrive(Finish finish, long window) {
         int before = unseenAdded + returningAdded;
         unseenAdded = add(finish, unseen, unseenAdded, window);

@@ -15,7 +15,10 @@ import dev.windlass.components.contraction.store.Handle;
 import dev.windlass.components.contraction.store.Nodes;
 import dev.windlass.components.contraction.store.Returns;
 
-/** One partition's accounts as the earlier passes left them, for the ends of links. It is valid for one superstep. */
+/**
+ * Looks up one partition's accounts in the forest as earlier passes have left it, to turn links into edges. It is valid
+ * for one superstep.
+ */
 final class OwnAccounts {
     private final Superstep step;
     private final int partition;
@@ -83,7 +86,7 @@ final class OwnAccounts {
                 : Handle.ofAttached(address(slot), state);
     }
 
-    /** Returns the time after which all of an account's links have the same {@link #end}. */
+    /** Returns the time after which {@link #end} gives the same handle for all of an account's links. */
     long horizon(int slot) {
         long state = Forest.state(accounts, Nodes.of(accounts, slot));
         return Forest.isRoot(state) ? Long.MIN_VALUE : horizons.joinedBy(Forest.hookIn(state));

@@ -7,7 +7,7 @@ import dev.windlass.components.common.LabelQueries;
 import dev.windlass.components.link.RowType;
 import java.util.List;
 
-/** Tells a pass's links from the other rows of its input. */
+/** Separates the links in a pass's input from its other rows, which are tags and retractions. */
 final class PassInput {
     private static final int COUNT = 1;
 

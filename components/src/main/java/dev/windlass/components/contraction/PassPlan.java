@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class PassPlan implements Stages.Plan<PassPlan.Stage> {
     enum Stage {
-        // These three switch to a rebuilt forest that was ready when the previous window ended.
+        // These three stages record how rings have split, and then switch to a rebuilt forest that was ready when the
+        // previous window ended.
         LIST_PIECES,
         FIND_OLD_ROOTS,
         NAME_HEIRS,
@@ -33,7 +34,8 @@ final class PassPlan implements Stages.Plan<PassPlan.Stage> {
 
         LINKS,
 
-        // These two run shortly before that switch, when each pass gives its links to both forests.
+        // These two stages replace LINKS shortly before a rebuild's switch. They give the pass's links first to the
+        // live forest, and then to the second one.
         LINKS_FIRST,
         CATCH_UP
     }

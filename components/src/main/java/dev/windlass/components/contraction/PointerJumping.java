@@ -9,17 +9,18 @@ import dev.windlass.api.Superstep;
 import dev.windlass.components.contraction.store.Handle;
 
 /**
- * Follows the targets of one partition's hooks to the tops of their trees, while those trees are still being joined.
+ * Follows one partition's hooks upwards, from the accounts that they lead to (their <em>targets</em>) to the tops of
+ * their trees, while those trees are still being joined.
  *
  * <p>Each account on the way is asked about once. Its owner answers with the highest account that it knows to be above,
  * so each round halves a chain of hooks. A root gives no answer until it is hooked. So once nothing is in flight, every
  * account that has not answered is a survivor.
  */
 final class PointerJumping {
-    /** An account's address, and where to answer. */
+    /** Asks an account's owner what is above it. A row has the account's address, and the address to answer to. */
     static final Channel QUESTIONS = Channel.byAddress("jump-questions", 2);
 
-    /** Where the answer goes, and a handle above the account. */
+    /** Answers a question. A row has the address that asked, and the handle of an account above the one asked about. */
     static final Channel ANSWERS = Channel.byAddress("jump-answers", 2);
 
     private final int partition;
@@ -32,12 +33,15 @@ final class PointerJumping {
         asked = targets.size();
     }
 
-    /** Starts to follow an account, and returns the number by which to ask for its top. */
+    /** Starts to follow an account upwards, and returns the number to pass to {@link #top}. */
     int follow(long handle) {
         return targets.add(handle);
     }
 
-    /** Comes before the handles in a field of the next messages are followed. */
+    /**
+     * Loads into the CPU's cache the rows that {@link #follow} will need for the handles in a field of the next
+     * messages.
+     */
     void prefetch(Lookahead ahead, Rows messages, int from, int field) {
         targets.prefetch(ahead, messages, from, field);
     }
@@ -46,12 +50,15 @@ final class PointerJumping {
         targets.reserve(moreTargets);
     }
 
-    /** Returns how many accounts it has met. They are numbered from 0. */
+    /** Returns how many accounts are being followed. They are numbered from 0. */
     int targets() {
         return targets.size();
     }
 
-    /** Returns the highest target that is known to be above one, or else that one. */
+    /**
+     * Returns the number of the highest account that is known to be above {@code target}, or {@code target} itself if
+     * none is.
+     */
     int top(int target) {
         return targets.top(target);
     }
@@ -71,7 +78,10 @@ final class PointerJumping {
         }
     }
 
-    /** Asks about the accounts that this superstep has met, and tells whether there were any. */
+    /**
+     * Asks the owners of the accounts that this superstep has newly met what is above those, and tells whether it has
+     * asked any.
+     */
     boolean ask(Superstep step) {
         Outbox owners = step.outbox(QUESTIONS);
         boolean any = false;
@@ -85,7 +95,7 @@ final class PointerJumping {
         return any;
     }
 
-    /** Tells whether the solver has named the survivor of every target. */
+    /** Tells whether the top above every followed account is known to be a survivor, because the solver has said so. */
     boolean knowsAllSurvivors() {
         for (int target = 0; target < targets.size(); target++) {
             if (!Handle.isSurvivor(handle(top(target)))) {

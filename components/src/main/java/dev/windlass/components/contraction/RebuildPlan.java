@@ -43,7 +43,10 @@ final class RebuildPlan implements Stages.Plan<RebuildPlan.Stage> {
         CHOOSE_SUSPECTS,
         LIST_CHANGED,
         COMPARE,
-        /** Repeats the comparison, if a repair has moved accounts of the live forest meanwhile. */
+        /**
+         * Repeats the comparison of the two forests' rings, if a repair has moved accounts of the live forest
+         * meanwhile.
+         */
         COMPARE_AGAIN,
         REPAIR,
         WEIGH,
@@ -261,7 +264,7 @@ final class RebuildPlan implements Stages.Plan<RebuildPlan.Stage> {
             Register.BUILD_HAS_SEARCHED.set(step, 1);
         }
         if (repair.to().quick() < Retractions.applied(step).quick()) {
-            // The live forest has applied later retractions, so the store may have dropped links that this repair
+            // The live forest has applied later retractions, so the link store may have dropped links that this repair
             // needs. The next round starts it again, and reuses the heights that it has stored.
             return null;
         }

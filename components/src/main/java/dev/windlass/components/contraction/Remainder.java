@@ -17,7 +17,7 @@ import dev.windlass.components.contraction.store.Handle;
  * are <em>traced</em>: each account on the way to the top reports what is above it, at one superstep for each level.
  */
 final class Remainder {
-    /** The address of an account to report. */
+    /** Asks an account's owner to report to the solver what is above that account. A row has its address. */
     static final Channel TRACES = Channel.byAddress("traces", 1).asTrailing();
 
     private final int partition;
@@ -25,15 +25,18 @@ final class Remainder {
     private final Hooks hooks;
     private final Rows message = new Rows(Solver.EDGES.width());
 
-    /** The addresses that this partition has reported, if they are its own, or else has had traced. */
+    /**
+     * The addresses that have been handled: this partition's own accounts that it has reported, and other accounts
+     * whose owners it has asked to report.
+     */
     private final KeyedRows traced;
 
-    /** Reports roots in a way of its own. */
+    /** Lets the caller report roots to the solver in a form of its own, for example with their rings' sizes. */
     interface Roots {
-        /** Leaves them to be reported like any other account. */
+        /** Reports nothing, so that roots are reported like any other account. */
         Roots PLAINLY = (_, addresses) -> addresses;
 
-        /** Returns those of some addresses that it has not reported. */
+        /** Reports the roots among {@code addresses}, and returns the addresses that it has not reported. */
         Rows report(Superstep step, Rows addresses);
     }
 
@@ -44,7 +47,7 @@ final class Remainder {
         traced = context.keyedRows("traced", 1);
     }
 
-    /** Sends edges to the solver. From the first superstep in which partitions do so, no proposal changes a hook. */
+    /** Sends edges to the solver. Once partitions have begun to do so, only the solver changes hooks. */
     void handOver(Superstep step, Rows edges) {
         Outbox outbox = step.outbox(Solver.EDGES);
         for (int row = 0; row < edges.size(); row++) {
@@ -52,7 +55,9 @@ final class Remainder {
         }
     }
 
-    /** Adds the ends of the edges from a row on to the handles that are to be traced. */
+    /**
+     * Adds both ends of each edge, starting at row {@code from}, to the handles that are to be traced to their roots.
+     */
     static void addEnds(Rows edges, int from, Rows handles) {
         for (int row = from; row < edges.size(); row++) {
             handles.add(edges.get(row, Edge.NEAR));
@@ -60,7 +65,10 @@ final class Remainder {
         }
     }
 
-    /** Starts the traces of some handles, and goes on with those that other partitions have sent. */
+    /**
+     * Reports the accounts of {@code handles}, and all above them, to the solver. It does the same for the accounts
+     * that other partitions have sent, and passes on those that it does not own.
+     */
     void trace(Superstep step, Rows handles, Roots roots) {
         step.inbox(TRACES).forEach(traces -> handles.addRange(traces, 0, traces.size()));
         for (Rows level = keepOwn(step, handles); !level.isEmpty(); ) {
@@ -68,7 +76,7 @@ final class Remainder {
         }
     }
 
-    /** For an address in this partition. */
+    /** Tells whether an account of this partition has been reported to the solver. */
     boolean hasReported(long address) {
         return traced.find(address) != KeyedRows.ABSENT;
     }
@@ -92,7 +100,7 @@ final class Remainder {
         return own;
     }
 
-    /** Reports some accounts, and returns the handles above them. */
+    /** Tells the solver the hook or the parent of each of some accounts, and returns the handles that those lead to. */
     private Rows report(Superstep step, Rows addresses) {
         TableView accounts = step.table(Forest.ACCOUNTS);
         Outbox hookReports = step.outbox(Solver.HOOKS);

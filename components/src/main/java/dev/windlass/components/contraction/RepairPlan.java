@@ -109,8 +109,8 @@ final class RepairPlan implements Stages.Plan<Repair.Stage> {
             Register.BUILD_IS_NEEDED.set(step, 1);
         }
         if (repair.from().slow() == repair.scope().searched().slow()) {
-            // Only retractions of accounts and pairs were involved, so block further repairs. Otherwise those get
-            // another try on their own.
+            // The repair involved only retractions of accounts and pairs, so block further repairs until the rebuild
+            // ends. If a range of time was involved, the others get another try without it.
             Register.LIVE_IS_STUCK.set(step, 1);
         }
         Rebuild.startIfIdle(step, pass, "repairs cannot apply a removal, or would keep a window waiting for too long");
@@ -118,8 +118,8 @@ final class RepairPlan implements Stages.Plan<Repair.Stage> {
 
     @Override
     public Loop loopOf(Repair.Stage stage, LoopContext own) {
-        // Stages that only read use the window's own era, since only there can they tell which hooks later passes may
-        // still replace.
+        // Stages that only read see the forest as the window's own links do, and not as a repair does. Only that view
+        // tells which hooks later passes may still replace.
         boolean writes = stage.compareTo(Repair.Stage.REJOINING) >= 0;
         return ForestPhase.in(
                 phase -> writes ? ForestPhase.repairing(phase, pass.window()) : ForestPhase.live(phase, pass.window()),

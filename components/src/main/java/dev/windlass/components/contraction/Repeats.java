@@ -2,11 +2,17 @@ package dev.windlass.components.contraction;
 
 import dev.windlass.api.Keys;
 
-/** Tells which of some keys came often. Keys share counters, so it also names a few that did not, but it misses none. */
+/**
+ * Tells which keys have come often, by counters that are chosen by a hash. Keys share counters, so it also names a few
+ * keys that have not, but it misses none.
+ */
 final class Repeats {
     private static final int MAX_COUNT = 255;
 
-    /** With this many counters for each key that could reach the threshold, a few in a hundred others seem to. */
+    /**
+     * The number of counters for each key that could reach the threshold. With this many, a few in a hundred rare keys
+     * are taken for frequent ones.
+     */
     private static final int SPARSENESS = 16;
 
     private static final int MAX_COUNTERS = 1 << 22;
@@ -14,7 +20,9 @@ final class Repeats {
     private final int threshold;
     private final byte[] counters;
 
-    /** Prepares for that many keys, of which those that come at least {@code threshold} times are frequent. */
+    /**
+     * Prepares for {@code keys} calls of {@link #add}. A key that comes at least {@code threshold} times is frequent.
+     */
     Repeats(long keys, long threshold) {
         this.threshold = (int) Math.min(threshold, MAX_COUNT);
         counters = new byte[Math.clamp(keys * SPARSENESS / this.threshold, 1, MAX_COUNTERS)];

@@ -55,7 +55,10 @@ import org.jspecify.annotations.Nullable;
  * most of its steps are short, and puts off only its reading of links until there is time to spare.
  */
 final class RetractingPass implements Loop {
-    /** The flags below, ORed over all partitions. */
+    /**
+     * The flags below, by which a partition tells all others of a problem with a repair or a rebuild. They are ORed
+     * over all partitions.
+     */
     private static final Aggregate ALARMS = new Aggregate("retraction-alarms", 0, (left, right) -> left | right);
 
     private static final long LOST_REPAIR = 1;
@@ -73,8 +76,8 @@ final class RetractingPass implements Loop {
     private static final int SUPERSTEPS_PER_REPAIR = 32;
 
     /**
-     * For how many supersteps a window's links wait for a repair that recent links have made outdated. It doubles whenever that was
-     * too short, so no traffic can starve a repair.
+     * For how many supersteps a window's links wait for a repair to check its findings again, since new links may have
+     * changed the rings. It doubles whenever that was too short, so no traffic can starve a repair.
      */
     private static final int FIRST_PATIENCE = 24;
 
@@ -88,8 +91,8 @@ final class RetractingPass implements Loop {
     private static final int LATE_PAUSE_MILLIS = 20_000;
 
     /**
-     * After an urgent preparation has made windows late, the cluster gets this long to catch up before the move makes a window wait
-     * again.
+     * After an urgent preparation has made windows late, the cluster gets this long to catch up before a window has to
+     * wait for the removal's accounts to be moved.
      */
     private static final int PAUSE_BEFORE_MOVE_MILLIS = 3_000;
 
@@ -99,7 +102,10 @@ final class RetractingPass implements Loop {
      */
     private static final int BUSY_PASSES = 2;
 
-    /** A repair that is at most this many windows old loses little if it has to start again, so partitions may be moved during it. */
+    /**
+     * A repair that is at most this many windows old loses little if it has to start again, so partitions may be handed
+     * to other nodes during it.
+     */
     private static final int WINDOWS_OF_YOUNG_REPAIR = 3;
 
     /**
@@ -115,7 +121,10 @@ final class RetractingPass implements Loop {
         LETS_REPAIR_WAIT,
         /** Windows are late, so this pass keeps no links waiting for a repair, and begins no repair or round of a rebuild. */
         PUTS_WORK_OFF,
-        /** This pass has no time to spare, and earlier passes of its window have already done their share of the repair. */
+        /**
+         * This pass has no time to spare, and earlier passes of its window have already run the repair as often as
+         * {@link RetractingPass#BUSY_PASSES} allows.
+         */
         IS_BUSY,
         HAS_BEGUN_LINKS,
         HAS_ENDED_ROUND
@@ -258,8 +267,8 @@ final class RetractingPass implements Loop {
 
     /** Asks the engine for the passes that retractions need, and to leave partitions on their nodes while a long repair is in the heap. */
     private void publish(Finish finish, long window) {
-        // If the repair lacks room, do not pin the partitions: added nodes bring room only if partitions may move to
-        // them.
+        // If the repair lacks room, do not ask to keep partitions on their nodes: added nodes bring room only if
+        // partitions may move to them.
         boolean lacksRoom = Register.REPAIR_LACKS_ROOM.get(finish) != 0;
         finish.publish(Rebuild.LACKING_MEMORY, Register.REPAIR_LACKS_MEMORY.get(finish));
         finish.publish(Rebuild.LACKING_DISK, Register.REPAIR_LACKS_DISK.get(finish));
@@ -501,8 +510,9 @@ final class RetractingPass implements Loop {
     }
 
     /**
-     * Runs or starts the live forest's repair. It resumes even in the first superstep, when another partition may have lost it,
-     * since no suspended stage is followed at once by a change.
+     * Runs or starts the live forest's repair. A suspended repair resumes even in the pass's first superstep, before it
+     * is known whether another partition has lost it. That is safe, since no stage that can be suspended is followed at
+     * once by a change of the forest.
      */
     private void advanceRepair(Superstep step) {
         if (!repair.isUnderWay() && flags.is(Flag.HOLDS) && flags.is(Flag.MARKS) && marking.isBusy(step)) {
@@ -558,8 +568,9 @@ final class RetractingPass implements Loop {
     }
 
     /**
-     * Runs a round of the rebuild. A pass ends at most one round, so that the next finds all its links in the live forest. A
-     * suspended round resumes only once all partitions are known to have it still.
+     * Runs a superstep of the rebuild's present round, a {@linkplain RebuildPlan slice of its work}. A pass ends at
+     * most one round, so that all links which the next round takes are already in the live forest. A suspended round
+     * resumes only once all partitions are known to have it still.
      */
     private void advanceRound(Superstep step) {
         boolean isInDoubt = step.number() == 0 && Register.SUSPENDED_BUILD.get(step) != 0;

@@ -13,16 +13,17 @@ import dev.windlass.components.link.LinkRows;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sorts the links whose accounts have just been looked up into those that bind, those that do not, and those that must wait at the
- * {@link Gate}. It reports the neighbours of capped accounts to the {@link Census}. An instance is valid for one superstep.
+ * Sorts the links whose accounts have just been looked up into those that bind, those that do not, and those that must
+ * wait at the {@link Gate}. It reports the neighbours of capped accounts to the {@link Census}. An instance is valid
+ * for one superstep.
  *
- * <p>It judges each sighting by itself, without its link's first time. That is safe: if an account is full, the link either does not
- * bind or has been joined before.
+ * <p>It judges each sighting by itself, without knowing when its link was first seen. That is safe: if an account is
+ * full, the link either does not bind or has been joined before.
  */
 final class Screen {
     /**
-     * An account's first sightings in a superstep, up to at least this many, are reported to the {@link Census} without removing
-     * repeats.
+     * Once an account has had this many sightings in a superstep, only its distinct neighbours are reported to the
+     * {@link Census}. Before that, every sighting is.
      */
     private static final int LEAST_BUSY_COUNT = 5;
 
@@ -60,7 +61,10 @@ final class Screen {
         return hasFullEnd ? null : counting.waiting.edges();
     }
 
-    /** Returns the gate's waiting edges if {@code edges}, a result of {@link #sort}, are those, and otherwise null. */
+    /**
+     * Returns the {@link Climbs} that holds the gate's waiting edges, if {@code edges} (a result of {@link #sort}) are
+     * those edges. Otherwise it returns null.
+     */
     @Nullable
     @SuppressWarnings("ReferenceEquality")
     Climbs holderOf(Rows edges) {

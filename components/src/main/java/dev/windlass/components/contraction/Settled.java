@@ -14,22 +14,35 @@ import dev.windlass.components.contraction.store.Group;
 import dev.windlass.components.contraction.store.Joins;
 import java.util.Arrays;
 
-/** Stores what a {@link Settlement} has sent one partition, window by window. That needs no further message. */
+/**
+ * Stores the hooks and the groups of attached rings that the solver's {@link Settlement} has sent to one partition,
+ * window by window. That needs no further message.
+ */
 final class Settled {
-    // The fields that follow an edge in a hook's message.
+    // The fields that follow an edge in a message on HOOKS: the hooked account's handle, its new parent, and those
+    // below.
     static final int HANDLE = Edge.WIDTH;
     static final int PARENT = HANDLE + 1;
-    /** How many of this partition's hooks come before it, over all windows. The groups that refer to hooks rely on that. */
+    /**
+     * The field with how many of this partition's new hooks come before this one, over all windows of the pass. Hooks
+     * must be stored in that order, since groups refer to them by row.
+     */
     static final int PLACE = HANDLE + 2;
 
     static final int LATEST_TIME = HANDLE + 3;
 
-    /** In place of the parent, if the hook replaces that of an earlier pass. */
+    /**
+     * Stands in a message in place of the parent, if the account keeps its parent and only its hook from an earlier
+     * pass is replaced.
+     */
     static final long SAME_PARENT = -1;
 
     static final int GROUP_WINDOW = Group.WIDTH;
 
-    /** An {@link Edge} whose near handle has made way for its address, and the fields above. */
+    /**
+     * Takes a hook from the solver to its account's owner. A row is an {@link Edge} with the account's address in place
+     * of the near handle, followed by the fields above.
+     */
     static final Channel HOOKS =
             Channel.byAddress("settled-hooks", LATEST_TIME + 1).asTrailing();
 
@@ -39,7 +52,10 @@ final class Settled {
     private final Horizon horizon;
     private final Deferred hooks;
     private final Deferred groups;
-    /** The row of the {@link Joins} that the solver has been told is next, if it has. */
+    /**
+     * One row with the number that this partition's next row of {@link Joins} will get, once the solver has been told
+     * that number.
+     */
     private final Rows promised;
 
     Settled(LoopContext context, Course course, Horizon horizon) {
@@ -49,7 +65,10 @@ final class Settled {
         promised = context.rows("promised-hook", 1);
     }
 
-    /** Returns the row that the first hook will get. */
+    /**
+     * Returns the row of {@link Joins} that this pass's first new hook will get, so that the solver can work out the
+     * rows of all.
+     */
     int promiseFirstHook(Superstep step) {
         if (promised.isEmpty()) {
             promised.add(Joins.next(step));
@@ -62,7 +81,10 @@ final class Settled {
         groups.addAll(phase.inbox(GROUPS));
     }
 
-    /** {@code loaded} has the hooks that may be replaced. */
+    /**
+     * Stores the hooks and groups of the pass's own window. {@code loaded} has the earlier passes' hooks that those may
+     * replace.
+     */
     void finish(LoopContext context, Finish finish, Hooks loaded) {
         collect(finish);
         ForestWriter forest = new ForestWriter(finish, context, horizon.next(finish));
@@ -70,7 +92,10 @@ final class Settled {
         horizon.finish(finish);
     }
 
-    /** Returns how many roots it has attached. */
+    /**
+     * Stores the hooks and groups of a later window that has shared the pass, and returns how many roots it has
+     * attached.
+     */
     int finishLater(LoopContext later, Finish finish, Hooks loaded, boolean hasNewcomers) {
         Rows ownHooks = hooks.take(later.window());
         Rows ownGroups = groups.take(later.window());

@@ -12,13 +12,13 @@ import dev.windlass.components.contraction.tags.LaterTags;
 import java.util.Arrays;
 
 /**
- * The solver's work in a {@link WholePass}. Knowing the ring of every root that the edges touch, it plays the windows through one after
- * the other, and tells each owner all that it has to store in each.
+ * The solver's work in a {@link WholePass}. It knows the size and label of every ring that the edges touch. So it joins
+ * the edges of the pass's windows, one window after the other, and tells each owner all that it has to store in each.
  */
 final class Settlement {
     private final Superstep step;
     private final Findings findings;
-    /** Rows of {@link WholePass#RINGS}. A ring that grows gets a new one. */
+    /** The rings' sizes and labels, as rows of {@link WholePass#RINGS}. A ring that grows gets a new row. */
     private final Rows rings;
 
     private final long[] windows;
@@ -26,15 +26,21 @@ final class Settlement {
     private final JoinTree tree;
     private final long[] priorities;
 
-    // For each node.
+    // For each node of the Findings that is a root, its ring's present row in rings.
     private final int[] ringRows;
-    /** Its true handle in the window at hand. */
+    /** For each node, its handle with the exact rank that it has in the window being joined. */
     private final long[] handles;
-    /** The node that it is attached to, or itself. A chain of these is as short as one of parents. */
+    /**
+     * For each node, the node that it is attached to, or itself. Chains of these are as short as those of parents in
+     * the forest.
+     */
     private final int[] parents;
-    /** The window that attached it, if that is one of these. */
+    /** For each node, the window that attached it, if that is one of this pass's windows. */
     private final long[] attachedIn;
-    /** The survivors of one window after the other are numbered from 1. */
+    /**
+     * For each node that has survived a merge, a number by which its attached roots are sorted together. The numbers
+     * start at 1, and run on from window to window.
+     */
     private final int[] survivorNumbers;
 
     /** For each partition, how many hooks it has been sent. */
@@ -47,7 +53,7 @@ final class Settlement {
     private final Outbox hookOwners;
     private final Outbox survivorOwners;
 
-    // The window at hand, and the time of its latest edge.
+    // The window that is being joined, and the time of its latest edge.
     private long window;
     private long latestTime;
 
@@ -74,7 +80,7 @@ final class Settlement {
         survivorOwners = step.outbox(Settled.GROUPS);
     }
 
-    /** Sends each window's hooks and groups. */
+    /** Joins each window's edges in turn, and sends the resulting hooks and groups to their owners. */
     void join(Course course) {
         int[] indexes = new int[edges.size()];
         Arrays.setAll(indexes, row -> Arrays.binarySearch(windows, course.windowOf(edges.get(row, Edge.TIME))));
@@ -88,7 +94,10 @@ final class Settlement {
         }
     }
 
-    /** Follows each of some {@link LaterTags#COUNTS} from root to root, and sends those what to add in each window. */
+    /**
+     * Passes each of some {@link LaterTags#COUNTS} on to the roots that its account's ring is merged into, and tells
+     * those roots what to add to their counts of tags in each window.
+     */
     void countTags(Rows counts) {
         LaterTags.Sums sums = new LaterTags.Sums();
         for (int row = 0; row < counts.size(); row++) {
@@ -140,7 +149,8 @@ final class Settlement {
             attachedIn[node] = window;
         }
         int[] roots = inOrderOfGroups(hooked);
-        // Hooks hold the ranks that the window began with, so no survivor grows before all are sent.
+        // A hook must store the ranks that the window began with, so send all hooks before any survivor's size is
+        // raised.
         int[] ownRings = new int[roots.length];
         int[] ownEdges = new int[roots.length];
         Arrays.setAll(ownRings, index -> ringRows[roots[index]]);
@@ -177,7 +187,10 @@ final class Settlement {
         return sorted;
     }
 
-    /** Sends the group that starts at an index with its hooks, and returns where the next starts. */
+    /**
+     * Sends the hooks of the roots, starting at index {@code from}, that have the same survivor and partition, and
+     * sends their sum to the survivor. Returns the index at which the next such group starts.
+     */
     private int sendGroup(int[] roots, int from) {
         int survivor = parents[roots[from]];
         int partition = partitionOf(roots[from]);
@@ -193,7 +206,10 @@ final class Settlement {
         return to;
     }
 
-    /** Gives the survivor of the roots from an index on the ring that the next window finds. Returns where the next survivor's start. */
+    /**
+     * Adds the rings of the roots that share a survivor, starting at index {@code from}, to that survivor's ring, for
+     * the next window to use. Returns the index of the next survivor's first root.
+     */
     private int grow(int[] roots, int from) {
         int survivor = parents[roots[from]];
         grown.begin(address(survivor), firstHookOf(survivor));

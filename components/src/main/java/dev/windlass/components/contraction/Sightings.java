@@ -3,9 +3,12 @@ package dev.windlass.components.contraction;
 import dev.windlass.api.Rows;
 import dev.windlass.components.link.LinkRows;
 
-/** Is told of each link in a superstep that has the addresses of both its accounts. A link's row gives only its {@linkplain LinkRows kind}. */
+/**
+ * Receives each link of a superstep once the addresses of both its accounts are known. The row that is passed with a
+ * link is read only for its {@linkplain LinkRows kind}.
+ */
 interface Sightings {
-    /** For a job that keeps no links. */
+    /** Ignores all links, for a job that has no link store. */
     Sightings NONE = new Sightings() {
         @Override
         public void addOwn(long own, long other, long time, Rows links, int row) {}
@@ -17,12 +20,15 @@ interface Sightings {
         public void flush() {}
     };
 
-    /** Takes a link of one of this partition's accounts. */
+    /** Takes a link whose account {@code own} belongs to this partition. */
     void addOwn(long own, long other, long time, Rows links, int row);
 
-    /** Takes a link between any two. Unless it {@code mayRepeat}, no other call has that pair. */
+    /**
+     * Takes a link whose accounts may belong to any partitions. If {@code mayRepeat} is false, no other call has the
+     * same pair.
+     */
     void add(long src, long dst, long time, Rows links, int row, boolean mayRepeat);
 
-    /** Comes after the superstep's last link of each window. */
+    /** Sends any links that have been held back. Call it after a superstep's last link of each window. */
     void flush();
 }

@@ -10,17 +10,29 @@ import dev.windlass.components.contraction.store.Handle;
 
 /** The one partition that finishes the {@link Remainder}: it adds the edges to a {@link JoinTree} of the hooks above their ends. */
 final class Solver {
-    /** An {@link Edge} whose near handle has made way for the solver's address, and follows the other fields. */
+    /**
+     * Takes an edge to the solver. A row is an {@link Edge} with the solver's address in place of the near handle,
+     * which moves to a further last field.
+     */
     static final Channel EDGES = Channel.byAddress("remaining-edges", Edge.WIDTH + 1);
 
-    /** The hook that a traced account has in this window, in the same form. */
+    /**
+     * Tells the solver the hook that an account above an edge's end has got in this window. A row is like those of
+     * {@link #EDGES}.
+     */
     static final Channel HOOKS =
             Channel.byAddress("traced-hooks", EDGES.width()).asTrailing();
 
-    /** For any other traced account: the solver, the address, and the handle of its parent, or of itself if it is a root. */
+    /**
+     * Tells the solver of an account above an edge's end that has no hook in this window. A row has the solver's
+     * address, the account's, and the handle of its parent, or its own if it is a root.
+     */
     static final Channel REPORTS = Channel.byAddress("trace-reports", 3).asTrailing();
 
-    /** An account's address and its new hook, then its true handle, and the top of its tree. */
+    /**
+     * Takes a new hook from the solver to its account's owner. A row is an {@link Edge} that starts with the account's
+     * address, followed by its exact handle and the handle of its tree's top.
+     */
     static final Channel SOLUTIONS = Channel.byAddress("solutions", Edge.WIDTH + 2);
 
     static final int MOVED_NEAR = Edge.WIDTH;
@@ -42,11 +54,15 @@ final class Solver {
         }
     }
 
-    /** Solves the edges as soon as the traces of each have met or reached their roots. Tells whether hooks may yet change. */
+    /**
+     * Solves the edges, once the paths up from the two ends of each have met or reached their roots. Tells whether
+     * hooks may yet change.
+     */
     boolean advance(Superstep step) {
         findings.receive(step);
         if (step.aggregated(ContractionLoop.OPEN_EDGES) > 0 || !findings.isComplete()) {
-            // Traces keep no loop going, since many go on above the place where they have met.
+            // Vote to go on while reports are missing. The traces' own messages do not keep the loop going, since many
+            // of them climb on after the two ends' paths have met.
             if (hasEdges()) {
                 step.voteToContinue();
             }
@@ -74,7 +90,8 @@ final class Solver {
                 solution.truncate(0);
                 tree.addHook(node, Handle.address(handle), findings.handle(tree.target(node)), solution);
                 solution.set(0, MOVED_NEAR, handle);
-                // Only a root that gets its first hook reads this, and then the top is a root too.
+                // The top is read only for a root that gets its first hook. Such a top is a root too, so it may be
+                // marked as a survivor.
                 solution.set(0, TOP, Handle.asSurvivor(findings.handle(tree.top(node))));
                 owners.sendCopy(solution, 0);
                 changed = true;

@@ -20,7 +20,10 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The links that wait at their partition while it asks about one of their ends, or both. It asks about each account once. */
+/**
+ * The links that wait in the partition that read them, while it asks the owners of one or both of their accounts to
+ * look those up. It asks about each account once.
+ */
 final class WaitingLinks {
     /**
      * Asks an account's owner to look it up. A row has the id, the address to answer to, and the first window in which the asker has
@@ -36,12 +39,16 @@ final class WaitingLinks {
     /** The field of an answer with the account's address, including its {@link Standing} bits. */
     private static final int ADDRESS = 1;
 
-    // Where the edges of the account's links start: for links after the account's HORIZON, and for those before it.
+    // The fields of an answer with the handle at which an edge of the account starts: for a link after the time in
+    // HORIZON, and for an earlier link.
     private static final int LATE_END = 2;
     private static final int EARLY_END = 3;
     private static final int HORIZON = 4;
 
-    /** A horizon that is before all links. It also tells that the account's parent was too busy to be asked for the grandparent. */
+    /**
+     * A value of {@link #HORIZON} that is before all links, so that all use {@link #LATE_END}. It also says that the
+     * account's parent was too busy to be asked for the grandparent.
+     */
     private static final long BELOW_BUSY_PARENT = Long.MIN_VALUE + 1;
 
     // A waiting link's row has these two fields after the link's own: the numbers of the questions about its two
@@ -92,7 +99,10 @@ final class WaitingLinks {
         }
     }
 
-    /** Answers the questions. For a pass that is known to go to the solver whole, it returns the handles at which edges will start. */
+    /**
+     * Answers other partitions' questions about this partition's accounts. If all edges are known to go to the solver,
+     * it returns the handles at which they will start, so that tracing those can begin at once.
+     */
     Rows answer(Superstep step, OwnAccounts accounts) {
         Answers answers = new Answers(step, accounts);
         if (step.aggregated(Course.LATER_ROWS) == 0) {
@@ -223,7 +233,7 @@ final class WaitingLinks {
         return out;
     }
 
-    /** Builds an owner's answers in one superstep. */
+    /** Builds this partition's answers to one superstep's questions about its accounts. */
     private final class Answers {
         final Rows ends = new Rows(1);
 
@@ -287,8 +297,8 @@ final class WaitingLinks {
         }
 
         private void send(long replyTo, long address, long lateEnd, long earlyEnd, long horizon) {
-            // A small pass traces its edges' ends before any link's time is known here, so it gets the horizon that
-            // allows no short cut.
+            // A pass that goes to the solver whole starts tracing here, before the links' times are known. So answer
+            // with the latest horizon, which makes every edge start at earlyEnd.
             askers.send(replyTo, address, lateEnd, earlyEnd, way == Course.Way.WHOLE ? Long.MAX_VALUE : horizon);
             if (way == Course.Way.WHOLE) {
                 ends.add(earlyEnd);

@@ -20,18 +20,25 @@ import dev.windlass.components.contraction.tags.LaterTags;
 import java.util.stream.IntStream;
 
 /**
- * The half of a pass that hands all edges to one partition, the solver. Their ends are traced as for a {@link Remainder}, but each root
- * also reports its ring. The solver then makes a {@link Settlement}, which the owners store in the finish. Nothing changes in the forest
- * before that, so any number of windows can share the supersteps.
+ * The second half of a pass that is small enough to hand all edges to one partition, the solver. Their ends are traced
+ * as for a {@link Remainder}, but each root also reports its ring. The solver then makes a {@link Settlement}, which
+ * the owners store in the finish. Nothing changes in the forest before that, so any number of windows can share the
+ * supersteps.
  */
 final class WholePass implements Remainder.Roots {
     static final int HANDLE = Group.WIDTH;
-    /** The window in which the ring has the main part that its row names. In any later one it is its own. */
+    /**
+     * The field with the window for which the row's main part, the largest ring of the window before, is valid. In any
+     * later window the ring is its own main part.
+     */
     static final int WINDOW = HANDLE + 1;
 
-    /** A root's ring as a {@link Group} for the solver, whose first hook is the next of the root's partition. The two fields above follow. */
+    /**
+     * Tells the solver a root's size and label. A row is a {@link Group} for its ring, followed by the two fields
+     * above. Its first hook is the row that the next hook of the root's partition will get.
+     */
     static final Channel RINGS = Channel.byAddress("traced-rings", WINDOW + 1).asTrailing();
-    /** Partitions that have sent changes of tags towards their roots. */
+    /** How many partitions have just sent changes of tags towards their roots. The solver has to wait for those. */
     static final Aggregate TAGS_ON_THE_WAY = Aggregate.sum("tags-on-the-way");
 
     private final LoopContext context;
@@ -42,7 +49,7 @@ final class WholePass implements Remainder.Roots {
     private final Remainder remainder;
     private final Settled settled;
 
-    // The solver's.
+    // What the traces have reported. Only the solver's partition uses this and the next two.
     private final Findings findings;
     private final Rows rings;
     private final Rows tagCounts;
@@ -60,14 +67,20 @@ final class WholePass implements Remainder.Roots {
         tagCounts = context.rows("solver-tags", LaterTags.COUNTS.width());
     }
 
-    /** For the superstep in which this way is chosen. It traces some handles, and the accounts whose tags later windows change. */
+    /**
+     * Starts to trace {@code toTrace}, and the accounts whose tags later windows change, up to their roots. Call it in
+     * the superstep that decides on a whole pass.
+     */
     void begin(Superstep step, Rows toTrace) {
         tags.sendChanges(
                 step, course.lastWindow(), Course.solverOf(context), (ids, row) -> nodeOf(step, ids, row), toTrace);
         remainder.trace(step, toTrace, this);
     }
 
-    /** Tells the solver of the changes that have just reached roots whose counts it has already been sent. */
+    /**
+     * Tells the solver of the changes of tags that have just reached roots whose counts of tags it has already been
+     * sent.
+     */
     void correctCounts(Superstep step, Rows changes) {
         for (int row = 0; row < changes.size(); row++) {
             if (remainder.hasReported(changes.get(row, 0))) {
@@ -97,7 +110,7 @@ final class WholePass implements Remainder.Roots {
         settled.finish(context, finish, hooks);
     }
 
-    /** Returns how many roots it has attached. */
+    /** Stores the result of a later window that has shared the pass, and returns how many roots it has attached. */
     int finishLater(LoopContext later, Finish finish, boolean hasNewcomers) {
         return settled.finishLater(later, finish, hooks, hasNewcomers);
     }

@@ -57,7 +57,7 @@ public final class AccountId implements Comparable<AccountId> {
         return text.length == 0;
     }
 
-    /** Returns the integer itself, or the hash of a text. */
+    /** Returns the id's 64-bit key: the integer itself, or the hash of a text. */
     public long key() {
         return key;
     }

@@ -14,7 +14,7 @@ public enum LinkEnd {
         this.position = position;
     }
 
-    /** Returns the integer itself, or the hash of a text. */
+    /** Returns the account's 64-bit key: the integer itself, or the hash of a text. */
     public long key(RowView links, int row) {
         return links.get(row, 1 + position);
     }

@@ -86,14 +86,20 @@ public final class LinkRows {
         return tieBreaker(row, 0);
     }
 
-    /** Like the method above, given the keys of the accounts and any row with the link's bytes. */
+    /**
+     * Returns a link's {@linkplain #tieBreaker(RowView, int) tie-breaker}, given the keys of its accounts and any row
+     * that has the link's bytes.
+     */
     public static long tieBreaker(long src, long dst, RowView links, int row) {
         int length = links.bytesLength(row);
         long texts = length == 0 ? 0 : Keys.hash(links.bytes(), links.bytesOffset(row), length);
         return Keys.mix(Keys.mix(src + Keys.mix(~texts)) + dst) >>> (Long.SIZE - TIE_BREAKER_BITS);
     }
 
-    /** Returns rows whose keys are the ids of {@code src}, given rows that start with its key and have the bytes of links. */
+    /**
+     * Returns rows whose keys are the ids of some links' {@code src}. Each given row must have that id's key in field
+     * 0, and a link's bytes.
+     */
     public static Rows srcIds(Rows links) {
         if (!links.hasBytes()) {
             return links;
@@ -107,7 +113,10 @@ public final class LinkRows {
         return ids;
     }
 
-    /** Gives the last message the bytes of a link that has this one's kind, one of its ends as {@code src}, and an integer as {@code dst}. */
+    /**
+     * Appends the text of one of a link's ids, and the link's kind, to the last message in {@code out}. They are laid
+     * out as a link's bytes, with that id as the {@code src} and no text for the {@code dst}.
+     */
     public static void appendEndAndKind(Rows links, int row, LinkEnd end, Outbox out) {
         int textLength = end.textLength(links, row);
         int kindLength = kindLength(links, row);

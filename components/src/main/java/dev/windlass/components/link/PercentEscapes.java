@@ -6,7 +6,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** How a job's parameters hold ids and kinds, which may have any character. */
+/**
+ * Decodes the percent-encoding by which a job's parameters hold ids and kinds, since those may contain any character.
+ */
 public final class PercentEscapes {
     private static final Pattern ESCAPE = Pattern.compile("%([0-9A-F]{2})");
 

@@ -4,8 +4,9 @@ import dev.windlass.api.RowView;
 import dev.windlass.api.Rows;
 
 /**
- * What a row of the input is. Any but a link has the first byte 0xFF, which no link has, and its type's code next. It has a
- * link's width and a time in field 0, and the rest is the type's own. The codes are part of the stored format.
+ * The type of a row of the input. Every row but a link starts its bytes with 0xFF, which no link does, and then its
+ * type's code. It has a link's width and a time in field 0, and the rest depends on the type. The codes are part of the
+ * stored format.
  */
 public enum RowType {
     LINK(0),
@@ -40,7 +41,7 @@ public enum RowType {
         throw new IllegalStateException("The input has a row of type " + found + ", which a later release has written");
     }
 
-    /** Returns a batch's links, which usually are the batch itself. */
+    /** Returns the links in a batch. If it has no other rows, as is usual, that is the batch itself. */
     public static Rows linksOf(Rows batch) {
         int first = batch.hasBytes() ? 0 : batch.size();
         while (first < batch.size() && isLink(batch, first)) {
@@ -58,7 +59,7 @@ public enum RowType {
         return links;
     }
 
-    /** Starts the bytes of the last row, which is not a link. */
+    /** Appends the two bytes that mark the last row of {@code out} as being of this type, which must not be LINK. */
     public void appendHeader(Rows out) {
         out.appendBytes(new byte[] {NOT_A_LINK, code}, 0, HEADER_BYTES);
     }

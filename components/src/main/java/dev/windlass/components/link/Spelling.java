@@ -11,7 +11,10 @@ import java.nio.CharBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.Arrays;
 
-/** The rules for ids and kinds that arrive as text. Each breach is an {@link IllegalArgumentException}. */
+/**
+ * Checks and encodes ids and kinds that arrive as text. Any that is not valid causes an
+ * {@link IllegalArgumentException}.
+ */
 final class Spelling {
     private static final byte[] MAX_DIGITS = "9223372036854775807".getBytes(UTF_8);
     private static final byte[] MIN_DIGITS = "9223372036854775808".getBytes(UTF_8);
@@ -33,7 +36,7 @@ final class Spelling {
         return length;
     }
 
-    /** Returns the long part of an id's key, given its {@link #storedLength}. */
+    /** Returns an id's 64-bit key, given its {@link #storedLength}: the hash of a text, or the value of an integer. */
     static long key(byte[] bytes, int offset, int length, int storedLength) {
         if (storedLength > 0) {
             return Keys.hash(bytes, offset, length);
@@ -60,7 +63,10 @@ final class Spelling {
         }
     }
 
-    /** Unlike {@link String#getBytes}, refuses half a surrogate pair, which would turn two ids into one. */
+    /**
+     * Encodes text as UTF-8. Unlike {@link String#getBytes}, it refuses half a surrogate pair, since replacing that
+     * would turn two ids into one.
+     */
     static byte[] encode(String what, String text) {
         if (!hasSurrogate(text)) {
             return text.getBytes(UTF_8);

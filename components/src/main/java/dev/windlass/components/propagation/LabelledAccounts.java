@@ -11,12 +11,18 @@ import dev.windlass.components.link.AccountId;
 
 /** One partition's accounts, each with its label. The account that is the label holds its component's size. */
 final class LabelledAccounts {
-    /** The name carries the version of all that this job stores: a cluster refuses state under other names. */
+    /**
+     * The table of accounts. Its name carries the version of all that this job stores, so that a release with another
+     * format refuses the state.
+     */
     private static final TableSpec TABLE = new TableSpec("labelled-accounts-v1", 5);
 
     private static final int LABEL_ADDRESS = 1;
 
-    /** An integer label, or a slot in {@link AccountLayout#LABEL_TEXTS}. Not set while the label is the account's own. */
+    /**
+     * The field with an integer label, or with a text label's slot in {@link AccountLayout#LABEL_TEXTS}. It is not set
+     * while the label is the account's own id.
+     */
     private static final int LABEL = 2;
 
     private static final int SIZE = 3;

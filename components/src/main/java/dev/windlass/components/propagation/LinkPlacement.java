@@ -20,13 +20,22 @@ import java.util.List;
  * anything. A hub's neighbour is listed at that neighbour's partition, which acts as the hub's <em>mirror</em>.
  */
 final class LinkPlacement {
-    /** An id, where to answer, and how many of the asker's links name it. */
+    /**
+     * Asks an account's owner about it. A row has the id, the address to answer to, and how many of the asker's links
+     * name the account.
+     */
     static final Channel QUESTIONS = Channel.byKey("questions", 3);
 
-    /** An offer of the account's label, then the account's address, with the sign bit set for a hub. */
+    /**
+     * Answers a question. A row is an {@linkplain Offers offer} of the account's label, followed by the account's
+     * address, whose sign bit is set for a hub.
+     */
     static final Channel ANSWERS = Channel.byAddress("answers", Offers.WIDTH + 1);
 
-    /** The partition that holds the list, the account whose list it is, and the neighbour. */
+    /**
+     * Adds a neighbour to an account's list. A row has an address in the partition that holds the list, the account,
+     * and the neighbour.
+     */
     static final Channel NEIGHBOURS = Channel.byAddress("new-neighbours", 3);
 
     private static final int MENTIONS = 2;
@@ -36,7 +45,10 @@ final class LinkPlacement {
     private final Endpoints endpoints;
     private final KeyedRows links;
 
-    /** Mirroring costs a message to every partition, so it pays only above about that many neighbours. */
+    /**
+     * An account with more neighbours than this is a hub, whose list is spread over its neighbours' partitions. Each
+     * offer of its label then goes to every partition, so that pays only with more neighbours than partitions.
+     */
     private final int hubDegree;
 
     LinkPlacement(LoopContext context, int minHubDegree) {

@@ -10,12 +10,13 @@ import java.util.function.LongConsumer;
 
 /** The neighbour lists that one partition holds: those of its own accounts, and its share of each hub's. */
 final class Neighbours {
-    /** An account's address, its list's length, and the slot of the newest entry. */
+    /** A row for each list: its account's address, its length, and the slot of its newest entry. */
     static final TableSpec LISTS = new TableSpec("neighbour-lists", 3);
 
     /**
-     * One neighbour, and the slot of the entry before it. A list and a neighbour do not fit in one long, so the key's
-     * bytes are the list's slot, and its long is the neighbour scrambled with that slot.
+     * A row for each entry of a list: one neighbour, and the slot of the entry before it. A list and a neighbour do not
+     * fit in one long, so the key's bytes are the list's slot, and its long is the neighbour XORed with a hash of that
+     * slot.
      */
     static final TableSpec ENTRIES = new TableSpec("neighbours", 2);
 
@@ -33,7 +34,7 @@ final class Neighbours {
     }
 
     /** Adds a neighbour, unless the list has it. */
-    @SuppressWarnings("ByteBufferBackingArray") // The buffer wraps a whole array.
+    @SuppressWarnings("ByteBufferBackingArray") // Calling array() is safe, since the buffer wraps a whole array.
     void add(long account, long neighbour) {
         int list = lists.insert(account);
         int next = entries.size();

@@ -18,7 +18,7 @@ final class Offers {
     static final int LABEL_ADDRESS = 2;
     static final int WIDTH = 3;
 
-    /** The field after an offer's own, which in an offer to a mirror names the hub. */
+    /** An extra field of an offer on {@link #TO_MIRRORS}, with the hub whose neighbours are to be offered the label. */
     static final int HUB = WIDTH;
 
     static final Channel TO_ACCOUNTS = Channel.byAddress("offers", WIDTH).combinedBy(Offers::keepSmaller);
@@ -28,7 +28,10 @@ final class Offers {
     private final Superstep step;
     private final Outbox accounts;
 
-    /** The engine combines only messages with equal bytes, so the smallest text for each receiver is picked here. */
+    /**
+     * For each receiver, the row of {@link #textOffers} with the smallest text label so far. That is picked here, since
+     * the engine combines only messages with equal bytes.
+     */
     private final KeyedRows smallestTextByReceiver = new KeyedRows(2);
 
     private final Rows textOffers = new Rows(WIDTH + 1);
@@ -54,7 +57,7 @@ final class Offers {
         }
     }
 
-    /** Has every partition offer the label in a row to its share of a hub's neighbours. */
+    /** Has every partition offer the label in a row to those of a hub's neighbours that it owns. */
     void sendToMirrors(long hub, Rows offers, int row, int partitions) {
         sent++;
         Outbox mirrors = step.outbox(TO_MIRRORS);

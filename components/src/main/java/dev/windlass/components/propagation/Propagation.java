@@ -28,7 +28,7 @@ public final class Propagation implements Job {
         this.minHubDegree = minHubDegree;
     }
 
-    /** Returns the job without its remedy for hubs, to show what that is worth. */
+    /** Returns the job without its special handling of hubs, so that a benchmark can show what that gains. */
     public static Propagation withoutHubRemedy() {
         return new Propagation(Integer.MAX_VALUE);
     }

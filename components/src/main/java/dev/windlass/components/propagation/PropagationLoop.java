@@ -15,12 +15,18 @@ import dev.windlass.api.Table;
 import dev.windlass.api.TableSpec;
 import dev.windlass.components.common.LabelQueries;
 
-/** Places a window's links, passes labels on until none changes, and then corrects the components' sizes. */
+/**
+ * Adds a window's links to the neighbour lists, passes labels on until none changes, and then corrects the components'
+ * sizes.
+ */
 final class PropagationLoop implements Loop {
-    /** A label's address, and how many accounts it has gained. */
+    /**
+     * Tells the account that is a label how many accounts its component has gained. A row has its address and that
+     * number.
+     */
     static final Channel SIZE_CHANGES = Channel.byAddress("size-changes", 2).combinedBy(Combiner.of(Long::sum));
 
-    /** One row, which counts the partition's accounts that are labels. */
+    /** One row, with how many of the partition's accounts are labels, and so stand for a component. */
     static final TableSpec COMPONENT_COUNT = new TableSpec("label-count", 2);
 
     private static final int OLD_LABEL_ADDRESS = 1;
@@ -122,7 +128,10 @@ final class PropagationLoop implements Loop {
         }
     }
 
-    /** Waits until labels are final, so that an account is counted once, however often it was relabelled. */
+    /**
+     * Adds the relabelled accounts to the sizes of their new components. It waits until labels are final, so that an
+     * account is counted once, however often it was relabelled.
+     */
     private void updateSizes(Superstep step, LabelledAccounts accounts) {
         for (Rows batch : step.inbox(SIZE_CHANGES)) {
             for (int row = 0; row < batch.size(); row++) {
@@ -140,7 +149,8 @@ final class PropagationLoop implements Loop {
         int formerLabels = 0;
         for (int index = 0; index < relabelled.size(); index++) {
             int slot = (int) relabelled.get(index, 0);
-            // Only a label's own size is ever read, and a label that loses one account loses all.
+            // Nothing is subtracted from the old label: once it loses one account it loses all, and its size is never
+            // read again.
             labels.send(accounts.labelAddress(slot), 1);
             if (relabelled.get(index, OLD_LABEL_ADDRESS) == accounts.address(slot)) {
                 formerLabels++;

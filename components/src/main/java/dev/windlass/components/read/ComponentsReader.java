@@ -12,7 +12,7 @@ public interface ComponentsReader {
 
     long components();
 
-    /** Returns how many of the window's records are links, given how many it has. */
+    /** Returns how many of the window's input records are links, given the number of all its {@code records}. */
     long links(long records);
 
     /** Returns the label and size for each account, in the order asked. */
@@ -50,7 +50,7 @@ public interface ComponentsReader {
     /** Like {@link #export(int, int)}, but each stream works on at most {@code maxRowsPerStream} rows at a time. */
     Export export(int part, int parts, int maxRowsPerStream);
 
-    /** Streams of pages that make up a share, and about how many rows they work on at a time together. */
+    /** One share of an export: its streams of pages, and about how many rows all of them together work on at a time. */
     record Export(List<Pages> streams, int rowsAtOnce) {}
 
     /** Pages of labels. */

@@ -35,7 +35,10 @@ public interface LinkReader {
             @Nullable Long lastTime,
             boolean binds) {}
 
-    /** How many links lie between the given cursor and {@code next}. That is null once the last link has been counted. */
+    /**
+     * A count of an account's links, from the given cursor up to the cursor {@code next}, which is null once the last
+     * link has been counted.
+     */
     record Count(long links, @Nullable String next) {}
 
     /**

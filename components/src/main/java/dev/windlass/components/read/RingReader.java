@@ -27,22 +27,25 @@ public interface RingReader extends ComponentsReader {
     Optional<Members> members(AccountId account, int limit, @Nullable String cursor);
 
     /**
-     * Returns the first {@code limit} rings of at most {@code maxSize} accounts, and by growth only rings that grew. Of
-     * rings that tie for the last place, any may be left out.
+     * Returns the {@code limit} largest or fastest-growing rings among those of at most {@code maxSize} accounts. A
+     * ranking by growth has only rings that grew. Of rings that tie for the last place, any may be left out.
      */
     List<Ring> top(Order order, int limit, long maxSize);
 
     /** Like {@link #members}, with only those that have a tag. A page that took long to search may be short although more follow. */
     Optional<Members> membersWithTag(AccountId account, String tag, int limit, @Nullable String cursor);
 
-    /** Like {@link #top}, by how many accounts have a tag, and only rings that have any. */
+    /**
+     * Like {@link #top}, but ranks rings by how many of their accounts have a tag, and leaves out those in which none
+     * has.
+     */
     List<Ring> topByTag(String tag, int limit, long maxSize);
 
     /** Returns, in order, the names of the tags that any id has had up to this window. */
     List<String> tagNames();
 
     /**
-     * Returns why two accounts are linked. An unseen account is connected to nothing.
+     * Returns the chain of links that connects two accounts. An unseen account is connected to nothing.
      *
      * @throws PathOutOfReachException rarely, and only after a retraction
      */

@@ -13,7 +13,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 
-/** How many accounts of a ring have each tag. They are unpacked whenever they are read, since a map takes ten times the heap. */
+/**
+ * How many accounts of a ring have each tag. The counts are kept packed, and are unpacked whenever they are read, since
+ * a map takes ten times the heap.
+ */
 public final class TagCounts extends AbstractMap<String, Long> {
     private static final int OBJECT_BYTES = 48;
 

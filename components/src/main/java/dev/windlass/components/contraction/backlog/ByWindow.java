@@ -6,17 +6,17 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongUnaryOperator;
 
-/** Copies of some rows, sorted into their windows. Each window's keep their order. */
+/** Copies of some rows, grouped by window. The rows of one window keep their order. */
 public final class ByWindow {
     private final int width;
     private final NavigableMap<Long, Rows> sorted = new TreeMap<>();
 
-    /** {@code field} holds each row's window. */
+    /** Groups the rows of some batches by the window in their {@code field}. */
     public ByWindow(Iterable<Rows> batches, int width, int field) {
         this(batches, width, field, window -> window);
     }
 
-    /** {@code windowOf} tells a row's window from one of its fields. */
+    /** Groups the rows of some batches by the window that {@code windowOf} works out from their {@code field}. */
     public ByWindow(Iterable<Rows> batches, int width, int field, LongUnaryOperator windowOf) {
         this.width = width;
         for (Rows batch : batches) {
@@ -35,7 +35,7 @@ public final class ByWindow {
         return rows == null ? new Rows(width) : rows;
     }
 
-    /** Returns the rows of each window up to one, in order. */
+    /** Returns the rows of each window up to and including {@code last}, in the order of the windows. */
     public SortedMap<Long, Rows> through(long last) {
         return sorted.headMap(last, true);
     }

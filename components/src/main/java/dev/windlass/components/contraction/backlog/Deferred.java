@@ -6,19 +6,19 @@ import java.util.List;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** Rows of loop state that each wait for the finish of their window. */
+/** Holds rows in a loop's state until their window is finished, in a pass that several windows share. */
 public final class Deferred {
     private final Rows rows;
     private final int field;
     private final LongUnaryOperator windowOf;
     private @Nullable ByWindow sorted;
 
-    /** {@code field} holds each row's window. */
+    /** Holds {@code rows}, each of which has its window in {@code field}. */
     public Deferred(Rows rows, int field) {
         this(rows, field, window -> window);
     }
 
-    /** {@code windowOf} tells a row's window from one of its fields. */
+    /** Holds {@code rows}, whose windows {@code windowOf} works out from their {@code field}. */
     public Deferred(Rows rows, int field, LongUnaryOperator windowOf) {
         this.rows = rows;
         this.field = field;
@@ -34,7 +34,7 @@ public final class Deferred {
         addAll(batches, rows);
     }
 
-    /** Adds copies of some batches to other rows, which grow only once. */
+    /** Appends copies of some batches to {@code into}, reserving the room for all at once. */
     public static void addAll(Iterable<Rows> batches, Rows into) {
         List<Rows> all = new ArrayList<>();
         batches.forEach(all::add);

@@ -1,2 +1,5 @@
-/** Keeps apart what one loop does for each of the windows that share it. */
+/**
+ * Sorts rows by window, for a pass that several windows share, so that each window's results are stored in its own
+ * finish.
+ */
 package dev.windlass.components.contraction.backlog;

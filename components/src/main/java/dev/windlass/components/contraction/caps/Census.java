@@ -77,7 +77,9 @@ public final class Census {
     private final FullAccounts full;
     private final Variables<Progress> progress;
 
-    /** The rows received on {@link #SIGHTINGS} for the accounts that have not been judged yet. */
+    /**
+     * The rows received on {@link #SIGHTINGS} for the accounts of which it is not yet decided whether they are full.
+     */
     private final Rows heard;
 
     public Census(LoopContext context, BindingRules rules, FullAccounts full) {
@@ -129,8 +131,8 @@ public final class Census {
     }
 
     /**
-     * Judges each reported account by its bound, and reads the link store for those where that is not enough. Accounts with links in
-     * other partitions stay in {@link #heard} until those have answered.
+     * Decides for each reported account whether its bound on neighbours stays within its cap, and reads its stored
+     * links if not. Accounts with links in other partitions stay in {@link #heard} until those have answered.
      */
     private void count(Superstep step) {
         if (heard.isEmpty()) {
@@ -207,7 +209,10 @@ public final class Census {
         });
     }
 
-    /** Judges each account in some reports. Those must have all of the account's neighbours, or at least more than its cap. */
+    /**
+     * Decides for each account in {@code rows} whether it is full. The rows must have all of the account's neighbours,
+     * or at least more than its cap.
+     */
     private void decideAll(Superstep step, Rows rows) {
         if (rows.isEmpty()) {
             return;
@@ -219,8 +224,9 @@ public final class Census {
     }
 
     /**
-     * Counts an account's distinct neighbours, stores that as its bound, and reports the account if it is full. The count may
-     * include later windows that end up not sharing this pass, but is an upper bound even then.
+     * Counts an account's distinct neighbours, stores that as its upper bound on neighbours, and reports the account if
+     * it is full. The count may include later windows that end up not sharing this pass, but is an upper bound even
+     * then.
      */
     private void decide(Superstep step, NeighbourBounds bounds, Sightings own) {
         long window = own.windowOfFilling();
@@ -277,7 +283,10 @@ public final class Census {
             return true;
         }
 
-        /** Returns an upper bound on how many of the current account's reported neighbours are not yet included in its bound. */
+        /**
+         * Returns an upper bound on how many of the current account's reported neighbours are not yet included in its
+         * stored bound on neighbours.
+         */
         int countNew(NeighbourBounds bounds) {
             int count = 0;
             for (int place = from; place < to; place++) {

@@ -29,7 +29,10 @@ final class CountedNeighbours implements MeasuredMemo, ForestPhase.OfBothForests
      */
     private static final int ACCOUNTS_PER_SPARE_SLOT = 8;
 
-    /** A fixed extra margin, since partitions with few accounts differ in size by more than an eighth. */
+    /**
+     * A fixed number of spare slots on top of that margin, since partitions with few accounts differ in size by more
+     * than an eighth.
+     */
     private static final int LEAST_SPARE_SLOTS = 64;
 
     private volatile long heapBytes;

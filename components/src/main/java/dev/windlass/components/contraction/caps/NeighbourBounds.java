@@ -8,12 +8,12 @@ import dev.windlass.api.TableSpec;
 import dev.windlass.components.contraction.store.Forest;
 
 /**
- * Keeps an upper bound on the number of neighbours of each account of a partition that has a cap and is not full. A bound takes only
- * the bits needed for the largest cap plus one, so at least four share a row of 8 bytes. An instance is valid for one call of a
- * loop.
+ * Keeps an upper bound on the number of neighbours of each account of a partition that has a cap and is not full. A
+ * bound takes only enough bits to count to the largest cap plus one, so at least four share a row of 8 bytes. An
+ * instance is valid for one call of a loop.
  *
- * <p>A bound must include every neighbour that {@link CountedNeighbours} remembers for its account, even those whose links have been
- * removed. So whenever a bound is lowered, those neighbours are forgotten.
+ * <p>A bound must include every neighbour that {@link CountedNeighbours} remembers for its account, even those whose
+ * links have been removed. So whenever a bound is lowered, those neighbours are forgotten.
  */
 final class NeighbourBounds {
     static final TableSpec TABLE =
@@ -21,7 +21,10 @@ final class NeighbourBounds {
 
     private static final int BOUNDS = 1;
 
-    /** The memory for each account. What its bound does not take of this goes to the cache of counted neighbours. */
+    /**
+     * The bytes of memory that caps may use for each account. What the account's bound on neighbours does not take of
+     * this goes to the cache of counted neighbours.
+     */
     private static final double BYTES_PER_ACCOUNT = 2;
 
     /** The cache of counted neighbours takes at most an eighth of the spare heap. */
@@ -54,8 +57,8 @@ final class NeighbourBounds {
     }
 
     /**
-     * Tells whether a neighbour may be missing from an account's bound, and remembers it as counted. If it returns true, the caller
-     * must raise or reset the bound within the pass.
+     * Tells whether a neighbour may be missing from an account's upper bound on neighbours, and remembers it as
+     * counted. If it returns true, the caller must raise or reset the bound within the pass.
      */
     boolean isNew(int slot, long neighbour) {
         return counted.add(slot, neighbour);
@@ -65,7 +68,7 @@ final class NeighbourBounds {
         set(slot, bound);
     }
 
-    /** Replaces an account's bound, and forgets which of its neighbours have been counted. */
+    /** Replaces an account's upper bound on neighbours, and forgets which of its neighbours have been counted. */
     void reset(int slot, int bound) {
         counted.forget(slot);
         set(slot, bound);

@@ -33,12 +33,12 @@ public final class Standing {
         return (account & MASK) != 0 && !isFull(account);
     }
 
-    /** Returns the cap from an address with a standing. {@link #mayFill} must be true for it. */
+    /** Returns an account's cap, from its address with the standing bits. {@link #mayFill} must be true for it. */
     public static int capIn(long account) {
         return (int) ((account & MASK) >>> SHIFT) - 1;
     }
 
-    /** Returns an address without its standing. Any other flags in it are kept. */
+    /** Returns an address without the bits for its account's cap. Any other flags in it are kept. */
     public static long without(long account) {
         return account & ~MASK;
     }

@@ -1,2 +1,2 @@
-/** Lists all that a window holds of links, accounts and tags, so that another cluster can be given the same. It changes nothing. */
+/** Lists a window's links, accounts and tags, so that they can be loaded into another cluster. It changes nothing. */
 package dev.windlass.components.contraction.export;

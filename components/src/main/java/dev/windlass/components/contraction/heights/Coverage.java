@@ -20,17 +20,24 @@ record Coverage(long ringSize, long flooded, long ends) {
     private static final int COST_OF_VISIT = 16;
 
     /**
-     * A blind search may see this many times the accounts of an average one. In a random graph the longest of many searches reaches
-     * ten times the average, and has by then heard of several times as many accounts as it has reached.
+     * A search from an account without a height may see this many times the accounts of an average one. In a random
+     * graph the longest of many searches reaches ten times the average, and has by then heard of several times as many
+     * accounts as it has reached.
      */
     private static final int SPREAD_OF_VISITS = 64;
 
-    /** Tells whether the flood has got far enough: growing it further would cost more than it would save the blind searches. */
+    /**
+     * Tells whether the flood has got far enough: growing it further would cost more than it would save the searches
+     * from accounts that have no height yet.
+     */
     boolean isEnough() {
         return flooded > 0 && (double) flooded * flooded >= (double) COST_OF_VISIT * ends * ringSize;
     }
 
-    /** Returns how many accounts a blind search may see before it stops to wait for the flood, or 0 if the flood must grow first. */
+    /**
+     * Returns how many accounts a search from an account without a height may see before it stops to wait for the
+     * flood, or 0 if the flood must grow first.
+     */
     long blindVisits() {
         return isEnough() ? SPREAD_OF_VISITS * usualVisits() : 0;
     }

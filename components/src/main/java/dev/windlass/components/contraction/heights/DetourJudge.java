@@ -6,16 +6,16 @@ import java.util.List;
 import java.util.function.LongConsumer;
 
 /**
- * Decides whether the {@link Detours} that were found keep the rings connected. It gets the facts of one <em>hearing</em>: the ends,
- * lost links and detours of all partitions.
+ * Decides whether the {@link Detours} that were found keep the rings connected. It gets the facts of one
+ * <em>hearing</em>, which is a joint check of the ends, lost links and detours of all partitions.
  *
- * <p>A link is <em>lost</em> if it is removed, or if one of its accounts leaves. Lost links that share accounts form a <em>gap</em>.
- * A path that used to join two accounts enters and leaves each gap at ends that stay. So if the staying ends of every gap are
- * connected among themselves, all that stays of a ring is connected. Two ends count as connected if a detour joins them, or if both
- * are firm (have a proven path to their ring's anchor).
+ * <p>A link is <em>lost</em> if it is removed, or if one of its accounts leaves. Lost links that share accounts form a
+ * <em>gap</em>. A path that used to join two accounts enters and leaves each gap at ends that stay. So if the staying
+ * ends of every gap are connected among themselves, all that stays of a ring is connected. Two ends count as connected
+ * if a detour joins them, or if both are firm (have a proven path to their ring's anchor).
  */
 final class DetourJudge {
-    // The fields of a fact's row. Field 0 is the address that it is sent to.
+    // The fields of a row that tells the judge one Fact. Field 0 is the address that it is sent to.
     private static final int KIND = 1;
     private static final int ACCOUNT = 2;
     private static final int OTHER = 3;
@@ -46,12 +46,16 @@ final class DetourJudge {
     private static final int GAP = 1;
     private static final int CONNECTED = 2;
 
-    /** What the account is: the code of FIRM_END, OPEN_END or LEAVER plus one, or 0 if it is not an end. */
+    /**
+     * The field that tells whether the account is proved connected, still unproved, or leaving: the code of FIRM_END,
+     * OPEN_END or LEAVER plus one. It is 0 if the account is not an end.
+     */
     private static final int STANDING = 3;
 
     /**
-     * Used at the root of a gap. It holds the CONNECTED root of the gap's staying ends plus one, 0 if it has no such ends, or
-     * {@link #APART} if their roots differ.
+     * A field of the account that represents a <em>gap</em>, a group of lost links that share accounts. It tells
+     * whether the gap's staying ends are connected: their common CONNECTED root plus one, {@link #APART} if their roots
+     * differ, or 0 if there are no such ends.
      */
     private static final int JOINT = 4;
 
@@ -83,8 +87,8 @@ final class DetourJudge {
     }
 
     /**
-     * Passes to {@code action} the address of each end that is not firm and lies in a gap whose staying ends are not known to be
-     * connected.
+     * Passes to {@code action} the address of each end that has to search further: it is not firm, and the accounts
+     * that stay beside its lost links are not known to be connected to each other.
      */
     void forEachRefused(LongConsumer action) {
         for (int account = 0; account < accounts.size(); account++) {
@@ -103,8 +107,8 @@ final class DetourJudge {
     }
 
     /**
-     * Tells whether a staying end has a link to a leaver. Only then can a detour have passed through an account that was later told
-     * to leave.
+     * Tells whether an end that stays in its ring has a link to an account that leaves. Only then can a detour have
+     * passed through an account that was later told to leave.
      */
     private boolean touchesLeavers(Rows facts) {
         for (int row = 0; row < facts.size(); row++) {

@@ -24,31 +24,39 @@ final class Detours {
     /** Sends a fact to the judge. A row has an address in the judge's partition, a {@link DetourJudge.Fact}, and the fact's fields. */
     static final Channel FACTS = Channel.byAddress("detour-facts", DetourJudge.WIDTH);
 
-    /** Tells an end that the judge found its detours insufficient. */
+    /** Tells an end that the {@link DetourJudge} found its detours insufficient, so that it must search further. */
     static final Channel REFUSALS = Channel.byAddress("refused-detours", 1);
 
-    /** How many facts all partitions together would send to a hearing. */
+    /** How many ends, lost links and detours all partitions together would send to the {@link DetourJudge}. */
     static final Aggregate FACT_COUNT = Aggregate.sum("detour-fact-count");
 
     static final Aggregate LEAVERS = Aggregate.sum("leavers-beside-detours");
 
     private static final long JUDGE = Keys.address(0, 0);
 
-    // The fields of a row of "detours", after its key.
+    // The fields of a row of "detours", after its key: the end that searched, the end that it reached, and how many
+    // accounts were leaving when it began.
     private static final int START = 1;
     private static final int REACHED = 2;
     private static final int KNOWN_LEAVERS = 3;
 
-    // The states of a hearing.
+    // The states of a hearing, the check of all detours by one DetourJudge: none is under way, the facts have been
+    // sent, the judge has decided, and its refusals have arrived.
     private static final long NONE = 0;
     private static final long SENT = 1;
     private static final long JUDGED = 2;
     private static final long OVER = 3;
 
     private enum Term {
-        /** The state of the hearing, which is the same in all partitions. */
+        /**
+         * How far the joint check of all detours has got, from {@link Detours#NONE} to {@link Detours#OVER}. It is the
+         * same in all partitions.
+         */
         HEARING,
-        /** The value of {@link #changes} when this partition sent its facts. */
+        /**
+         * The value of {@link Detours#changes} when this partition sent its facts to the judge. Any other value means
+         * that there are new facts.
+         */
         CHANGES
     }
 
@@ -98,14 +106,17 @@ final class Detours {
         return isNews;
     }
 
-    /** Cancels the hearing. All partitions must call this in the same superstep. */
+    /**
+     * Cancels the hearing, so that the detours have to be checked again. All partitions must call this in the same
+     * superstep.
+     */
     void reopen() {
         terms.set(Term.HEARING, NONE);
     }
 
     /**
-     * Takes a hearing one step further. Call it after a superstep's other messages have been handled, and before the ends are
-     * judged.
+     * Takes a hearing one step further: sends the facts, judges them, or takes in the refusals. Call it after a
+     * superstep's other messages have been handled, and before the ends are judged.
      *
      * @param isQuiet whether no partition searched in the last superstep, or was {@linkplain #isOutdated outdated}
      * @param isWanted whether any partition had an end that waits for a hearing
@@ -136,7 +147,10 @@ final class Detours {
         return terms.get(Term.HEARING) == OVER;
     }
 
-    /** Tells whether this partition has new facts since it sent those for the hearing. */
+    /**
+     * Tells whether this partition has found new ends, lost links or leaving accounts since it sent its facts to the
+     * judge.
+     */
     boolean isOutdated() {
         return terms.get(Term.HEARING) != NONE && terms.get(Term.CHANGES) != changes();
     }
@@ -150,8 +164,9 @@ final class Detours {
     }
 
     /**
-     * Returns a number that grows with every new fact, since none of these counts ever falls within a stage. The links are included
-     * because a new link to a leaver shows there even if it was already among the possible losses.
+     * Returns a number that grows with every new fact for the judge, since none of these counts ever falls within a
+     * stage. The links are counted because a link to a leaving account is news even if it was already listed as
+     * possibly lost.
      */
     private long changes() {
         return (long) ends.size() + ends.losses() + links.size() + leavers.size();

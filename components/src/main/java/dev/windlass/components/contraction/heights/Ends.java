@@ -38,9 +38,15 @@ final class Ends {
         SEARCHING,
         /** The end's search has stopped, and is tried again once other searches or a flood have got further. */
         PARKED,
-        /** The shared search of the {@link Region} is exploring from this end. When that finishes, the end is judged again. */
+        /**
+         * The shared search of the {@link Region} is exploring from this end. When that finishes, it is checked again
+         * whether the end is firm.
+         */
         IN_REGION,
-        /** The end's search has stopped, and a hearing will tell whether the {@link Detours} that it has found suffice. */
+        /**
+         * The end's search has stopped, until a {@link DetourJudge} has decided whether the detours that it has found
+         * prove it connected.
+         */
         AWAITING_HEARING,
         LEAVING;
 
@@ -58,7 +64,10 @@ final class Ends {
 
     private static final int TIMES_PARKED = 5;
 
-    /** For a parked end, how many accounts the flood must reach before it searches again, or 0 if it waits for other searches. */
+    /**
+     * For an end whose search has stopped, how many accounts the flood must reach before it searches again, or 0 if it
+     * waits for other searches.
+     */
     private static final int FLOOD_GOAL = 6;
 
     /** 1 once the end has been explored by a {@link Region}. */
@@ -67,7 +76,7 @@ final class Ends {
     /** 1 once the end's own search has got too long and has been handed over to a {@link Region}. That happens only once for an end. */
     private static final int IS_FAR_REACHING = 8;
 
-    /** How many times the end's search has stopped to wait for a {@linkplain Detours hearing}. */
+    /** How many times the end's search has stopped to wait for a check of its {@link Detours}. */
     private static final int HEARINGS = 9;
 
     /**
@@ -140,8 +149,8 @@ final class Ends {
             long own = removed.get(row, 0);
             long other = removed.get(row, 1);
             if (other < 0) {
-                // A retracted account is told to leave at once. A search from a retracted hub would need two supersteps
-                // for each page of its removed links, only to find that none is left.
+                // A retracted account is told to leave its ring at once, without a search. A search from a retracted
+                // hub would need two supersteps for each page of its removed links, only to find that none is left.
                 step.outbox(Leavers.ORDERS).send(own);
                 continue;
             }
@@ -247,7 +256,10 @@ final class Ends {
         return coverageOf(heights, end, Math.max(1, mostUnsettled));
     }
 
-    /** Estimates how far the flood has got in an end's ring, assuming that each partition has {@code endsOfEach} unsettled ends. */
+    /**
+     * Estimates how far the flood has got in an end's ring, assuming that each partition has {@code endsOfEach} ends
+     * that are not yet known to be firm or leaving.
+     */
     Coverage coverageOf(Heights heights, int end, long endsOfEach) {
         int ring = ringOf(end);
         return new Coverage(

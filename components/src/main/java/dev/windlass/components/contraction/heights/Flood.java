@@ -47,47 +47,51 @@ final class Flood {
     private static final int CURSOR = 4;
     private static final int LIMIT = 5;
 
-    /** The lowest level that this turn offers to the account's neighbours. */
+    /** The lowest level in the tree that the account's neighbours are offered when this page of its links is read. */
     private static final int LEVEL = 6;
 
-    /** Only links from before this time are followed. */
+    /** The field with a time limit: the flood follows only links that were first seen before it. */
     private static final int BEFORE = 7;
 
     private static final int WIDTH = 8;
 
-    /** For each forest, the channel that takes a turn to the partition which stores the links, or back to the account's owner. */
+    /**
+     * For each forest, the channel that takes a turn (a request to read a page of an account's links) to the partition
+     * which stores the links, or back to the account's owner.
+     */
     private static final Map<Generation, Channel> TURNS = Generation.forEach(
             "flood-turns", name -> Channel.byAddress(name, WIDTH).asTrailing());
 
     private static final int LEAST_LARGE_CLASS = 17;
 
-    // The numbers of the queues: turns of small rings, turns of large rings, and large rings' turns sorted by slot.
+    // The numbers of the queues of turns, which are requests to read an account's links: for small rings, for large
+    // rings, and for large rings sorted by slot.
     private static final int SMALL = 0;
     private static final int LARGE = 1;
     private static final int SORTED = 2;
 
     /**
-     * The queue of the first turns of a large ring's new tree. Searches wait for these turns, so they go before those of other large
-     * rings, behind which each level would otherwise wait.
+     * The queue for the first accounts of a large ring's new tree. Searches wait for those, so their links are read
+     * before those of other large rings. Otherwise each level of the new tree would wait behind that backlog.
      */
     private static final int YOUNG = 3;
 
     /**
-     * A tree counts as young in a partition until it has this many times the square root of that partition's accounts. That is more
-     * than a {@link Region} needs.
+     * A new tree has priority in a partition until it has this many times the square root of that partition's accounts.
+     * That is more than a {@link Region} needs.
      */
     private static final int YOUNG_PER_ROOT = 16;
 
     /**
-     * A huge ring's turns are sorted by slot, for this many supersteps' work at once. The turns of one superstep then share blocks
-     * of the link store, instead of fetching one each.
+     * A huge ring's queued reads are sorted by slot, for this many supersteps' work at once. The reads of one superstep
+     * then share blocks of the link store, instead of fetching one each.
      */
     private static final int SORTED_SLICES = 32;
 
-    /** The heap needed to sort one turn: two copies of its row, and its sort key. */
+    /** The heap needed to sort one queued read: two copies of its row, and its sort key. */
     private static final int HEAP_BYTES_PER_SORTED = 192;
 
-    /** How many entries of the link store an account's first turn reads. */
+    /** How many entries of the link store the flood reads as the first page of an account's links. */
     static final int FIRST_LIMIT = 9;
 
     /** The level of the anchor's neighbours. It leaves free levels above the anchor's 0 for paths that searches store later. */
@@ -109,8 +113,8 @@ final class Flood {
     private static final int ACCOUNTS_PER_SQUARED_DEPTH = 16;
 
     /**
-     * A ring of under 4,096 accounts never counts as deep. Removals there wait for heights, which also spare later path queries a
-     * search.
+     * The smallest size class (bit length of the size) of a ring that may count as deep, and so use {@link Detours}. In
+     * a ring of under 4,096 accounts, removals always wait for heights, which also spare later path queries a search.
      */
     private static final int LEAST_DEEP_CLASS = 13;
 
@@ -154,12 +158,18 @@ final class Flood {
                 .forEach(queue -> noteTaken(phase, queue, queue(phase, queue).size()));
     }
 
-    /** Tells whether a mask from {@link #waiting} says that large rings have turns queued. */
+    /**
+     * Tells whether a mask from {@link #waiting} says that large rings have accounts whose links the flood has yet to
+     * read.
+     */
     static boolean hasLargeRings(long waiting) {
         return (waiting & 1L << LARGE) != 0;
     }
 
-    /** Returns the bit, in a mask from {@link #waiting}, of the queue that holds a tree's turns. */
+    /**
+     * Returns the bit, in a mask from {@link #waiting}, of the queue that holds the accounts of a tree whose links are
+     * still to be read.
+     */
     static long bitOf(long tree) {
         return 1L << (isOfLargeRing(tree) ? LARGE : SMALL);
     }
@@ -180,16 +190,16 @@ final class Flood {
         return level == 0 ? 0 : Math.max(0, level - FIRST_LEVEL) / Heights.GAP + 1;
     }
 
-    /** Queues the first turn of an account of this partition that has just entered a tree. */
+    /** Queues a read of the first page of links of an account of this partition that has just entered a tree. */
     void enqueue(long account, long tree) {
         Rows queue = added.get(queueOf(tree));
         queue.add(0, account, tree, context.partition(), Pages.FIRST, FIRST_LIMIT);
     }
 
     /**
-     * Handles the turns that other partitions have sent. Those for this partition's accounts are queued. Those for another
-     * partition's hub are read at once: the hub's links that are stored here lead to accounts of this partition, so their offers
-     * need no message.
+     * Handles the turns (requests to read a page of an account's links) that other partitions have sent. Those for this
+     * partition's accounts are queued. Those for another partition's hub are read at once: the hub's links that are
+     * stored here lead to accounts of this partition, so their offers need no message.
      */
     void receive() {
         Rows shares = new Rows(WIDTH);
@@ -202,11 +212,14 @@ final class Flood {
     }
 
     /**
-     * Works off queued turns until about {@code entries} entries of the link store are requested, and returns the number of turns.
-     * Only links from before {@code joinedBefore} are followed.
+     * Works off queued turns, which each read a page of an account's links, until about {@code entries} entries of the
+     * link store are requested, and returns the number of turns. Only links from before {@code joinedBefore} are
+     * followed.
      *
-     * @param sorts whether to sort the large rings' turns into the link store's order first, which writes each turn a second time
-     * @param onlyWanted if present, the only large tree whose turns are taken, and only while it is young. Other young trees lose their priority.
+     * @param sorts whether to sort the large rings' turns into the link store's order first, which writes each turn
+     *     a second time
+     * @param onlyWanted if present, the only large tree whose turns are taken, and only while it is new enough for
+     *     the queue {@link #YOUNG}. Other new trees lose their priority.
      */
     int advance(int entries, long joinedBefore, boolean sorts, OptionalLong onlyWanted) {
         store();
@@ -238,7 +251,10 @@ final class Flood {
         return count;
     }
 
-    /** Appends the turns that this object has queued in the heap to the stored queues. Call it after all other calls. */
+    /**
+     * Appends the requests for links that this object has queued in the heap to the stored queues. Call it after all
+     * other calls.
+     */
     void store() {
         for (int queue = 0; queue < added.size(); queue++) {
             if (!added.get(queue).isEmpty()) {
@@ -249,8 +265,8 @@ final class Flood {
     }
 
     /**
-     * If the sorted queue is empty and the large rings have turns for several supersteps, moves those turns to it, sorted by slot.
-     * {@code slice} is the number of turns in one superstep.
+     * If the sorted queue is empty and the large rings have reads queued for several supersteps, moves those to it,
+     * sorted by slot. {@code slice} is the number of reads in one superstep.
      */
     private void sortAhead(int slice) {
         int from = takenOf(phase, LARGE);
@@ -272,8 +288,8 @@ final class Flood {
     }
 
     /**
-     * Routes a turn to the partition that stores its links. It goes by way of the account's owner, which alone knows whether the
-     * account is still in the tree.
+     * Routes a request for a page of an account's links to the partition that stores them. It goes by way of the
+     * account's owner, which alone knows whether the account is still in the tree.
      */
     private void take(Rows turns, int row, long joinedBefore, Rows own) {
         long account = turns.get(row, ACCOUNT);
@@ -298,8 +314,8 @@ final class Flood {
     }
 
     /**
-     * Reads each turn's page of links, and offers heights to the neighbours. It skips links that a pending retraction has marked as
-     * removed.
+     * Reads each requested page of links, and offers heights to the neighbours. It skips links that a pending
+     * retraction has marked as removed.
      */
     private void read(Rows turns) {
         if (turns.isEmpty()) {
@@ -383,7 +399,10 @@ final class Flood {
         return row == KeyedRows.ABSENT ? 0 : (int) taken.get(row, 1);
     }
 
-    /** If another tree's turn is next among the young trees', moves all turns but those of {@code tree} to the large rings' queue. */
+    /**
+     * Takes the priority away from all new trees but {@code tree}: if another tree's read is next in the queue
+     * {@link #YOUNG}, moves the other trees' reads to the large rings' queue.
+     */
     private void putOthersBack(long tree) {
         Archive young = queue(phase, YOUNG);
         int from = takenOf(phase, YOUNG);

@@ -69,12 +69,15 @@ public final class HeightKeeper {
     private static final long IS_WORKING_HARD = 16;
     private static final long IS_OUT_OF_ROOM = 32;
 
-    /** Adding this many empty rows of heights takes about the time of reading one entry of the link store, and the heap of one write. */
+    /**
+     * Adding this many empty rows of heights takes about the time of reading one entry of the link store, and the heap
+     * of writing one height.
+     */
     private static final int ROWS_PER_ENTRY = 8;
 
     /**
-     * If the table of heights lacks at most this many rows for each entry of {@code sliceEntries}, a write simply adds the rows it
-     * needs.
+     * If the dense table of heights lacks at most this many rows for each entry that a flood reads in a superstep, rows
+     * are simply added as heights are written, instead of ahead of time.
      */
     private static final int FREE_ROWS_PER_ENTRY = 4;
 
@@ -105,7 +108,10 @@ public final class HeightKeeper {
      */
     private static final int MANY_TURNS = 64;
 
-    /** The heap that writing one height takes: the row and its queued turn, in the pass's changes and in two copies for the journal. */
+    /**
+     * The heap that writing one height takes: the row and its entry in the flood's queue, in the pass's changes and in
+     * two copies for the journal.
+     */
     private static final int HEAP_BYTES_PER_WRITE = 256;
 
     private static final int DISK_BYTES_PER_WRITE = 64;
@@ -119,10 +125,16 @@ public final class HeightKeeper {
      */
     private static final int MEMORY_PER_SPARSE_ROW = 96;
 
-    /** This many sparse rows are allowed even without spare memory, since the memory budget leaves more slack than they take. */
+    /**
+     * This many rows of {@link HeightParts#SPARSE_ROWS} are allowed even without spare memory, since the memory budget
+     * leaves more slack than they take.
+     */
     private static final int FREE_SPARSE_ROWS = 512;
 
-    /** Once more than one account in this many has a sparse row, all accounts get a dense row, even if a removal has to wait for that. */
+    /**
+     * Once more than one account in this many has a row in the sparse table of heights, all accounts get a row in the
+     * dense table, which is cheaper for each. That is done even if a removal has to wait for it.
+     */
     private static final int ACCOUNTS_PER_SPARSE_ROW = 12;
 
     /**
@@ -151,7 +163,10 @@ public final class HeightKeeper {
         PLANT,
         /** Tells the root that a stronger tree has taken over some accounts of its tree. Fields: the root's tree, and the stronger one. */
         OVERRUN,
-        /** Tells the root how many more accounts of its tree have lost a link. Fields: the tree, and that number. */
+        /**
+         * Tells the root how many more accounts of its tree have lost a link. Fields: the tree, and that number. A tree
+         * with too many such losses is replaced.
+         */
         WEAR;
 
         static final List<News> ALL = List.of(values());
@@ -222,8 +237,8 @@ public final class HeightKeeper {
         int allowed = allowance.mayFlood ? entriesFor(step.headroom(), allowance.isWanted) : 0;
         long missingBytes = missingBytes(step, heights);
         boolean needsRows = missingBytes > 0 && hasManySparseRows(step, heights);
-        // Giving every account a dense row takes long, so while a proof waits for the flood, sparse rows are used as
-        // long as they are few.
+        // Giving every account a row in the dense table of heights takes long, so while a proof waits for the flood,
+        // sparse rows are used as long as they are few.
         boolean wantsRows = needsRows || (missingBytes > 0 && !allowance.isWanted && hasLargeTree(step, heights));
         boolean grows = allowed > 0
                 && wantsRows
@@ -233,8 +248,8 @@ public final class HeightKeeper {
             heights.growTo(heights.size() + ROWS_PER_ENTRY * allowed);
             counts.add(Count.WRITES, allowed);
         } else if (missingBytes > 0) {
-            // The dense rows are not being added, so flood only as far as sparse rows fit. If dense rows are due, flood
-            // only for a waiting proof.
+            // The dense table of heights is not growing now, so flood only as far as rows fit into the sparse table. If
+            // the dense table should grow but cannot, flood only for a proof that is waiting.
             entries = wantsRows && !allowance.isWanted
                     ? 0
                     : Math.clamp(sparseRoom(step, heights) - counts.get(Count.WRITES), 0, allowed);
@@ -283,7 +298,10 @@ public final class HeightKeeper {
         }
     }
 
-    /** Tells whether this partition needs further passes, because its flood has queued work or it has unsent news. */
+    /**
+     * Tells whether this partition needs further passes, because its flood has queued work or it has messages to roots
+     * that it has not sent yet.
+     */
     public static boolean hasWork(LoopPhase phase) {
         return Flood.waiting(phase) != 0
                 || phase.archive(HeightParts.UNSENT_NEWS).size() > 0;
@@ -337,8 +355,8 @@ public final class HeightKeeper {
     }
 
     /**
-     * Declares that in this superstep nothing waits for the flood of any large tree, except for the first accounts of {@code tree},
-     * which may be {@link Tree#NONE}.
+     * Declares that in this superstep, of all large trees, searches wait only for the first accounts of {@code tree},
+     * so the flood can skip the others. It may be {@link Tree#NONE}.
      */
     void wantOnlyFirstTurns(long tree) {
         onlyWanted = OptionalLong.of(tree);
@@ -393,8 +411,8 @@ public final class HeightKeeper {
     }
 
     /**
-     * Returns the memory needed to give every account a dense row of heights, or 0 if so few rows are missing that writes may add
-     * them as needed.
+     * Returns the memory needed to give every account a row in the dense table of heights, or 0 if so few rows are
+     * missing that writes may add them as needed.
      */
     private long missingBytes(LoopPhase phase, Heights heights) {
         long missing = phase.table(Forest.ACCOUNTS).size() - (long) heights.size();
@@ -459,8 +477,8 @@ public final class HeightKeeper {
         long tree = batch.get(row, TREE);
         long before = heights.treeOf(slot);
         boolean isOfPath = batch.get(row, TIME) == CHECKED;
-        // Ignore a flood's offer of a level that is no lower. A search's path may replace the neighbour even at the
-        // same level.
+        // Ignore a flood's offer unless it lowers the account. A search's path may change which neighbour the account
+        // leads down to even at the same level.
         if (!isOfPath && before == tree && heights.levelOf(slot) <= batch.get(row, LEVEL)) {
             return;
         }
@@ -472,7 +490,7 @@ public final class HeightKeeper {
             }
         } else if (isOfPath && before != tree) {
             // This account is in a stronger tree and has refused the offer, but the previous account of the path now
-            // leads down to it.
+            // leads down to it. So the offered tree is broken, and its root has to be told.
             noteOverrun(tree, before);
         }
     }

@@ -31,8 +31,9 @@ public final class Heights {
     private static final int USERS = 2;
 
     /**
-     * Only trees of at least this {@linkplain Tree#sizeClass size class} get a code. The lowest codes are kept for the largest
-     * classes, so that a huge tree always finds a free one.
+     * Only trees of at least this {@linkplain Tree#sizeClass size class} get a code, a small number that stands for the
+     * tree in its accounts' rows. The lowest codes are kept for the largest classes, so that a huge tree always finds a
+     * free one.
      */
     private static final int LEAST_CODED_CLASS = 13;
 

@@ -23,8 +23,8 @@ final class Leavers {
     static final Channel ORDERS = Channel.byAddress("cut-off", 1);
 
     /**
-     * Asks a partition to read its share of a leaving hub's links. A row has an address in that partition, the hub, and the time
-     * from which the hub's links need not be reported to its neighbours.
+     * Asks a partition to read the links that it stores for a hub which leaves its ring. A row has an address in that
+     * partition, the hub, and the time from which the hub's links need not be reported to its neighbours.
      */
     static final Channel SHARES = Channel.byAddress("shares-of-cut-off", 3);
 

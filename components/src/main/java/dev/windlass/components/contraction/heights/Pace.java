@@ -9,8 +9,8 @@ import dev.windlass.api.Superstep;
  */
 enum Pace {
     /**
-     * The pace of a removal that is not urgent. Even its minimum is 10 to 30 ms of work in each superstep, so its slice pauses in a
-     * pass that has no time to spare.
+     * The pace of a removal that is not urgent. Even at its slowest it does 10 to 30 ms of work in each superstep, so
+     * the removal pauses altogether in a pass that has no time to spare.
      */
     STEADY(2, 16),
 
@@ -20,13 +20,19 @@ enum Pace {
      */
     URGENT(0, 96);
 
-    /** With this many spare supersteps, a slice does exactly the usual amount of work. */
+    /**
+     * When the pass has this many supersteps to spare, a large removal does exactly the usual amount of work in one.
+     * The amount is proportional to the spare supersteps.
+     */
     private static final int USUAL_SPARE = 16;
 
-    /** Without time to spare, a slice still does 1/64 of the usual amount. */
+    /** Without time to spare, a large removal still does 1/64 of its usual work in a superstep. */
     private static final int LEAST_DIVISOR = 64;
 
-    /** Without time to spare, an urgent slice with a long queue reads in only one of this many supersteps. */
+    /**
+     * Without time to spare, an urgent removal that has many accounts to explore reads their links in only one of this
+     * many supersteps.
+     */
     private static final int RESTING_SUPERSTEPS = 8;
 
     private final int leastSpare;
@@ -44,8 +50,8 @@ enum Pace {
     }
 
     /**
-     * Tells whether an urgent slice with a long queue should skip its reads in this superstep. Reading only a few accounts costs
-     * several times as much for each, and would slow every superstep.
+     * Tells whether an urgent removal that has many accounts to explore should skip its reads in this superstep.
+     * Reading only a few accounts costs several times as much for each, and would slow every superstep.
      */
     boolean rests(Superstep step) {
         return leastSpare == 0 && step.headroom().spareSupersteps() == 0 && step.number() % RESTING_SUPERSTEPS != 0;

@@ -85,7 +85,10 @@ final class Pages {
             return LinkStore.neighbourIn(entries.get(entry, SetsView.VALUE));
         }
 
-        /** For an entry that {@linkplain #isMark is a mark}, returns an address in the partition that stores the further links. */
+        /**
+         * For an entry that {@linkplain #isMark points to another partition} with more of the account's links, returns
+         * an address in that partition.
+         */
         long placeOf(int entry) {
             return entries.get(entry, SetsView.VALUE);
         }

@@ -19,10 +19,16 @@ final class Plantings {
     private static final int ANCHOR = 3;
     private static final int PREVIOUS_ANCHOR = 4;
 
-    /** The field with the {@linkplain Tree#rank rank} that the ring's next tree must exceed. */
+    /**
+     * The field with the {@linkplain Tree#rank rank} that the ring's next tree must exceed, so that it is stronger than
+     * the earlier ones.
+     */
     private static final int RANK = 5;
 
-    /** The field that counts how often accounts of the current tree have lost a link. A worn tree is replaced. */
+    /**
+     * The field that counts how often accounts of the current tree have lost a link. Once that is too often, searches
+     * get long, and the tree is replaced.
+     */
     private static final int WEAR = 6;
 
     private final Table rows;
@@ -56,8 +62,8 @@ final class Plantings {
     }
 
     /**
-     * Makes a new tree the ring's current one, and returns it. It is stronger than the ring's last tree and than {@code rival}. The
-     * caller must then offer the anchor level 0 in it.
+     * Makes a new tree the ring's current one, and returns it. It is stronger than the ring's last tree and than
+     * {@code rival}, so it may take over their accounts. The caller must then offer the anchor level 0 in it.
      */
     long plant(long root, long size, long anchor, long rival) {
         int row = rows.insert(Keys.addressIndex(root));

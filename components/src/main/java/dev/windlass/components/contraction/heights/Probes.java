@@ -51,8 +51,8 @@ final class Probes {
 
     static final int LEAD_WIDTH = 7;
 
-    // A probe has a lead's fields and these: its search's address, the ring's current and previous tree, and those
-    // below.
+    // A probe has all fields up to LEAD_WIDTH, and then these: its search's address, the ring's current and previous
+    // tree of heights, and those below.
     static final int SEARCH = 7;
     static final int CURRENT = 8;
     static final int PREVIOUS = 9;
@@ -80,11 +80,14 @@ final class Probes {
      */
     static final Channel PROBES = Channel.byAddress("probes", IS_BLIND + 1).asTrailing();
 
-    /** Takes leads back to their search. Field 0 has the search's address, so the address that the lead is for comes last. */
+    /**
+     * Takes leads, the probes that were not sent on at once, back to their search. Field 0 has the search's address, so
+     * the address that the lead is for comes last.
+     */
     static final Channel LEADS = Channel.byAddress("leads", LEAD_WIDTH + 1).asTrailing();
 
-    // Each probe is answered by one report. These are its fields, after the search's address and the probe's ACCOUNT
-    // and FROM.
+    // Each probe is answered by one report. These are the report's fields, after the search's address and the probe's
+    // ACCOUNT and FROM.
     static final int REPORTED_DISTANCE = 3;
     static final int TREE = 4;
     static final int LEVEL = 5;
@@ -96,8 +99,9 @@ final class Probes {
     static final Channel REPORTS =
             Channel.byAddress("probe-reports", SENT_ON + 1).asTrailing();
 
-    // The bits of a report's OUTCOME. None is set if the probe asked for a further page, came by a link that does not
-    // bind, or met a leaving account.
+    // The bits of a report's OUTCOME. They say that the account was reached, that its links were read, and that it is
+    // low enough to be the search's goal. None is set if the probe asked for a further page, came by a link that does
+    // not bind, or met a leaving account.
     static final long IS_REACHED = 1;
     static final long IS_READ = 2;
     static final long IS_LOW = 4;
@@ -189,8 +193,8 @@ final class Probes {
             next.set(0, DESCENT, probes.get(probe, DESCENT) - 1);
             step.outbox(PROBES).sendCopy(next, 0);
             reports.set(probe, SENT_ON, 1);
-            // One probe now runs down the tree from here, so the account's other neighbours go back to the search as
-            // leads.
+            // One probe now runs down the tree from here, so the account's other neighbours are not probed at once, but
+            // are reported to the search for later.
             probes.set(probe, DESCENT, 0);
             probes.set(probe, AHEAD, 0);
         }

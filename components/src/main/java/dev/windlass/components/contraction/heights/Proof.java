@@ -37,10 +37,13 @@ import java.util.stream.IntStream;
  * <p>Its loops need a {@link ForestPhase}, and that forest's {@link HeightKeeper} must run before and after each superstep.
  */
 public final class Proof {
-    /** The flags below, ORed over all partitions. */
+    /**
+     * The flags below, which say what the partitions' searches are doing or waiting for. They are ORed over all
+     * partitions.
+     */
     private static final Aggregate STATE = new Aggregate("proof-state", 0, (left, right) -> left | right);
 
-    /** The strongest tree of heights whose flood some partition's {@link Region} is waiting for. */
+    /** The highest id of a tree of heights whose flood some partition's {@link Region} is waiting for. */
     private static final Aggregate TREE_OF_REGION = new Aggregate("tree-of-region", Tree.NONE, Math::max);
 
     private static final long IS_SEARCHING = 1;
@@ -52,15 +55,21 @@ public final class Proof {
     private static final long REGION_IS_BUSY = 64;
     private static final long WANTS_HEARING = 128;
 
-    /** Set together with {@link #WANTS_FLOOD} if more of the flood is needed than a young tree's first accounts. */
+    /**
+     * Set together with {@link #WANTS_FLOOD} if an end needs the flood to go beyond the first accounts of a new tree,
+     * which have priority.
+     */
     private static final long WANTS_GROWN_TREE = 512;
 
-    /** The flags of the state that can be set while no search is running. */
+    /**
+     * The flags of {@link #STATE} that do not mean that a search is running. If no other is set, all searches have
+     * stopped.
+     */
     private static final long IS_QUIET = HAS_PARKED | AWAITS_MEMORY | WANTS_FLOOD | WANTS_GROWN_TREE | WANTS_HEARING;
 
     /**
-     * A flag for an end that a hearing of {@link Detours} has accepted. It is never contributed to the aggregate. It only keeps the
-     * end among the unsettled ones, since any change cancels the hearing.
+     * A flag for an end whose {@link Detours} have been found sufficient. It is never contributed to the aggregate. It
+     * only keeps the end on the list of those to check, since any new fact cancels that finding.
      */
     private static final long IS_ACCEPTED = 256;
 
@@ -101,7 +110,10 @@ public final class Proof {
 
     private static final int MOST_PAUSE_FOR_FLOOD = 64;
 
-    /** An end stops retrying after this many stopped searches if the flood lacks memory, since another try would get no further. */
+    /**
+     * An end whose search has stopped this many times is not tried again while the flood lacks memory, since another
+     * try would get no further.
+     */
     private static final int TRIES_WITHOUT_MEMORY = 8;
 
     /**
@@ -133,7 +145,7 @@ public final class Proof {
     private final Detours detours;
     private final Variables<Term> terms;
 
-    /** Whether, in the running superstep, an end was found to be waiting for its ring's first tree. */
+    /** Whether, in the running superstep, an end was found to be waiting for its ring's first tree of heights. */
     private boolean awaitsFirstTree;
 
     /**
@@ -253,13 +265,19 @@ public final class Proof {
         return rings.anchors();
     }
 
-    /** Erases the leaving accounts' heights, and counts the trees' wear. Call it when the removals take effect. */
+    /**
+     * Erases the leaving accounts' heights, and tells each tree's root how many of its accounts have lost a link. Call
+     * it when the removals take effect.
+     */
     public void takeEffect(LoopPhase phase) {
         Heights.clear(phase, partition, IntStream.range(0, leavers.size()).map(this::slotOfLeaver));
         noteWear(phase);
     }
 
-    /** Reports to each tree's root how many of the tree's remaining accounts have lost a link, so that a worn tree gets replaced. */
+    /**
+     * Reports to each tree's root how many of the tree's remaining accounts have lost a link, so that a tree with many
+     * such losses gets replaced.
+     */
     public void noteWear(LoopPhase phase) {
         Heights heights = new Heights(phase, partition);
         KeyedRows wear = new KeyedRows(2);
@@ -371,7 +389,8 @@ public final class Proof {
         terms.set(Term.AWAITS_MEMORY, hasParked && (terms.is(Term.AWAITS_MEMORY) || (stateOfAll & AWAITS_MEMORY) != 0));
         boolean isQuiet = (stateOfAll & ~IS_QUIET) == 0;
         terms.set(Term.QUIET_SUPERSTEPS, isQuiet && hasParked ? terms.get(Term.QUIET_SUPERSTEPS) + 1 : 0);
-        // All partitions pause equally long, since one partition's retries would make the others' pauses begin again.
+        // All partitions wait equally long before they retry stopped searches. The wait counts supersteps without any
+        // search, so one partition's retries would make the others' waits begin again.
         boolean retries = keeper.knowsOthers()
                 && terms.get(Term.QUIET_SUPERSTEPS)
                         >= (isWaiting() && keeper.isFlooding()
@@ -388,8 +407,8 @@ public final class Proof {
         awaitsFirstTree = false;
         ends.settle(end -> {
             if (awaitsFirstTree) {
-                // Skip the remaining ends. Most are in the same ring, and judging them all would take longer than the
-                // searches that plant its first tree.
+                // Skip the remaining ends, once one has to wait for its ring's first tree of heights. Most are in the
+                // same ring, and checking them all would take longer than the searches that start that tree.
                 return false;
             }
             long needs = judge(step, heights, end, retries);
@@ -414,8 +433,8 @@ public final class Proof {
     }
 
     /**
-     * Tells whether an end should join the shared search of the {@link Region} instead of starting its own. If so, it may first have
-     * to wait until its ring's trees are known, or until a closing region has ended.
+     * Tells whether an end should join the shared search of the {@link Region} instead of starting its own. If so, it
+     * may first have to wait until its ring's trees are known, or until a region that takes no more ends has finished.
      */
     private boolean prefersRegion(Heights heights, int end) {
         if (ends.wasInRegion(end) || ends.isFarReaching(end)) {
@@ -428,8 +447,9 @@ public final class Proof {
     }
 
     /**
-     * Tells whether an end should wait for its large ring's first tree instead of searching. A few searches are enough to plant the
-     * tree that a region needs, and searches from all ends would crowd at the ring's busiest accounts.
+     * Tells whether an end should wait for its large ring's first tree instead of searching. A few searches are enough
+     * to start the tree of heights that a region needs, and searches from all ends would crowd at the ring's busiest
+     * accounts.
      */
     private boolean awaitsFirstTree(Superstep step, int end) {
         int ring = ends.ringOf(end);
@@ -437,13 +457,17 @@ public final class Proof {
                 && rings.treesOf(ring).current() == Tree.NONE
                 && rings.sizeOf(ring) > reach.mostVisits();
         if (awaitsFirstTree) {
-            // Ask again, since the news of a new tree is missed if it arrives while the proof is suspended.
+            // Ask the ring's root again, since its message about a new tree is missed if it arrives while the proof is
+            // suspended.
             rings.refresh(step, ring);
         }
         return awaitsFirstTree;
     }
 
-    /** Tells whether a parked end should now try {@link Detours}, because its ring has turned out to be deep since it was parked. */
+    /**
+     * Tells whether an end whose search has stopped should now try {@link Detours}, because its ring has turned out to
+     * be deep meanwhile.
+     */
     private boolean mayTryDetours(Superstep step, Heights heights, int end) {
         return ends.hearingsOf(end) == 0
                 && ends.timesParked(end) < TRIES_WITHOUT_MEMORY
@@ -461,7 +485,8 @@ public final class Proof {
         }
         if (state == Ends.State.LEAVING || ends.isFirm(heights, ends.treesOf(heights, end), ends.slotOf(end))) {
             if (state == Ends.State.AWAITING_HEARING) {
-                // The end is firm now, and a hearing may rely on that. If it stops being firm, it has to search again.
+                // The end is firm now, so stop waiting for the check of its detours, which may rely on its being firm.
+                // If it stops being firm, it has to search again.
                 ends.setState(end, Ends.State.IDLE);
             }
             return rings.isFresh(ends.ringOf(end)) ? 0 : IS_SEARCHING;
@@ -490,7 +515,7 @@ public final class Proof {
             }
         }
         if (state == Ends.State.PARKED) {
-            // Ask the root again, since its news of a new tree is lost if it comes while the search is suspended
+            // Ask the root again, since its message about a new tree is lost if it comes while the search is suspended
             // between passes.
             rings.refresh(step, ends.ringOf(end));
         }

@@ -46,8 +46,9 @@ final class Region {
     static final Channel WAYS = Channel.byAddress("region-ways", 5);
 
     /**
-     * Asks another partition to read its share of an account's links. A row has an address there, the account, the time from which the
-     * account's links do not bind, and the last two fields of {@link #LINKS}. It comes back to the account if that share is too long.
+     * Asks another partition to read its share of an account's links. A row has an address there, the account, the time
+     * from which the account's links do not bind, and the last two fields of {@link #LINKS}. If that partition has too
+     * many links to read at once, it sends a row back to the account's owner to say so.
      */
     static final Channel SHARES = Channel.byAddress("region-shares", 5);
 
@@ -56,8 +57,8 @@ final class Region {
     private static final int DEPTH = 1;
 
     /**
-     * With {@link #BOUND_LEVEL}, the height that the search has to get below. A lower account is not explored, but offers its height
-     * back.
+     * With {@link #BOUND_LEVEL}, the height that the search has to get below. A lower account is a goal: its links are
+     * not read, and it offers a height to the neighbour that reached it.
      */
     private static final int BOUND_TREE = 2;
 
@@ -72,7 +73,10 @@ final class Region {
     /** The account's newest row in {@link #links} plus one, or 0 if it has none. Its earlier links are chained from that row. */
     private static final int LAST_LINK = 6;
 
-    /** The tree in which the account has been offered a height, or {@link #IN_DOUBT}, or 0 while it is undecided. */
+    /**
+     * The tree in which the account has been offered a height, or {@link #IN_DOUBT} if unread links may still connect
+     * it, or 0 while neither is known.
+     */
     private static final int TREE = 7;
 
     private static final int LEVEL = 8;
@@ -89,7 +93,8 @@ final class Region {
     /** Stands in place of a link's first sighting once the owners of both accounts have checked that the link binds. */
     private static final long ADMITTED = -1;
 
-    // The fields of a row of "links".
+    // The fields of a row of "links": the neighbour, when the link was first seen, and the same account's previous row
+    // plus one.
     private static final int NEIGHBOUR = 0;
     private static final int TIME = 1;
     private static final int EARLIER_LINK = 2;
@@ -135,14 +140,20 @@ final class Region {
     /** This many rows of {@link #links} take about as much heap as one row of {@link #accounts}. */
     private static final int LINKS_PER_ROW = 3;
 
-    /** A region makes the flood of heights go as far as this many ends in each partition would if they searched by themselves. */
+    /**
+     * A region wants the flood of heights to spread as far as this many separate searches in each partition would need
+     * it to.
+     */
     private static final int ENDS_FOR_FLOOD = 3;
 
     private enum Count {
         /** How many rows of {@link Region#accounts} have had their links read, or have been skipped. */
         PASSED,
         IS_CLOSING,
-        /** The strongest tree among the rings of this partition's ends, which is usually the largest ring's, and an end in that ring. */
+        /**
+         * The tree with the highest id among the rings of this partition's ends, which is usually the largest ring's,
+         * and an end in that ring.
+         */
         STRONGEST_TREE,
         END_OF_STRONGEST,
         FLOOD_WAITS,
@@ -162,7 +173,8 @@ final class Region {
     private final Rows links;
     private final Variables<Count> counts;
 
-    // What has happened in the running superstep. beginSuperstep() resets both.
+    // Whether the running superstep has sent a message, and whether it has put off any reads. beginSuperstep() resets
+    // both.
     private boolean hasSent;
     private boolean isHeldBack;
 
@@ -204,8 +216,9 @@ final class Region {
     }
 
     /**
-     * Moves from growing to closing, or from closing to the region's end. Call it first in a superstep, if in the one before some
-     * partition had a region and none was {@linkplain #isBusy busy}.
+     * Moves the region on once all partitions have run out of work: first it marks the accounts that unread links may
+     * still connect, and the next time it ends and makes the cut-off accounts leave. Call it first in a superstep, if
+     * in the one before some partition had a region and none was {@linkplain #isBusy busy}.
      */
     void goOnFromQuiet(Superstep step, Heights heights) {
         if (counts.is(Count.IS_CLOSING)) {
@@ -221,8 +234,8 @@ final class Region {
     }
 
     /**
-     * Handles this superstep's messages, and reads the accounts that are due. It follows only links that {@code cut} does not
-     * remove, and that are from before {@code joinedBefore}.
+     * Handles this superstep's messages, and reads the links of the accounts that have waited long enough. It follows
+     * only links that {@code cut} does not remove, and that are from before {@code joinedBefore}.
      */
     void advance(Superstep step, Heights heights, Cut cut, long joinedBefore) {
         Binding binding = Binding.of(step);
@@ -243,8 +256,8 @@ final class Region {
         }
         Rows lowered = keeper.lowered();
         for (int row = 0; exists() && row < lowered.size(); row++) {
-            // Use the heights that have just been lowered. This only saves reads: a height that arrives while the proof
-            // is suspended is found later.
+            // Offer the heights that accounts of the region have just been given to their neighbours. This only saves
+            // reads: a height that arrives while the proof is suspended is found later.
             int account = accounts.find(lowered.get(row, 0));
             if (account != KeyedRows.ABSENT && isUndecided(account)) {
                 var _ = spreadOwnHeight(step, heights, account);
@@ -280,8 +293,8 @@ final class Region {
     }
 
     /**
-     * Tells whether the flood of heights should spread further for this region. The ends share what they explore, so the flood only
-     * has to get as far as it would for one end in each partition.
+     * Tells whether the flood of heights should spread further for this region. The ends share what they explore, so
+     * the flood only has to get as far as it would for a few separate searches in each partition.
      */
     boolean wantsFlood(Heights heights) {
         long tree = counts.get(Count.STRONGEST_TREE);
@@ -417,8 +430,8 @@ final class Region {
     }
 
     /**
-     * Reads this partition's shares of other partitions' accounts' links, which lead to accounts of this partition. Both accounts of
-     * each link are told of it, as if the other had read it.
+     * Reads the links that this partition stores for hubs of other partitions, which all lead to accounts of this
+     * partition. Both accounts of each link are told of it, as if the other had read it.
      */
     private void readShares(Superstep step, Binding binding, Pages pages, Rows shares) {
         for (int row = 0; row < shares.size(); row++) {
@@ -522,7 +535,10 @@ final class Region {
         accounts.set(account, LAST_LINK, links.add(neighbour, time, accounts.get(account, LAST_LINK)) + 1L);
     }
 
-    /** Tells whether an account has no height yet, and is not in doubt either. */
+    /**
+     * Tells whether an account has neither been offered a height nor been marked as perhaps connected by unread links.
+     * If that is still so when the region ends, it is cut off.
+     */
     private boolean isUndecided(int account) {
         return !is(account, TREE);
     }

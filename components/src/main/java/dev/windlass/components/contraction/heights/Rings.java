@@ -24,12 +24,16 @@ final class Rings {
     static final Channel QUESTIONS = Channel.byAddress("ring-questions", 2);
 
     /**
-     * Answers a question. A row has the address of the cache row that asked (its index is {@link #UNASKED} for news), and a node
-     * further up. If that node is the root, the ring's size and its two trees follow.
+     * Answers a question. A row has the address of the cache row that asked (its index is {@link #UNASKED} if a root
+     * reports a change without being asked), and a node further up. If that node is the root, the ring's size and its
+     * two trees follow.
      */
     static final Channel ANSWERS = Channel.byAddress("ring-answers", 5);
 
-    /** Tells the owner of the anchor of a ring's previous tree to check that anchor like an end. A row has the anchor and the tree. */
+    /**
+     * Tells the owner of the anchor of a ring's previous tree to prove that this anchor is still connected to the
+     * current tree. A row has the anchor and the tree.
+     */
     static final Channel PREVIOUS_ANCHORS = Channel.byAddress("previous-anchors", 2);
 
     private static final int UNASKED = -1;
@@ -113,8 +117,9 @@ final class Rings {
     }
 
     /**
-     * Handles this superstep's questions and answers. Returns the roots of the rings whose cached root or trees turned out to be out
-     * of date. If {@code mayRenew}, a root that is asked also replaces a tree that is worn or outgrown.
+     * Handles this superstep's questions and answers. Returns the roots of the rings whose cached root or trees turned
+     * out to be out of date. If {@code mayRenew}, a root that is asked also replaces its tree if that has lost many
+     * links, or if the ring has grown much since it was started.
      */
     Set<Long> exchange(Superstep step, boolean mayRenew) {
         Set<Long> changed = new HashSet<>();
@@ -265,8 +270,9 @@ final class Rings {
     }
 
     /**
-     * Looks after a ring's trees. The previous tree proves something only if its anchor is connected to the current tree, so that
-     * anchor is checked like an end. If {@code mayRenew}, a worn or outgrown tree is replaced.
+     * Looks after a ring's trees. The previous tree proves something only if its anchor is connected to the current
+     * tree, so that anchor is checked like an end. If {@code mayRenew}, a tree that
+     * {@linkplain Plantings#needsNewTree has become a poor fit} is replaced.
      */
     private void tend(Superstep step, long root, boolean mayRenew) {
         int node = Keys.addressIndex(root);

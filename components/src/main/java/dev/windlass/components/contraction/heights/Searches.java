@@ -26,7 +26,8 @@ import java.util.stream.IntStream;
  * <p>Searches run in batches, called <em>cohorts</em>, whose memory is freed when the last of them ends.
  */
 final class Searches {
-    // The fields of a row of "searches".
+    // The fields of a row of "searches": the end that it started from, whether it runs, the two trees that it takes to
+    // be valid, and how many of its probes are unanswered.
     private static final int END = 0;
     private static final int IS_RUNNING = 1;
     private static final int CURRENT = 2;
@@ -51,7 +52,7 @@ final class Searches {
     /** How many accounts of all partitions were leaving when the search began. */
     private static final int KNOWN_LEAVERS = 10;
 
-    /** 1 once the search has found a new detour to a neighbour that its start has lost. */
+    /** 1 once the search has found a new way to a neighbour whose link to the search's start was lost. */
     private static final int HAS_DETOUR = 11;
 
     /** The least number of probes that a search may have under way. A larger search may have a quarter as many as it has seen accounts. */
@@ -60,8 +61,8 @@ final class Searches {
     private static final int VISITS_PER_PROBE = 4;
 
     /**
-     * A blind search reads only a sixth of the accounts that it will probably see at a time, and so wastes few reads when it finds
-     * the tree.
+     * A blind search, whose start has no height, reads only a sixth of the accounts that it will probably see at a
+     * time, and so wastes few reads when it finds the tree.
      */
     private static final int VISITS_PER_BLIND_PROBE = 6;
 
@@ -104,8 +105,9 @@ final class Searches {
     private static final int VISITS_BEFORE_YIELDING = 4;
 
     /**
-     * Replaces {@link #VISITS_BEFORE_YIELDING} if the search's start has a height, or the flood has covered enough of the ring. Such
-     * a search usually succeeds soon, and stopping it would delay the whole proof.
+     * Replaces {@link #VISITS_BEFORE_YIELDING} if the search's start has a height, or the flood has covered enough of
+     * the ring. Such a search gives way to another much later, because it usually succeeds soon, and stopping it would
+     * delay the whole proof.
      */
     private static final int VISITS_BEFORE_YIELDING_IF_RANKED = 256;
 
@@ -119,23 +121,30 @@ final class Searches {
     private static final int VISITS_BEFORE_FIRST_WAIT = 4;
 
     /**
-     * A search that finds no detour among so many accounts stops and waits for a hearing, since the lost neighbour may be cut off.
-     * The limit grows with each hearing.
+     * A search that finds no detour among so many accounts stops and waits until all ends' {@link Detours} have been
+     * checked together, since the lost neighbour may be cut off. The limit grows with each such check.
      */
     private static final int VISITS_BEFORE_HEARING = 128;
 
-    /** A search that has seen 1/32 of a ring is hardly in a piece that is cut off, so it may choose the ring's first anchor. */
+    /**
+     * A search that has seen 1/32 of a ring is unlikely to be in a piece that is cut off, so it may choose the anchor
+     * of the ring's first tree.
+     */
     private static final int SHARE_BEFORE_ANCHOR = 32;
 
     /** A search is handed over to a {@link Region} once it has seen {@link Reach#mostVisits} divided by this many accounts. */
     private static final int SHARE_BEFORE_REGION = 8;
 
-    /** A search's start counts as low if its distance from the anchor is at most the bits of the ring's size, divided by this. */
+    /**
+     * A search's start counts as near the anchor, which makes it {@linkplain #goesDeepFirst go deep first}, if its
+     * distance from the anchor is at most the bits of the ring's size, divided by this.
+     */
     private static final int BITS_PER_LOW_LINK = 3;
 
     /**
-     * For each bit of the ring's size, a search from a low start stays narrow for this many supersteps. A random ring is under one
-     * link deep for each bit, and a search needs two supersteps for each link outwards, and one for each link down.
+     * For each bit of the ring's size, a search that starts near the anchor keeps only a few probes under way for this
+     * many supersteps. A random ring is under one link deep for each bit, and a search needs two supersteps for each
+     * link outwards, and one for each link down.
      */
     private static final int NARROW_SUPERSTEPS_PER_BIT = 2;
 
@@ -147,15 +156,18 @@ final class Searches {
 
     private enum Count {
         /**
-         * How many searches earlier cohorts had. Search numbers continue from there, so late reports for those are recognised and
-         * ignored.
+         * How many searches the earlier batches had. Search numbers continue from there, so late reports for those are
+         * recognised and ignored.
          */
         EARLIER,
         RUNNING,
         /** How often the number of searches that may run at once has been halved for lack of memory. */
         HALVINGS,
         IS_THINNED,
-        /** The number, plus one, of the search that {@link Searches#isPioneer} has chosen, or 0 if there is none. */
+        /**
+         * The number, plus one, of the search that goes on besides the oldest while a ring has no tree (see
+         * {@link Searches#isPioneer}), or 0 if there is none.
+         */
         PIONEER,
         IS_HELD_BACK,
         WANTS_FLOOD,
@@ -452,8 +464,9 @@ final class Searches {
     }
 
     /**
-     * Tells whether this is the one further search that goes on beside the oldest while the ring has no tree. In a slice of a large
-     * removal the oldest search is mostly in a piece that is cut off, and all others would be parked before it ends.
+     * Tells whether this search is the one that is chosen, besides the oldest, to go on until it can start a tree for a
+     * ring that has none. In a large removal the oldest search is mostly in a piece that is cut off, and without a
+     * second all others would stand still until it ends.
      */
     private boolean isPioneer(int search) {
         int pioneer = (int) counts.get(Count.PIONEER) - 1;

@@ -21,7 +21,10 @@ final class Tree {
 
     private static final int RANK_SHIFT = NODE_BITS + Short.SIZE;
 
-    /** The low bits of a rank, which count a ring's successive trees. After 4,096 trees they carry into the size class. */
+    /**
+     * The low bits of a tree's rank, which count a ring's successive trees. After 4,096 trees they carry into the high
+     * bits, which have the bit length of the ring's size.
+     */
     private static final int SERIAL_BITS = 12;
 
     private Tree() {}
@@ -38,7 +41,10 @@ final class Tree {
         return tree >>> RANK_SHIFT;
     }
 
-    /** Returns the address of the root for which the tree was started. {@link Plantings} has the tree's state under that root. */
+    /**
+     * Returns the address of the root for which the tree was started. {@link Plantings} stores the tree's state under
+     * that root.
+     */
     static long root(long tree) {
         return Keys.address(Short.toUnsignedInt((short) (tree >>> NODE_BITS)), (int) tree & ((1 << NODE_BITS) - 1));
     }

@@ -20,7 +20,8 @@ final class Visits {
     /** The most searches at once. A visit's key packs the search's number and an account's address into one long. */
     static final int MOST_SEARCHES = 1 << (Long.SIZE - 1 - HeightParts.ADDRESS_BITS);
 
-    // The fields of a row of "visits", after the key that packs its search and its account.
+    // The fields of a row of "visits", after the key that packs its search and its account. FROM is the account from
+    // which the search came.
     private static final int FROM = 1;
 
     /** One more than the number of links from the start, or 0 if no probe has reached the account yet. */
@@ -33,7 +34,8 @@ final class Visits {
 
     private static final int EARLIER_LEAD = Probes.LEAD_WIDTH;
 
-    // The fields of a row of "searches".
+    // The fields of a row of "searches": the newest of the search's visits and of its unsent probes, and how many
+    // accounts it knows of.
     private static final int LAST_VISIT = 0;
     private static final int LAST_LEAD = 1;
     private static final int COUNT = 2;
@@ -102,8 +104,8 @@ final class Visits {
     }
 
     /**
-     * Adds a lead to a search's stack, and returns its row in {@link #leads}. The caller must fill in the first
-     * {@link Probes#LEAD_WIDTH} fields.
+     * Adds a lead, a probe that is still to be sent, to a search's stack, and returns its row in {@link #leads}. The
+     * caller must fill in the first {@link Probes#LEAD_WIDTH} fields.
      */
     int pushLead(int search) {
         int lead;
@@ -119,8 +121,8 @@ final class Visits {
     }
 
     /**
-     * Returns the row of the newest lead, which is valid until the next is pushed, or {@link #NONE}. Taking the newest first makes
-     * a search with many leads go deep before it goes wide.
+     * Returns the row of the newest lead (a probe that is still to be sent), which is valid until the next is pushed,
+     * or {@link #NONE}. Taking the newest first makes a search with many leads go deep before it goes wide.
      */
     int popLead(int search) {
         int lead = (int) searches.get(search, LAST_LEAD);

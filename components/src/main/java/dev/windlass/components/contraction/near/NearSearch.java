@@ -25,7 +25,7 @@ public final class NearSearch {
 
     private static final long MAX_WAVE_BYTES = 32 << 20;
 
-    /** The heap that one search is expected to take, from which the size of the first wave is worked out. */
+    /** The heap that one search is expected to take, from which it is worked out how many run together at first. */
     private static final int LIKELY_BYTES = 3_000;
 
     // The fields of a waiter: a search that waits for one account to be read, that account's number in the search, and
@@ -136,7 +136,7 @@ public final class NearSearch {
         heap.add(waveBytes - before);
     }
 
-    /** One hop of a wave: reads the furthest accounts of all searches that have not ended. */
+    /** One hop of the searches that run together: reads the furthest accounts of all that have not ended. */
     private final class Distance {
         private final List<Visit> visits = new ArrayList<>();
         private final Rows waiters = new Rows(NEXT_WAITER + 1);
@@ -159,8 +159,8 @@ public final class NearSearch {
         }
 
         private void plan() {
-            // The accounts that already have a visit in the present window, in the order of those visits, so that
-            // searches can share them.
+            // The accounts that are already to be read in the present window, in the order of their visits, so that
+            // searches can share those.
             KeyedRows planned = new KeyedRows(1);
             for (int number = 0; number < wave.size(); number++) {
                 Outward search = wave.get(number);

@@ -62,12 +62,15 @@ public final class NeighbourQuery {
     /** In a {@link #FURTHER} question, the last neighbour whose links are wanted, as a value of the link store. */
     static final int LAST_VALUE = 8;
 
-    /** How many links of kinds that the search does not follow may be skipped, before the answer ends with {@link #PAUSED}. */
+    /**
+     * The field with how many links of kinds that the search does not follow may be skipped, before the answer ends
+     * with {@link #PAUSED}.
+     */
     static final int MAY_PASS = 9;
 
     static final int REQUEST_WIDTH = 10;
 
-    // The fields of a rule, after its number and type.
+    // The fields of a RULE row, after its number and type.
 
     /** How much work a partition may do, counted in entries of the link store. */
     static final int ALLOWANCE = 3;

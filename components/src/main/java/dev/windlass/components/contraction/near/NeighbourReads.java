@@ -55,8 +55,8 @@ final class NeighbourReads {
     private static final int BYTES_PER_QUESTION = 64 + 3 * NeighbourQuery.REQUEST_WIDTH * Long.BYTES;
 
     /**
-     * How many links of other kinds each partition may skip in a visit's first stage. Later stages allow more, up to
-     * {@link #MOST_PASSES}.
+     * How many links of other kinds each partition may skip before it first pauses, so that the search can give up.
+     * After each pause it may skip more, up to {@link #MOST_PASSES}.
      */
     static final int FIRST_PASSES = 256;
 
@@ -75,8 +75,8 @@ final class NeighbourReads {
     private final Set<String> looseKinds = new HashSet<>();
 
     /**
-     * For each visit, the questions whose partitions have skipped as many links as they may. They are asked again in the visit's
-     * next stage.
+     * For each visit, the questions whose partitions have skipped as many links as they may. They are asked again once
+     * all of the visit's other questions have paused or ended.
      */
     private final Map<Visit, List<Question>> paused = new HashMap<>();
 
@@ -128,8 +128,8 @@ final class NeighbourReads {
     }
 
     /**
-     * Sets a listener that is told, after each stage of a visit, how many links of other kinds were skipped. It is not told if the
-     * account turns out busy.
+     * Sets a listener that is told, whenever all partitions have paused or ended a visit's read, how many links of
+     * other kinds were skipped. It is not told if the account turns out busy.
      */
     void reportPassedLinksTo(ObjLongConsumer<Visit> listener) {
         onPassed = listener;

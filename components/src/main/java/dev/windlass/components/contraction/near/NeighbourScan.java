@@ -35,7 +35,10 @@ final class NeighbourScan {
      */
     static final int MAX_ALLOWANCE = 32_768;
 
-    /** What a question is charged, in entries, for finding where its account's links are in the link store's files. */
+    /**
+     * How many entries of the allowance a question uses up for finding where its account's links are in the link
+     * store's files.
+     */
     static final int ENTRIES_PER_QUESTION = 16;
 
     private static final int ENTRIES_PER_WINDOW = 64;
@@ -321,8 +324,8 @@ final class NeighbourScan {
                 }
             }
             if (question.hasMarks && !hadMarks && question.maxDegree != Visit.EVERY_LINK) {
-                // The search will next fetch up to maxDegree links from other partitions. Charging those now leaves it
-                // memory for them.
+                // The search will next fetch up to maxDegree links of this hub from other partitions. Deduct those from
+                // the allowance now, so that it has the memory for them.
                 allowance -= question.maxDegree;
             }
             return true;

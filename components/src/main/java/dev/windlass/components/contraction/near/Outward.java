@@ -151,7 +151,7 @@ final class Outward {
         hasEnded = reached.frontier() == reached.size() || !(goesOn() || needsLastVisit);
     }
 
-    /** Returns about how much heap its result takes. */
+    /** Returns about how much heap the result of this search takes. */
     long resultBytes() {
         if (reached == null) {
             return 0;

@@ -82,9 +82,9 @@ public final class PieceSearch {
     private long groupLimit;
 
     /**
-     * The limits of a search. If the rings would have at most {@code wholeAccounts} accounts left, they are searched completely.
-     * Otherwise the groups share that number, but each may have {@code smallPiece} accounts, up to three times {@code wholeAccounts}
-     * in all.
+     * The limits of a search. If the rings would have at most {@code wholeAccounts} accounts left, they are searched
+     * completely. Otherwise the groups that grow from the removed links' accounts share that number, but each may have
+     * {@code smallPiece} accounts, up to three times {@code wholeAccounts} in all.
      */
     public record Bounds(int wholeAccounts, int smallPiece) {
         /** The default limits. With 100 removed links, each of their accounts can still find a piece of 1,000 accounts. */

@@ -32,8 +32,8 @@ final class Reached {
     private Table candidates = new Table();
 
     /**
-     * Once the candidates have been trimmed, the greatest address that was kept. Any greater one would be trimmed too, so it is not
-     * added.
+     * Once the candidates for the next hop have been trimmed to a limit, the greatest address that was kept. Any
+     * greater one would be trimmed too, so it is not added.
      */
     private long greatestUseful = Long.MAX_VALUE;
 
@@ -74,12 +74,14 @@ final class Reached {
         return accounts.rows.size();
     }
 
-    /** Returns the number of the frontier's first account. */
+    /**
+     * Returns the number of the first account at the greatest distance so far. All later ones are at that distance too.
+     */
     int frontier() {
         return frontier;
     }
 
-    /** Returns how many links away from the start the frontier is. */
+    /** Returns how many links away from the start the furthest accounts are. */
     int distance() {
         return distance;
     }
@@ -148,8 +150,8 @@ final class Reached {
     }
 
     /**
-     * Keeps only the {@code count} candidates with the smallest addresses. Later offers can only push those further down, so nothing
-     * needed is lost.
+     * Keeps only the {@code count} candidates with the smallest addresses. The others could never get back among the
+     * smallest, so nothing that is needed is lost.
      */
     void keepLeastCandidates(int count) {
         Table kept = new Table();

@@ -29,7 +29,10 @@ public final class ShortestPath {
      */
     private static final int CHEAP_END_DEGREE = 1_000;
 
-    /** How many accounts that both sides have reached are checked at once for being busy. Usually the first one is not. */
+    /**
+     * How many accounts that both sides have reached are checked at once for having too many neighbours to lie on the
+     * path. Usually the first has not.
+     */
     private static final int MEETINGS_AT_ONCE = 256;
 
     private final PublishedWindow window;
@@ -205,9 +208,9 @@ public final class ShortestPath {
     }
 
     /**
-     * Reads the links of a side's frontier, and offers the neighbours as candidates. Returns false if some were left out as too
-     * many. Even then those that the other side has reached are offered, unless they are neighbours of a hub whose links were not
-     * read.
+     * Reads the links of a side's frontier, and offers the neighbours as candidates. Returns false if some were left
+     * out as too many. Even then, the neighbours that the other side has reached are offered, except those of a hub
+     * whose links were not read.
      */
     private boolean offerNeighbours(Side side, Side other, boolean isFirstTry) {
         Reached reached = side.reached;

@@ -60,8 +60,8 @@ final class Visit {
     int openQuestions;
 
     /**
-     * How many links of other kinds each partition may skip in the visit's present stage. {@link #passed} is how many they have
-     * skipped together.
+     * How many links of other kinds each partition may skip before it next pauses. {@link #passed} is how many they
+     * have skipped together.
      */
     int mayPass = NeighbourReads.FIRST_PASSES;
 

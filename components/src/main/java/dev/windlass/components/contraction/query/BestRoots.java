@@ -40,12 +40,12 @@ final class BestRoots {
         }
     }
 
-    /** Adds a row of each root and its score. */
+    /** Adds a row with the address and the score of each root that is kept. */
     void addTo(Rows rows) {
         kept.forEach(candidate -> rows.add(candidate.root(), candidate.score()));
     }
 
-    /** Returns their rings, in any order. */
+    /** Returns the rings of the roots that are kept, in any order. */
     List<Ring> describe(PublishedWindow window) {
         Rows roots = new Rows(2);
         addTo(roots);

@@ -22,8 +22,9 @@ import java.util.List;
  */
 record Branch(Kind kind, long address, long members) {
     /**
-     * From (address, kind, members, number, members wanted, children wanted) to the branch's first children, in order,
-     * and then a branch for the rest. A child is (id, address, kind, members, number), and only a member has an id.
+     * Opens branches. A request's row has (address, kind, members, number, members wanted, children wanted). The answer
+     * has the branch's first children, in order, and then one branch for the rest. A child is (id, address, kind,
+     * members, number), and only a member has an id.
      */
     static final Query OPEN = new Query("open-branches", Routing.BY_ADDRESS, Opener::answer);
 
@@ -34,17 +35,25 @@ record Branch(Kind kind, long address, long members) {
     private static final List<Kind> KINDS = List.of(Kind.values());
 
     enum Kind {
-        /** A root's account, which opens into itself and its groups. */
+        /**
+         * A whole ring, named by its root. Its children are the root's account and the groups that were attached to it.
+         */
         RING,
-        /** A row of {@link MergeLog#GROUPS} and those before it, which open into hooks. */
+        /**
+         * A row of {@link MergeLog#GROUPS} and all earlier groups of the same root. Its children are each group's
+         * {@link #HOOKS}.
+         */
         GROUPS,
-        /** The same, but only as many as had the members. */
+        /** Like {@link #GROUPS}, but only the newest groups, as many as add up to the branch's number of members. */
         NEWEST_GROUPS,
-        /** A row of the {@link Joins} and those after it, which open into members and their former groups. */
+        /**
+         * One group's consecutive rows of the {@link Joins}. Its children are the hooked accounts, and the groups that
+         * each had while it was a root.
+         */
         HOOKS,
-        /** An account. */
+        /** One member of the ring, which has no children. */
         MEMBER,
-        /** A node that its account has left. */
+        /** A node whose account has left the ring. It has no children, and is not listed as a member. */
         EMPTY
     }
 
@@ -52,12 +61,15 @@ record Branch(Kind kind, long address, long members) {
         return kind == Kind.MEMBER || kind == Kind.EMPTY;
     }
 
-    /** Returns which branch of its request a member's row is from. */
+    /** Returns the position, in the request, of the branch that a row of the answer is a child of. */
     static int parentOf(Rows answer, int row) {
         return (int) answer.get(row, NUMBER);
     }
 
-    /** Opens branches until their children have the wanted members, or are as many as wanted. */
+    /**
+     * A batch of branches to open. Each is opened until its children have the wanted number of members, or are as many
+     * as wanted.
+     */
     static final class Request {
         private final Rows rows = new Rows(6);
 
@@ -67,7 +79,10 @@ record Branch(Kind kind, long address, long members) {
             rows.set(row, 5, childrenWanted);
         }
 
-        /** Hands the row of each member to a consumer, and returns all children in the order of their parents. */
+        /**
+         * Sends the request, passes each member found to {@code members}, and returns all children in the order of
+         * their parents.
+         */
         List<Branch> send(PublishedWindow window, MemberConsumer members) {
             return sendForEach(window, members).stream().flatMap(List::stream).toList();
         }
@@ -92,13 +107,16 @@ record Branch(Kind kind, long address, long members) {
         }
     }
 
-    /** Takes the id that a row holds in one of its fields and its bytes. */
+    /** Receives a member's id, which a row holds in one of its fields and its bytes. */
     @FunctionalInterface
     interface MemberConsumer {
         void accept(Rows rows, int row, int field);
     }
 
-    /** A partition's side. A branch may come from a client's cursor, so one that leads nowhere just ends. */
+    /**
+     * Answers {@link #OPEN} in one partition. A branch may come from a client's cursor, so one that points to no row is
+     * treated as empty.
+     */
     private static final class Opener {
         private final int partition;
         private final TableView accounts;
@@ -136,7 +154,8 @@ record Branch(Kind kind, long address, long members) {
                 return;
             }
             int end = kind == Kind.HOOKS ? hooks.size() : groups.size();
-            // Groups count the accounts that have left them, and a ring does not.
+            // After a retraction, read all groups. Their sizes still include the accounts that have left, so counting
+            // up to the ring's size would stop too soon.
             boolean toTheEnd = kind == Kind.GROUPS && accounts instanceof Nodes;
             long opened = 0;
             int row = start;

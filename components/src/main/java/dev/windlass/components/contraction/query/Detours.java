@@ -27,14 +27,23 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds a path in a tree that has {@link Bypasses}. Each bypassed link that it meets brings in the link that took its place, and the
- * hooks' {@linkplain Ways way} between that one's ends. The stretches between bypassed links tell which bypasses meet, and so which the path takes.
+ * Finds a path in a spanning tree that has {@link Bypasses}, links that took the place of removed ones. For each
+ * removed link on the path it fetches the replacement, and the {@linkplain Ways path along the hooks} between that
+ * link's accounts. The unbroken stretches of those paths show which replacements are connected, and so which ones the
+ * path takes.
  */
 final class Detours {
-    /** From (a partition's address, two nodes) to the rows of the archive that name any of those pairs, in their order. With a fourth field, it gives all new pairs instead. */
+    /**
+     * Finds the bypasses that name any of some pairs, as their removed or their new link. A request's row has a
+     * partition's address and two nodes, and the answer has rows of {@link Bypasses#ARCHIVE}, in order. A request with
+     * a fourth field gets the new pairs of all bypasses instead.
+     */
     static final Query BYPASSES = new Query("bypasses-of-pairs", Routing.BY_ADDRESS, Detours::bypasses);
 
-    /** A longer way is followed only while the ring's bypasses could still make it short. */
+    /**
+     * A path along the hooks that has more links than this is followed further only while the ring's bypasses could
+     * still shorten it enough.
+     */
     private static final int LINKS_WORTH_A_TRY = 3 * RingReader.MAX_PATH_LINKS;
 
     private static final int BYTES_PER_BYPASS = 400;
@@ -42,12 +51,14 @@ final class Detours {
     private final PublishedWindow window;
     private final PathSearch search;
 
-    /** The bypasses that are in the tree. */
+    /** The replacement links that are part of the spanning tree now, by their pairs of nodes. */
     private final Map<Bypasses.Pair, Hook> tree = new HashMap<>();
 
     private final Set<Bypasses.Pair> asked = new HashSet<>();
 
-    /** Leads from a node towards the one that stands for all which hooks still join to it. */
+    /**
+     * The parent pointers of a union-find structure, whose sets are the nodes that are still connected by hooks alone.
+     */
     private final Map<Long, Long> joined = new HashMap<>();
 
     private Detours(PublishedWindow window, PathSearch search) {
@@ -74,7 +85,7 @@ final class Detours {
         return search.between(from, detours.bypassesBetween(from, to), to);
     }
 
-    /** Returns those of some hooks whose links have been bypassed. */
+    /** Returns those of some hooks whose links have been removed and replaced by a bypass. */
     static Set<Hook> bypassedAmong(PublishedWindow window, List<Hook> hooks) {
         Rows rows = ask(
                 window,
@@ -94,7 +105,10 @@ final class Detours {
         return request.isEmpty() ? request : window.ask(BYPASSES, request).getFirst();
     }
 
-    /** Each link of a way stays on the path, unless it is also between the ends of a bypass. */
+    /**
+     * Tells whether the path is sure to be too long even with the bypasses. A link of {@code way} can be avoided only
+     * if it also lies between the two ends of a bypass, which bounds the links that they can save.
+     */
     private boolean staysTooLong(Ways way, long root) {
         if (!way.exceed(LINKS_WORTH_A_TRY)) {
             return false;
@@ -121,7 +135,10 @@ final class Detours {
                 .toList();
     }
 
-    /** Returns the pairs that have taken the place of any of these. */
+    /**
+     * Fetches the bypasses that concern the given pairs, and returns the pairs of the links that have replaced any of
+     * them.
+     */
     private List<Bypasses.Pair> add(List<Bypasses.Pair> gaps, Set<Bypasses.Pair> bypassed) {
         Set<Bypasses.Pair> pairs = new HashSet<>(gaps);
         pairs.addAll(bypassed);

@@ -15,9 +15,15 @@ import dev.windlass.components.contraction.store.RowSearch;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Applies the {@link Corrections} to the links of old hooks. */
+/**
+ * Finds the earliest link between the accounts of each hook that an early release wrote, by applying the stored
+ * {@link Corrections}.
+ */
 final class EarliestLinks {
-    /** From (pair's key, window, one account, the other, number) to each correction of that pair, and then the number. */
+    /**
+     * Takes rows of (pair's key, window, one account, the other, number), and answers with each of that pair's
+     * {@link Corrections}, followed by the number.
+     */
     static final Query CORRECTIONS = new Query("corrections", Routing.BY_KEY, EarliestLinks::corrections);
 
     private static final int REQUEST_NUMBER = 4;
@@ -25,7 +31,10 @@ final class EarliestLinks {
 
     private EarliestLinks() {}
 
-    /** Returns the earliest link of each hook's pair, or its own if its window has no corrections. */
+    /**
+     * Returns, for each hook, the earliest link between its two accounts. That is the hook's own link if its window has
+     * no corrections.
+     */
     static List<StoredLink> of(PublishedWindow window, List<Hook> hooks) {
         List<StoredLink> links = new ArrayList<>();
         Rows request = new Rows(REQUEST_NUMBER + 1, hooks.size());
@@ -66,7 +75,10 @@ final class EarliestLinks {
         return answer;
     }
 
-    /** Searches each pass of the window that has any corrections here. */
+    /**
+     * Adds the corrections of the pair in row {@code asked} of the request to the answer. They are sorted by pass, so
+     * it searches each pass of the window that has any here.
+     */
     private static void addCorrections(ArchiveView archive, Rows request, int asked, Rows answer) {
         long key = request.get(asked, 0);
         long window = request.get(asked, 1);

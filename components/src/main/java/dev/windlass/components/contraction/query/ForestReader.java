@@ -21,7 +21,10 @@ import org.jspecify.annotations.Nullable;
 public final class ForestReader extends LabelReader implements RingReader {
     private static final LabelQueries QUERIES = new LabelQueries(Forest.LAYOUT, TagBook.OF_RINGS);
 
-    /** Listing this many of a ring's parts takes about as long as a scan of a full-size window. */
+    /**
+     * Listing this many of the rings and accounts that one window merged into a ring takes about as long as scanning
+     * all hooks of a full-size window.
+     */
     private static final int MAX_LISTED_PARTS = 8_192;
 
     private final PublishedWindow window;
@@ -31,7 +34,10 @@ public final class ForestReader extends LabelReader implements RingReader {
         this(window, MAX_LISTED_PARTS);
     }
 
-    /** Creates a reader whose histories scan a window that added more than {@code maxListedParts} to a ring. It also searches no more ids for a tag at once. */
+    /**
+     * Creates a reader with other limits. A history scans a window's hooks if that window merged more than
+     * {@code maxListedParts} rings and accounts into the ring. A search for a tag reads at most that many ids at once.
+     */
     public ForestReader(PublishedWindow window, int maxListedParts) {
         super(window, QUERIES);
         this.maxListedParts = maxListedParts;

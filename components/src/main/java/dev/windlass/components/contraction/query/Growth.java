@@ -25,8 +25,9 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /**
- * Corrects the growth of rings in a window with retractions. What is stored counts from a ring's largest piece, but several pieces may have
- * been one ring in the window before. So it is never too low.
+ * Corrects the growth of rings in a window with retractions. The stored growth is measured from the largest piece that
+ * the ring was joined from, but several of its pieces may have been one ring in the window before. So the stored figure
+ * may be too high, and is never too low.
  *
  * @param rootsOf finds the roots of accounts, and {@code rootsAt} those above addresses
  */
@@ -41,7 +42,10 @@ record Growth(PublishedWindow window, Function<AccountIds, long[]> rootsOf, Unar
     private static final int GROWTH = 2;
     private static final int WIDTH = 3;
 
-    /** If the rings with the greatest stored growth are not enough, this many times as many are tried, which mostly is. */
+    /**
+     * If the rings with the greatest stored growth turn out not to fill the ranking once corrected, this many times as
+     * many are tried, which is mostly enough.
+     */
     private static final int CANDIDATES_PER_RING = 8;
 
     private static final Comparator<Ring> RANKING =
@@ -89,7 +93,10 @@ record Growth(PublishedWindow window, Function<AccountIds, long[]> rootsOf, Unar
                 .toList();
     }
 
-    /** Corrects all rings that could be among the first, as many at a time as fit. */
+    /**
+     * Corrects the growth of all rings that could be in the ranking, as many at a time as fit the heap, and returns the
+     * best.
+     */
     private BestRoots rankAll(int limit, long maxSize) {
         BestRoots best = new BestRoots(limit, 0);
         KeyedRows rings = new KeyedRows(WIDTH);
@@ -134,7 +141,10 @@ record Growth(PublishedWindow window, Function<AccountIds, long[]> rootsOf, Unar
         shares.release();
     }
 
-    /** Adds what has stayed of a ring that has only lost accounts to the share that has come back to it. */
+    /**
+     * Handles the rings that lost accounts but kept their root. If some of the lost accounts have rejoined such a ring,
+     * the accounts that stayed are added to their {@linkplain Shares share}.
+     */
     private void addRests(Rows page) {
         int[] staying = IntStream.range(0, page.size())
                 .filter(share -> page.get(share, Shares.LARGEST_SIZE) == Heirs.STAYS)

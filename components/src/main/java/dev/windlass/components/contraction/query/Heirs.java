@@ -26,23 +26,33 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells where most accounts of each ring that a window split have ended up. That is its largest {@linkplain Pieces piece}, unless the
- * window's own links have joined smaller ones into more.
+ * Finds the <em>heir</em> of each ring that a window split: the ring in which most of its accounts have ended up. That
+ * is the one with its largest {@linkplain Pieces piece}, unless the window's own links have joined smaller pieces into
+ * something larger, which is said to <em>overtake</em> it.
  */
 final class Heirs {
-    /** From an old root's address to (its largest piece's address, that one's size, the first address). */
+    /**
+     * Takes old roots' addresses, and answers with rows of (the address of the ring's largest piece, that piece's size,
+     * the old root's address).
+     */
     static final Query STORED = new Query("heirs-of-roots", Routing.BY_ADDRESS, Heirs::stored);
 
-    /** From the address of a root that has only lost accounts to (its size before the window's links, that address). */
+    /**
+     * Takes the addresses of roots whose rings lost accounts but go on. It answers with rows of (the size that was left
+     * before the window's links, the root's address).
+     */
     static final Query RESTS = new Query("rests-of-rings", Routing.BY_ADDRESS, Heirs::rests);
 
-    /** Its row and its buckets, as they grow. */
+    /** The heap for one row of {@link #overtaken}, with its hash buckets and the table's spare capacity. */
     private static final int BYTES_PER_OVERTAKEN = 48;
 
-    /** For each share that a sweep holds. */
+    /** {@link #overtaken} may have this many rows for each of the {@link Shares} that fit the heap at once. */
     private static final int MOST_OVERTAKEN = 2;
 
-    /** A ring's largest piece. A ring that has only lost accounts is its own, with the size {@link #STAYS}. */
+    /**
+     * An old ring's largest piece. A ring that lost accounts but kept its root is its own largest piece, with the size
+     * {@link #STAYS}.
+     */
     record Largest(long address, long size) {}
 
     static final long STAYS = Long.MAX_VALUE;
@@ -53,7 +63,10 @@ final class Heirs {
     private boolean isPrepared;
     private long heldBytes;
 
-    /** Each old root whose largest piece was overtaken, and its heir's root. It is null if they are too many, and each page then finds its own. */
+    /**
+     * Each old root whose heir is not the ring with its largest piece, and that heir's root. It is null if those are
+     * too many for the heap, and each page then works out its own.
+     */
     private @Nullable KeyedRows overtaken;
 
     Heirs(PublishedWindow window, UnaryOperator<long[]> rootsAt) {
@@ -62,7 +75,10 @@ final class Heirs {
         shares = new Shares(window, rootsAt, _ -> true);
     }
 
-    /** Takes its heap, which may be refused. So it comes before an export's first page. */
+    /**
+     * Works out which old rings' heirs differ from their largest pieces. That reserves heap, which may be refused, so
+     * call it before an export sends its first page.
+     */
     void prepare() {
         if (!isPrepared) {
             overtaken = new RetractionReader(window).appliedHere() == 0
@@ -72,7 +88,10 @@ final class Heirs {
         }
     }
 
-    /** Returns an address in the heir of each of some old roots, or {@link Pieces#NO_HEIR}. */
+    /**
+     * Returns, for each of some old roots, an address in the ring that has most of its accounts now, or
+     * {@link Pieces#NO_HEIR} if none is left.
+     */
     Map<Long, Long> of(Collection<Long> oldRoots) {
         Map<Long, Long> heirs = new HashMap<>();
         Map<Long, Long> attached = new HashMap<>();
@@ -89,7 +108,10 @@ final class Heirs {
         return heirs;
     }
 
-    /** Returns what leads from any of some old roots and its largest piece to an address in its heir. */
+    /**
+     * Returns a function that takes one of {@code oldRoots} and its largest piece, and gives an address in the ring
+     * that has most of its accounts now.
+     */
     LongBinaryOperator among(LongStream oldRoots) {
         prepare();
         KeyedRows known =
@@ -112,13 +134,16 @@ final class Heirs {
                         findOvertaken(root -> Arrays.binarySearch(sorted, root) >= 0, Integer.MAX_VALUE));
     }
 
-    /** Returns null if there are more than so many. */
+    /**
+     * Finds the wanted old roots whose heir is not the ring with their largest piece, and maps each to its heir's root.
+     * Returns null if there are more than {@code most}.
+     */
     private @Nullable KeyedRows findOvertaken(LongPredicate isWanted, int most) {
         KeyedRows found = new KeyedRows(2);
         Rows winners = new Rows(Shares.WIDTH);
         boolean fits = shares.forEachPage(isWanted, page -> {
             IntStream.range(0, page.size()).forEach(row -> compete(page, row, winners));
-            // The last old root may have further shares.
+            // Leave the last old root undecided, since the next page may have more of its shares.
             moveOvertaking(winners, winners.size() - 1, found);
             return found.size() <= most;
         });
@@ -126,7 +151,10 @@ final class Heirs {
         return fits ? found : null;
     }
 
-    /** Keeps each old root's largest share, if that is larger than its largest piece. */
+    /**
+     * Keeps in {@code winners} each old root's largest {@linkplain Shares share}, if that is larger than its largest
+     * piece. Shares must come in the order of their old roots.
+     */
     private static void compete(Rows page, int row, Rows winners) {
         int last = winners.size() - 1;
         long size = page.get(row, Shares.SIZE);
@@ -142,7 +170,10 @@ final class Heirs {
         }
     }
 
-    /** Takes out the first winners, and keeps those that do not have the largest piece themselves. */
+    /**
+     * Removes the first {@code count} rows of {@code winners}, and adds to {@code found} those whose ring does not
+     * contain the old ring's largest piece.
+     */
     private void moveOvertaking(Rows winners, int count, KeyedRows found) {
         if (count <= 0) {
             return;
@@ -167,7 +198,10 @@ final class Heirs {
         }
     }
 
-    /** A ring that has only lost accounts has kept at least half. */
+    /**
+     * Answers {@link #STORED}. A ring without a stored heir kept its root and at least half of its accounts, so it is
+     * its own.
+     */
     private static Rows stored(Rows request, PartitionView state) {
         PiecesView heirs = PiecesView.heirs(state);
         Rows answer = new Rows(3, request.size());
@@ -183,7 +217,10 @@ final class Heirs {
         return answer;
     }
 
-    /** The repair's entries are the window's first, and the only ones without growth. */
+    /**
+     * Answers {@link #RESTS} from the entries that the repair added to the size index. Those are the window's first,
+     * and the only ones with a growth of 0.
+     */
     private static Rows rests(Rows request, PartitionView state) {
         KeyedRows sizes = new KeyedRows(2);
         sizes.insertKeysOf(request);

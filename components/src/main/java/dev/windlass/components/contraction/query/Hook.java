@@ -9,13 +9,13 @@ import java.util.Comparator;
 import java.util.List;
 
 /**
- * What joined an account's tree to a higher account: a row of the {@link Joins}. The link's near account is joined to the hooked one, and its
- * far account to the target, by hooks that come {@linkplain #OLDEST_FIRST before} this one.
+ * A hook as a reader sees it: the link that joined an account's tree to a higher account, its target. It is a row of
+ * the {@link Joins}. The link's near account is joined to the hooked one, and its far account to the target, by hooks
+ * that come {@linkplain #OLDEST_FIRST before} this one.
  *
  * @param era its {@linkplain Era#number number}
- * @param order the era's round, or the place of one of the {@link OldHooks}
+ * @param order the era's round, or the position within its window of one of the {@link OldHooks}
  * @param nearAccount like {@code farAccount}, the {@linkplain Nodes node} that the account had then
- *
  */
 record Hook(
         long era,
@@ -37,9 +37,12 @@ record Hook(
 
     /** What kind of link a hook holds, which depends on the release that published its window. */
     enum Age {
-        /** Any link between the two rings, and not always the earliest. Its parts may have formed in an early pass. */
+        /**
+         * Any link between the two rings, and not always the earliest. The two rings may also have formed within the
+         * same window, in an earlier pass.
+         */
         UNCORRECTED,
-        /** Any link between the two rings, with stored {@linkplain EarliestLinks corrections} that give the earliest. */
+        /** Any link between the two rings. Stored {@linkplain EarliestLinks corrections} give the earliest. */
         CORRECTED,
         /** The link that really joined the two rings first. */
         CURRENT,
@@ -49,7 +52,7 @@ record Hook(
 
     /** What has become of the accounts of a hook's link. */
     enum Standing {
-        /** Nothing has changed, since the cluster has had no retraction. */
+        /** The link and its accounts are as when it joined, because the cluster has had no retraction. */
         AS_JOINED,
         /** Both of the link's accounts are still in the ring, but the link itself may have been removed. */
         STAYED,
@@ -64,7 +67,10 @@ record Hook(
         }
     }
 
-    /** Returns a stand-in hook for a stored bypass, which is a link between two nodes that joined nothing. */
+    /**
+     * Wraps one of the {@link Bypasses}, a link between two nodes that took the place of a removed one, so that a path
+     * can treat it like a hook.
+     */
     static Hook ofBypass(StoredLink link) {
         return new Hook(
                 Era.REBUILT,
@@ -108,7 +114,10 @@ record Hook(
         return hooks.stream().allMatch(hook -> hook.age == Age.CURRENT);
     }
 
-    /** Parts are older than the window that joins them. Where that is not corrected, they are older than the pass. */
+    /**
+     * Tells whether this hook lies within one of the two rings that {@code exit} joined. Those rings are from before
+     * {@code exit}'s window, or for an {@link Age#UNCORRECTED} hook from before its pass.
+     */
     boolean isInsidePartJoinedBy(Hook exit) {
         return era != exit.era
                 ? era < exit.era

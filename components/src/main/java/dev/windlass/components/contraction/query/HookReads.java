@@ -30,7 +30,7 @@ import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
 
-/** Fetches the hooks of attached accounts, and spells out their links. */
+/** Fetches the hooks of attached accounts, and turns their links' addresses into ids. */
 final class HookReads {
     /**
      * Takes an account's address, and answers with its hook: an {@link Edge}, and then the fields below. A root has no hook, and
@@ -42,8 +42,8 @@ final class HookReads {
     static final Query IDS = new Query("ids", Routing.BY_ADDRESS, HookReads::ids);
 
     /**
-     * Takes rows of (an account's address, a moment, number). It answers with (the account's node at that moment, whether it still
-     * has that node, number).
+     * Takes rows of (an account's address, a {@linkplain Era#moment moment}, number). It answers with (the account's
+     * node at that moment, whether it still has that node, number).
      */
     static final Query NODES = new Query("nodes-at-moment", Routing.BY_ADDRESS, HookReads::nodes);
 
@@ -112,7 +112,10 @@ final class HookReads {
         return answer;
     }
 
-    /** Returns each hook's link, {@linkplain EarliestLinks corrected} if its window needs that. */
+    /**
+     * Returns each hook's link with its accounts' ids. For a window of an early release it is
+     * {@linkplain EarliestLinks replaced by the pair's earliest}.
+     */
     static List<Link> links(PublishedWindow window, List<Hook> hooks) {
         return spellOut(window, EarliestLinks.of(window, hooks));
     }

@@ -16,33 +16,48 @@ import java.util.List;
 import java.util.function.IntUnaryOperator;
 
 /**
- * Finds the newest or the oldest hooks that one window gave a ring, if they are too many to list. Every partition goes through its
- * hooks of that window, and offers those that beat the best so far. Of those the ring's own are kept, which are then a large share.
+ * Finds the newest or the oldest hooks that one window gave a ring, if they are too many to list. Every partition goes
+ * through its hooks of that window, and <em>offers</em> those that are newer (or older) than the best found so far. The
+ * reader keeps the offers that belong to the ring, which are a large share since the ring got so many.
  */
 final class HookScan {
-    /** From (0, era) to the first row of that era in the {@link Joins}, and the first after it. */
+    /**
+     * Takes (0, an era's number), and answers with the first row of that era in the {@link Joins}, and the first row
+     * after it.
+     */
     static final Query ROWS = new Query("rows-of-window", Routing.BY_ADDRESS, HookScan::rows);
 
-    /** From the address of the next row and the fields below to each offer, and then the next such address, or the end. */
+    /**
+     * Scans a partition's hooks. A request has the address of the next row, and the fields below. The answer has a row
+     * for each hook that beats the given time, and then the address at which to go on, or the end.
+     */
     static final Query OFFERS = new Query("scan-hooks", Routing.BY_ADDRESS, HookScan::offers);
 
-    /** From (address, row) to (address, parent), where an account that has no hook before that row is its own parent. */
+    /**
+     * Takes rows of (an account's address, a row of the {@link Joins}), and answers with (address, parent). An account
+     * that was not hooked before that row counts as its own parent.
+     */
     static final Query PARENTS = new Query("parents-before-row", Routing.BY_ADDRESS, HookScan::parents);
 
-    // In a request the time and the tie-breaker are those to beat. An offer has a hooked account's address, and these
-    // two.
+    // In a request, these fields have the time and the tie-breaker that a hook must beat. In an answer they have those
+    // of a hook, after its account's address.
     private static final int TIME = 1;
     private static final int TIE_BREAKER = 2;
     private static final int STOP_ROW = 3;
     private static final int DIRECTION = 4;
     private static final int MAX_OFFERS = 5;
 
-    /** Later passes mostly have later links, so each search starts at the end of the window where it will find the most. */
+    /**
+     * The directions of a scan. Later passes mostly have later links, so the newest hooks are sought from a window's
+     * last row backwards, and the oldest from its first forwards.
+     */
     private static final int BACKWARDS = -1;
 
     private static final int FORWARDS = 1;
 
-    /** A partition's loop waits for a query, and this many rows take a few milliseconds. */
+    /**
+     * The most hooks that one call looks at. They take a few milliseconds, for which the partition's loop has to wait.
+     */
     private static final int MAX_ROWS_IN_A_CALL = 1 << 17;
 
     private static final int MAX_OFFERS_IN_A_ROUND = 1 << 16;
@@ -128,7 +143,10 @@ final class HookScan {
         }
     }
 
-    /** Moves each address up to a root, or as far as the hooks before a row of each partition lead. */
+    /**
+     * Replaces each address by that of its root as of an earlier time. It follows only the hooks before each
+     * partition's {@code endRow}, and stops at {@code root}.
+     */
     static void climb(PublishedWindow published, long[] addresses, long root, IntUnaryOperator endRow) {
         KeyedRows parents = new KeyedRows(2);
         for (Rows request = climb(addresses, root, endRow, parents);
@@ -142,7 +160,10 @@ final class HookScan {
         }
     }
 
-    /** Moves each address up as far as parents are known, and returns the request for those that are not. */
+    /**
+     * Moves each address up as far as {@code parents} are known, and returns a request for the parents that are still
+     * missing.
+     */
     private static Rows climb(long[] addresses, long root, IntUnaryOperator endRow, KeyedRows parents) {
         Rows request = new Rows(2);
         for (int index = 0; index < addresses.length; index++) {

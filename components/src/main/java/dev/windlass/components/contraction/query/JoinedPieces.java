@@ -16,12 +16,20 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
-/** Lists the {@link Pieces} that their window's own links have joined to anything. All partitions search theirs at once. */
+/**
+ * Lists the {@link Pieces} of split rings that the same window's links have then joined to another ring. All partitions
+ * search theirs at once.
+ */
 final class JoinedPieces {
-    /** From (partition and offset) to the fields of some pieces, and last (where to go on). */
+    /**
+     * Takes a partition and an offset, and answers with a row for each {@link Piece}. The last row says where to go on.
+     */
     static final Query QUERY = new Query("joined-pieces", Routing.BY_ADDRESS, JoinedPieces::page);
 
-    /** {@code size} is that before the window's links. An account that went and came back is a piece of one. */
+    /**
+     * A piece of a split ring. {@code size} is its size before the window's links. An account that went and came back
+     * counts as a piece of one.
+     */
     record Piece(long address, long oldRoot, long size) {}
 
     private JoinedPieces() {}
@@ -34,7 +42,7 @@ final class JoinedPieces {
                 1,
                 found -> action.accept(IntStream.range(0, found.size())
                         .mapToObj(row -> new Piece(found.get(row, 0), found.get(row, 1), found.get(row, 2)))
-                        // Ties must go the same way in every call.
+                        // Sort, so that ties are decided the same way in every call.
                         .sorted(Comparator.comparingLong(Piece::address))
                         .toList()));
     }

@@ -38,14 +38,18 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Gathers the links that joined a small ring which has been rebuilt: its members' {@link FiledHooks} and present hooks, as far as the store still
- * has those sightings. Such a link stays the earliest between its two sides whatever else is removed. So if they span the ring, they are its tree.
+ * Gathers the links that first joined a small ring, after a rebuild has chosen its hooks anew. They are its members'
+ * {@link FiledHooks} and present hooks, as far as the link store still has those sightings. Such a link stays the
+ * earliest between its two sides whatever else is removed. So if they span the ring, they are its tree.
  */
 final class JoiningLinks {
     /** Takes rows of (id, number), and answers with (address, window in which the account arrived, number). */
     static final Query MEMBERS = new Query("arrivals-of-members", Routing.BY_KEY, JoiningLinks::members);
 
-    /** Takes addresses, and answers with the fields of each account's {@link Joint}s. */
+    /**
+     * Takes addresses, and answers with each account's links that once joined two rings, as the fields of a
+     * {@link Joint}.
+     */
     static final Query JOINTS = new Query("joints-of-members", Routing.BY_ADDRESS, JoiningLinks::joints);
 
     private static final int ASKED_AT_ONCE = PairLinks.ASKED_AT_ONCE;

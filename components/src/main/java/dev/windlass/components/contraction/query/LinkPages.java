@@ -38,8 +38,9 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lists an account's links a page at a time. Each round asks its owner, and then the next few partitions that the owner has marked. A
- * cursor is the place of the next link, and a checksum that ties it to one account, one kind and one window.
+ * Lists an account's links a page at a time. Each round asks its owner, and then the next few other partitions that the
+ * owner names as storing some of the links. A cursor is the position of the next link, and a checksum that ties it to
+ * one account, one kind and one window.
  */
 public final class LinkPages implements LinkReader {
     /**
@@ -134,7 +135,10 @@ public final class LinkPages implements LinkReader {
         return window.ask(FIND, request).getFirst();
     }
 
-    /** Returns at least {@code count} entries, if there are so many. */
+    /**
+     * Reads at least {@code count} of the account's entries from {@code start} on, or all that are left if those are
+     * fewer.
+     */
     private static List<Entry> read(LinkScan scan, Place start, int count) {
         List<Entry> entries = new ArrayList<>();
         Optional<Place> from = Optional.of(start);
@@ -148,8 +152,8 @@ public final class LinkPages implements LinkReader {
     }
 
     /**
-     * Reads one round. It adds the entries up to the first position that some partition has not been read beyond, and returns that
-     * position.
+     * Asks the account's owner and up to {@code partitions} others for their next entries. It adds the entries to
+     * {@code out} only as far as all those partitions have been read, and returns the position at which to go on.
      */
     private static Optional<Place> readRound(LinkScan scan, Place from, int limit, int partitions, List<Entry> out) {
         // Ask for one more, since a pointer to another partition takes the place of an entry, and the round must get

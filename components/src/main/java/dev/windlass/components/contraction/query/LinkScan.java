@@ -20,14 +20,15 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Asks partitions what their {@link LinkStore}s have of one account.
+ * Asks partitions for the entries that their {@link LinkStore}s have of one account.
  *
- * @param kind the only one that is wanted, if any
+ * @param kind the only kind of link that is wanted, or null for all
  */
 record LinkScan(PublishedWindow window, long account, byte @Nullable [] kind) {
     /**
-     * From a row of the fields below, whose bytes are those of the place and then the wanted kind, to rows of {@link SetsView}. Their key
-     * says what they are.
+     * Reads entries of one account. A request has the fields below, and as its bytes the kind to start at and then the
+     * wanted kind. The answer has rows as in {@link SetsView}, with {@link #ENTRY} or {@link #STOP} in place of the
+     * key.
      */
     static final Query SCAN = new Query("link-scan", Routing.BY_ADDRESS, LinkScan::scan);
 
@@ -39,13 +40,22 @@ record LinkScan(PublishedWindow window, long account, byte @Nullable [] kind) {
 
     private static final long ENTRY = 0;
 
-    /** The key of a last row that tells where the partition has stopped. */
+    /**
+     * Stands in place of the key in an answer's last row, if that row is no entry but the position at which the
+     * partition stopped.
+     */
     private static final long STOP = 1;
 
-    /** A partition looks through this many entries for those of one kind, or for those that are left, in a few milliseconds. */
+    /**
+     * The most entries that a partition reads in one call while it skips other kinds and removed links. That takes a
+     * few milliseconds.
+     */
     private static final int FILTERED_ENTRIES = 32_768;
 
-    /** A place in an account's set. */
+    /**
+     * A position among an account's entries in the link store, which are sorted by value (the neighbour) and then by
+     * kind.
+     */
     record Place(long value, byte[] kind) implements Comparable<Place> {
         static final Place START = new Place(LinkStore.markOf(0), new byte[0]);
 
@@ -55,7 +65,7 @@ record LinkScan(PublishedWindow window, long account, byte @Nullable [] kind) {
         }
     }
 
-    /** {@code lastTime} need not be {@linkplain SetsView#isKnown known}. */
+    /** One entry of the link store. Its {@code lastTime} may be {@linkplain SetsView#isKnown unknown}. */
     record Entry(Place place, long firstTime, long lastTime) {
         Entry plus(Entry other) {
             boolean known = SetsView.isKnown(lastTime) && SetsView.isKnown(other.lastTime);
@@ -66,10 +76,16 @@ record LinkScan(PublishedWindow window, long account, byte @Nullable [] kind) {
         }
     }
 
-    /** All of some partitions' entries up to the first of their {@code stops}, and perhaps further ones. */
+    /**
+     * What some partitions have answered. {@code stops} has the position of each that stopped early. The entries are
+     * complete up to the earliest of those.
+     */
     record Found(List<Entry> entries, List<Place> stops) {}
 
-    /** Asks each partition for about {@code limit} entries from a place on. The owner also gives the mark that the place lies behind. */
+    /**
+     * Asks each partition for about {@code limit} entries, starting at {@code from}. If the neighbour's partition at
+     * that position stores some of the account's links, the owner also returns the entry that says so.
+     */
     Found ask(Collection<Integer> partitions, Place from, int limit) {
         Rows request = new Rows(HAS_KIND + 1);
         for (int partition : partitions) {

@@ -37,7 +37,8 @@ final class MemberPages {
             Branch.Request request = new Branch.Request();
             int opened = 0;
             for (long room = (long) limit - members.size(); room > 0 && opened < branches.size(); opened++) {
-                // What has been opened is finished, so that the cursor stays short.
+                // After too many rounds, open only branches that fit the page whole. That finishes those already begun,
+                // and keeps the cursor short.
                 if (round >= MAX_ROUNDS && branches.get(opened).members() > room) {
                     break;
                 }

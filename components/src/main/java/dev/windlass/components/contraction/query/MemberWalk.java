@@ -8,7 +8,10 @@ import java.util.Deque;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
 
-/** Lists the members of many {@linkplain Branch branches} together, in any order and in bounded memory. Each branch has a number. */
+/**
+ * Lists the members of many {@linkplain Branch branches} together, in any order and in bounded memory. The caller gives
+ * each branch a number, which comes back with its members.
+ */
 final class MemberWalk {
     private static final int ROUND_MEMBERS = 8_192;
 

@@ -8,14 +8,17 @@ import dev.windlass.api.Rows;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 
-/** Has all partitions go through something of their own at once. An answer's last row says where to go on. */
+/** Pages through a query in all partitions at once. The last row of each answer says where that partition goes on. */
 final class PartitionPages {
-    /** A partition looks at so many rows for a page, and all together answer with about as many. */
+    /** The most rows that a partition looks at for one page. All partitions together answer with about as many. */
     static final int ROWS = 32_768;
 
     private PartitionPages() {}
 
-    /** {@code request} adds the row for a partition and an offset, and {@code action} gets all answers of a round. */
+    /**
+     * Asks all partitions for page after page, until all have ended. {@code request} adds the request's row for an
+     * address, which is a partition and an offset. {@code action} gets all answers of one round together.
+     */
     static void forEachRound(
             PublishedWindow window, Query query, ObjLongConsumer<Rows> request, int width, Consumer<Rows> action) {
         Rows places = new Rows(1);
@@ -44,7 +47,10 @@ final class PartitionPages {
         return answer.size() <= ROWS / state.partitions();
     }
 
-    /** Ends an answer that has got to some of so many rows. */
+    /**
+     * Adds an answer's last row, which says to go on at row {@code next}, or that the partition has ended if
+     * {@code next} has reached {@code count}.
+     */
     static Rows end(Rows answer, PartitionView state, int next, int count) {
         answer.add(next < count ? Keys.address(state.partition(), next) : PublishedWindow.END);
         return answer;

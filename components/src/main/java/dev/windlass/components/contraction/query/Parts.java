@@ -21,8 +21,9 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Finds the parts that have joined a ring's root: each a ring of the window before, or a new account. What an early pass
- * put together before it joined the root is taken apart again, because no published window showed it.
+ * Finds the <em>parts</em> that have been merged into a ring. Each is a ring of the window before its merge, or a new
+ * account. If an earlier pass of that window had already joined several parts, they are listed separately, because no
+ * published window showed them together.
  */
 final class Parts {
     /** Takes an attached account's address, and answers with its part's label, the fields below, and that address. */
@@ -36,7 +37,10 @@ final class Parts {
     private static final int LABEL_HAS_LEFT = 6;
     private static final int ADDRESS = 7;
 
-    /** A group may hold one hook or thousands, so a round opens only as many as could give this many times the parts that are wanted. */
+    /**
+     * A group may hold one hook or thousands, so one round reads only as many groups as could yield this many times the
+     * parts that are wanted.
+     */
     private static final int MAX_SURPLUS = 32;
 
     private static final int MAX_PARTS_IN_A_ROUND = 32_768;
@@ -47,9 +51,10 @@ final class Parts {
     private Parts() {}
 
     /**
-     * What an attached account was the root of when its window began.
+     * The ring that an attached account was the root of, at the start of the window that attached it.
      *
-     * @param labelHasLeft whether the label is known to have left, in which case it may be any id
+     * @param labelHasLeft whether the label's account is known to have left the ring, in which case it may be any
+     *     id
      * @param gained the groups that it got in that window before it was attached, which may have no members
      * @param groupsBefore the groups that it had when that window began
      */
@@ -62,15 +67,15 @@ final class Parts {
             Branch gained,
             Branch groupsBefore) {}
 
-    /** Returns the groups of a ring of several accounts. */
+    /** Returns the list of the groups that were attached to a root, whose ring must have several accounts. */
     static Branch groupsOf(PublishedWindow window, Root root) {
         List<Branch> ring = List.of(new Branch(Branch.Kind.RING, root.address(), root.size()));
         return open(window, ring, 1, Branch.Kind.GROUPS).getFirst();
     }
 
     /**
-     * Returns up to {@code wanted} parts that are in a list of groups and joined in {@code firstEra} or later, latest window first.
-     * None that is left out has a later window than the last.
+     * Returns up to {@code wanted} parts that are in a list of groups and joined in {@code firstEra} or later, latest
+     * window first. No part that is left out is from a later window than the last one returned.
      */
     static List<Part> latest(PublishedWindow window, Branch groups, long firstEra, int wanted) {
         List<Part> parts = new ArrayList<>();
@@ -82,7 +87,8 @@ final class Parts {
             parts.addAll(found);
             parts.sort(LATEST_FIRST);
             parts.subList(Math.min(wanted, parts.size()), parts.size()).clear();
-            // Parts of the same window as the last one would only take the place of others like them.
+            // Do not look inside parts from the same window as the last one kept. What they hold would be no later, and
+            // so could only replace equally good ones.
             long cutOff = parts.size() < wanted ? -1 : parts.getLast().era();
             unopened = found.stream()
                     .filter(part -> part.era() > cutOff && part.gained().members() > 0)
@@ -92,7 +98,7 @@ final class Parts {
         return parts;
     }
 
-    /** Describes attached accounts, by their addresses. */
+    /** Returns the {@link Part} of each of some attached accounts, by address. */
     static Map<Long, Part> describe(PublishedWindow window, List<Long> addresses) {
         return HookReads.askByAddress(
                 window,
@@ -108,7 +114,10 @@ final class Parts {
                         new Branch(Branch.Kind.GROUPS, rows.get(row, NEWEST_GROUP_BEFORE), rows.get(row, SIZE) - 1)));
     }
 
-    /** Adds a row with the label that an account had as a former ring, or alone if that is none. Returns the ring's state. */
+    /**
+     * Adds a row with the label of the ring that an account was the root of, or its own id if {@code formerRing} is
+     * {@link Forest#NONE}. Returns that ring's state.
+     */
     static long addLabel(PartitionView state, int slot, ArchiveView formerRings, int formerRing, Rows out) {
         long value = formerRing == Forest.NONE ? 0 : formerRings.get(formerRing, 0);
         long ringState = formerRing == Forest.NONE ? 0 : formerRings.get(formerRing, 1);
@@ -125,7 +134,10 @@ final class Parts {
         return Forest.hasOwnLabel(ringState) && Nodes.isEmpty(accounts, root);
     }
 
-    /** Returns the addresses of the first {@code wanted} accounts that some lists of groups hold, or else of all. */
+    /**
+     * Returns the addresses of the first {@code wanted} accounts that were attached in some lists of groups, or of all
+     * if those are fewer.
+     */
     private static List<Long> children(PublishedWindow window, List<Branch> lists, int wanted) {
         List<Branch> groups = open(window, lists, wanted, Branch.Kind.HOOKS);
         List<Long> children = new ArrayList<>();

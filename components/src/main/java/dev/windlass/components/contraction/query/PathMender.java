@@ -61,7 +61,10 @@ final class PathMender implements AutoCloseable {
 
     private static final ShortestPath.Reach REACH_IN_GAP = new ShortestPath.Reach(10_000, 100_000, 1_000);
 
-    /** The most searches for a way round a gap in one path. So many take a few thousand round trips. */
+    /**
+     * The most searches for a way round a removed link that one path may need. That many take a few thousand round
+     * trips.
+     */
     private static final int MOST_GAPS = 256;
 
     private final PublishedWindow window;

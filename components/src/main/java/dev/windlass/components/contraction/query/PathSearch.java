@@ -21,9 +21,10 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the path between two connected accounts in the spanning forest of the hooks' links, as a proof-producing union-find
- * explains an equality (Nieuwenhuis and Oliveras). The latest hook between two accounts is the one that joined them, so
- * its link is on their path. That leaves a smaller gap on each side of the link. All gaps share each round of questions.
+ * Finds the path between two connected accounts in the spanning forest of the hooks' links, as a proof-producing
+ * union-find explains an equality (Nieuwenhuis and Oliveras). The latest hook between two accounts is the one that
+ * joined them, so its link is on their path. That leaves a smaller <em>gap</em>, a stretch of the path that is not
+ * known yet, on each side of the link. All gaps share each round of questions.
  */
 final class PathSearch implements AutoCloseable {
     /** The heap for one fetched hook, with its gap and its entry in the map. */
@@ -52,7 +53,10 @@ final class PathSearch implements AutoCloseable {
         return between(from, List.of(), to);
     }
 
-    /** Returns the same for a path that takes some links, in order, which are no hooks. */
+    /**
+     * Like {@link #between(long, long)}, for a path that must take the given {@code bypasses}, in order. Those are
+     * links that are not hooks.
+     */
     @Nullable
     List<Hook> between(long from, List<Crossing> bypasses, long to) {
         hooksIfLong = RingReader.MAX_PATH_LINKS;
@@ -69,12 +73,15 @@ final class PathSearch implements AutoCloseable {
         return path;
     }
 
-    /** Returns the hooks that it has fetched. */
+    /** Returns all hooks that this search has fetched. */
     List<Hook> fetched() {
         return List.copyOf(hooks.values());
     }
 
-    /** Splits some gaps at their links, and stops soon after a limit. Tells whether they have no more than that. */
+    /**
+     * Finds the links within some gaps, splitting each gap at every link found. It stops soon after {@code limit}
+     * links, and tells whether the gaps had no more than that.
+     */
     boolean split(List<Gap> gaps, int limit) {
         int[] links = {0};
         search(limit < 0 ? List.of() : gaps, (gap, latest) -> {
@@ -130,7 +137,10 @@ final class PathSearch implements AutoCloseable {
         window.release(heldBytes);
     }
 
-    /** Moves each account up within the part that a link joined, and returns the hooks that are needed to go on. */
+    /**
+     * Moves each account up along its hooks, as long as those lie within the part that its link joined. Returns the
+     * accounts whose hooks must be fetched to go further.
+     */
     private Set<Long> climbParts(List<Long> accounts, List<Hook> links) {
         Set<Long> missing = new HashSet<>();
         for (int index = 0; index < accounts.size(); index++) {
@@ -159,7 +169,10 @@ final class PathSearch implements AutoCloseable {
         hooks.putAll(fetched);
     }
 
-    /** Shows each gap that is not empty its latest hook, and goes on with the gaps that this returns. */
+    /**
+     * Finds the latest hook between the ends of each gap that is not empty, and passes both to {@code visitor}. It then
+     * does the same for the gaps that the visitor returns.
+     */
     private void search(Collection<Gap> gaps, BiFunction<Gap, Crossing, List<Gap>> visitor) {
         Deque<Gap> open = new ArrayDeque<>(gaps);
         while (true) {
@@ -180,7 +193,10 @@ final class PathSearch implements AutoCloseable {
         }
     }
 
-    /** Returns the latest hook between a gap's ends, or else notes which hooks to fetch first. */
+    /**
+     * Returns the latest hook between a gap's ends. If the hooks fetched so far do not connect them, it adds the
+     * accounts whose hooks are needed to {@code missing}, and returns nothing.
+     */
     private Optional<Crossing> latestHook(Gap gap, Set<Long> missing) {
         List<Long> aboveFrom = ancestors(gap.from);
         List<Long> aboveTo = ancestors(gap.to);
@@ -231,7 +247,7 @@ final class PathSearch implements AutoCloseable {
             this.to = to;
         }
 
-        /** Ends this gap before a link, and returns the gap after it. */
+        /** Ends this gap just before a link on the path, and returns a new gap for the stretch after that link. */
         Gap splitAt(Crossing crossing) {
             Gap rest = new Gap(crossing.after, to);
             rest.exit = exit;

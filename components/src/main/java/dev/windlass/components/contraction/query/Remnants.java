@@ -15,9 +15,11 @@ import java.util.Objects;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 
-/** Merges of a history, whose parts may since have lost accounts to a retraction. */
+/**
+ * Corrects the merges in a ring's history for retractions, since the rings that they brought in may have lost accounts.
+ */
 final class Remnants {
-    /** The most members that are counted. That takes some tens of milliseconds. */
+    /** The most members that are counted for one correction. That takes some tens of milliseconds. */
     private static final int MAX_COUNTED = 32_768;
 
     private final PublishedWindow window;

@@ -50,7 +50,10 @@ final class RingHistory {
 
     private static final long NO_ADDRESS = -1;
 
-    /** Sorts merges by time. That matters only for old windows, whose links' times are changed by corrections. */
+    /**
+     * Sorts merges newest first. They are in that order already, except in windows of early releases, where
+     * {@link EarliestLinks} may change their links' times.
+     */
     private static final Comparator<Merge> NEWEST_FIRST = Comparator.comparingLong(Merge::window)
             .thenComparingLong(merge -> merge.link().time())
             .reversed();
@@ -76,9 +79,10 @@ final class RingHistory {
     }
 
     /**
-     * The latest window in which a root's own part was not the main one, or else in which the root was new.
+     * Where a history has to leave a root: the latest window in which the root's own ring was not the largest that was
+     * merged, or else the window in which the root was new.
      *
-     * @param hasLeft whether a retraction has taken the root's account from its place
+     * @param hasLeft whether a retraction has taken the root's account out of its node
      * @param own the root's own part in that window
      * @param takenOver the main part, unless all accounts were new
      */
@@ -105,7 +109,10 @@ final class RingHistory {
         return new RingHistory(published, labels, root, limit, maxListed).follow();
     }
 
-    /** A part is taken over by a ring of at least half its size, so there are few rounds. */
+    /**
+     * Follows the ring back from one main part to the next. A root takes over another main part only if its own ring is
+     * at least half as large, so there are few such steps.
+     */
     private History follow() {
         Origin origin = originOf(root.address());
         addMerges(origin, Parts.groupsOf(published, root));
@@ -121,7 +128,10 @@ final class RingHistory {
                 : byHooks;
     }
 
-    /** Adds the merges in some groups of a root, back to its origin. */
+    /**
+     * Adds the merges that some of a root's groups record, from the newest back to the window of {@code origin}, as far
+     * as the limit allows.
+     */
     private void addMerges(Origin origin, Branch groups) {
         int room = limit - merges.size();
         if (room == 0 || groups.members() == 0) {
@@ -161,7 +171,10 @@ final class RingHistory {
         merges.addAll(remnants.merges());
     }
 
-    /** Returns an account in the main part of an origin's window, if the oldest hook that is shown is from there. */
+    /**
+     * Returns an account towards which the shown merges' links lead. If the oldest of them is from the origin's window,
+     * that is an account of that window's main part, and otherwise it is the root.
+     */
     private static long mainPartAt(Origin origin, Hook oldestShown, RingHooks found) {
         if (oldestShown.era() != origin.era || oldestShown.age() != Hook.Age.CURRENT) {
             return origin.root;

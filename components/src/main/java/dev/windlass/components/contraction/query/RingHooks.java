@@ -6,23 +6,23 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 
-/** Picks hooks by time from those that a root's ring got in a range of windows. */
+/** Picks the newest or oldest of the hooks that a root's ring got in a range of windows. */
 final class RingHooks {
     private static final int GROWTH = 8;
 
     private final PublishedWindow published;
     private final long root;
 
-    /** All hooks of the windows after {@link #crowdedEra}, and some of that one. */
+    /** The hooks that have been fetched: all of the windows after {@link #crowdedEra}, and some of that one. */
     private final List<Hook> listed;
 
-    /** A window that has too many hooks to list, or else one before all. */
+    /** The era of the window that gave the ring too many hooks to list, or a value before all eras if there is none. */
     private final long crowdedEra;
 
     private final int wanted;
 
     /**
-     * Lists the hooks of as many of the latest windows as the {@code wanted} newest are from.
+     * Lists the hooks of the latest windows, going back until they include the {@code wanted} newest.
      *
      * @param groups the root's groups up to the end of the range
      * @param maxListed how many parts are worth listing. Past that a {@link HookScan} is faster.
@@ -47,7 +47,10 @@ final class RingHooks {
                 .toList());
     }
 
-    /** Returns the newest hooks, newest first. Of a crowded window that an earlier release published, it returns any. */
+    /**
+     * Returns the newest hooks, newest first. If a window has too many to list and an early release published it, any
+     * of its hooks may stand in for its newest.
+     */
     List<Hook> newest() {
         List<Hook> hooks = new ArrayList<>(listed);
         if (hooks.removeIf(hook -> hook.era() == crowdedEra && hook.age() == Hook.Age.CURRENT)) {
@@ -57,7 +60,7 @@ final class RingHooks {
         return hooks.subList(0, Math.min(wanted, hooks.size()));
     }
 
-    /** Returns the first hook of a window that one of the {@link #newest} is from. */
+    /** Returns the oldest hook of a window. One of the {@link #newest} hooks must be from that window. */
     Hook oldestOf(long era) {
         return Collections.min(
                 era == crowdedEra
@@ -66,7 +69,10 @@ final class RingHooks {
                 Hook.OLDEST_FIRST);
     }
 
-    /** Tells whether a list that was cut off at {@code count} ends within the window of the last part that is wanted. */
+    /**
+     * Tells whether a list that was cut off at {@code count} parts may lack some of the wanted ones, because it ends
+     * within the same window as the last of those.
+     */
     private boolean mayLackSome(List<Part> parts, int count) {
         return parts.size() == count
                 && parts.getLast().era() == parts.get(wanted - 1).era();

@@ -23,10 +23,13 @@ import org.jspecify.annotations.Nullable;
 final class RingTree {
     record Join(long window, Link link) {}
 
-    /** A ring at the end of some window, and the first account of its line of main parts. */
+    /**
+     * A ring at the end of some window. {@code founder} is the account at which its history starts, found by following
+     * its largest part back through each window.
+     */
     private record Ring(AccountId label, long size, Member founder) {}
 
-    /** A link, with the rings of its two ends before its window. */
+    /** A link that joined, with the rings that its two accounts were in before the link's window. */
     private record Meeting(Join join, Ring ofSrc, Ring ofDst) {}
 
     private static final Comparator<Ring> LARGEST_FIRST =
@@ -90,7 +93,7 @@ final class RingTree {
         return founder.arrival == founder.joins.getFirst().window ? founder.arrival : null;
     }
 
-    /** Joins the rings by one window's links. */
+    /** Merges the rings that one window's links joined, and returns each link with the rings that it met. */
     private List<Meeting> replay(List<Join> ofWindow) {
         long window = ofWindow.getFirst().window;
         List<Meeting> meetings = ofWindow.stream()
@@ -146,13 +149,15 @@ final class RingTree {
         final long arrival;
         final List<Join> joins = new ArrayList<>(2);
 
-        // Its first link towards the goal, and the window of the newest on that way.
+        // The first link on this member's path to the account that is being sought, and the window of the newest link
+        // on that path.
         @Nullable
         Join exit;
 
         long reachedIn = Long.MIN_VALUE;
 
-        // As far as the links have been replayed. Only the ring of a top is kept up.
+        // The member's parent in a union-find structure over the links that have been replayed so far. ring is up to
+        // date only for a member that is its own parent.
         Member parent = this;
         Ring ring;
 

@@ -17,24 +17,28 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
- * Adds up the {@link JoinedPieces} by the ring that they came from and the ring that they have ended up in. Each sum is a <em>share</em>.
- * There may be more than fit the heap. So a <em>sweep</em> through all pieces keeps only the first shares in order, and the next goes on from there.
+ * Adds up the {@link JoinedPieces} by the ring that they came from and the ring that they have ended up in. Each sum is
+ * a <em>share</em>. There may be more than fit the heap. So one <em>sweep</em> through all pieces keeps only the shares
+ * that sort first, and the next sweep goes on from there.
  */
 final class Shares {
     static final int OLD_ROOT = 0;
     static final int ROOT = 1;
     static final int SIZE = 2;
 
-    /** The place of its first piece among all, which decides ties. */
+    /** The field with the position of the share's first piece among all pieces, which decides ties. */
     static final int RANK = 3;
 
-    /** With the next, what is {@linkplain Heirs#storedOf stored} of the old ring's largest piece. */
+    /**
+     * This field and the next have the address and the size of the old ring's largest piece, as
+     * {@linkplain Heirs#storedOf stored}.
+     */
     static final int LARGEST = 4;
 
     static final int LARGEST_SIZE = 5;
     static final int WIDTH = 6;
 
-    /** Its row, a copy of that, and its place in a sort. */
+    /** The heap for one share: its row, a copy of that row, and its entry in a sort. */
     private static final int BYTES_PER_SHARE = 150;
 
     private static final int LEAST_SHARES = 4;
@@ -46,7 +50,10 @@ final class Shares {
     private final LongPredicate isWantedRoot;
     private final int mostShares;
 
-    /** Has a bit for the hash of each old root that was attached. Other pieces can be passed over without a question. */
+    /**
+     * Has a bit for the hash of each old root whose ring was {@linkplain Pieces#ATTACHED merged into another} before a
+     * rebuild's switch. An unwanted piece whose old root has no bit can be skipped without a query.
+     */
     private final BitSet attached = new BitSet();
 
     private boolean knowsAttached;
@@ -72,7 +79,7 @@ final class Shares {
         mostShares = fitting(window);
     }
 
-    /** Returns how many a sweep holds. */
+    /** Returns how many shares fit the heap at once. */
     static int fitting(PublishedWindow window) {
         return Math.clamp(window.spareBytes() / BYTES_PER_SHARE, LEAST_SHARES, Integer.MAX_VALUE / WIDTH / 2);
     }
@@ -81,7 +88,10 @@ final class Shares {
         return IntStream.range(0, rows.size()).mapToLong(row -> rows.get(row, field));
     }
 
-    /** Hands over the shares of some old roots in the order of those, while {@code action} agrees. Tells whether it has got to the end. */
+    /**
+     * Passes the shares of the wanted old roots to {@code action}, in pages that are sorted by old root, until it
+     * returns false. Tells whether all were passed.
+     */
     boolean forEachPage(LongPredicate isWantedOldRoot, Predicate<Rows> action) {
         for (Place start = Place.START; !start.equals(Place.END); ) {
             Sweep sweep = new Sweep(isWantedOldRoot, start);
@@ -100,7 +110,7 @@ final class Shares {
         return true;
     }
 
-    /** Counts the heap of its sweeps as free. */
+    /** Releases the heap that was reserved for the shares. */
     void release() {
         window.release(heldBytes);
         heldBytes = 0;
@@ -139,7 +149,10 @@ final class Shares {
             trace(pieces);
         }
 
-        /** Finds where some pieces came from and where they are, and keeps those that it wants. */
+        /**
+         * Finds the old ring and the present root of each of some pieces, and keeps the pieces that this sweep is
+         * looking for.
+         */
         private void trace(Rows all) {
             long[] roots = rootsAt.apply(column(all, ROOT).toArray());
             IntStream.range(0, roots.length).forEach(row -> all.set(row, ROOT, roots[row]));
@@ -182,7 +195,10 @@ final class Shares {
             }
         }
 
-        /** Sorts and adds up what it has, and leaves all beyond so many shares to the next sweep. */
+        /**
+         * Sorts the shares gathered so far, and adds up those with the same old and new root. Any beyond the first
+         * {@code most} are dropped, and left to the next sweep.
+         */
         void fold(int most) {
             Rows folded = new Rows(WIDTH, shares.size());
             for (int row : RowOrder.by(shares, OLD_ROOT, ROOT)) {

@@ -25,13 +25,14 @@ import java.util.stream.IntStream;
  */
 final class TagRanking {
     /**
-     * Both go from (partition and first slot, limit, largest size, count to beat) with the tag's name, to a row of (where to go on)
-     * and then rows of (root's address, count). The first finds the roots that have the tag below them.
+     * Finds the roots that have the tag on accounts below them. A request has (partition and first slot, limit, largest
+     * size, count to beat) and the tag's name. The answer has a row that says where to go on, and then rows of (root's
+     * address, count).
      */
     static final Query COUNTED =
             new Query("top-by-tag", Routing.BY_ADDRESS, (request, state) -> new Scan(request, state).counted());
 
-    /** Finds the roots that are the only account of their ring with the tag. */
+    /** Like {@link #COUNTED}, but finds the roots that are the only account of their ring with the tag. */
     static final Query SINGLE =
             new Query("roots-with-tag", Routing.BY_ADDRESS, (request, state) -> new Scan(request, state).single());
 
@@ -80,7 +81,7 @@ final class TagRanking {
         }
     }
 
-    /** One partition's answer for one page. */
+    /** Scans one page of one partition's roots, for the best counts of a tag. */
     private static final class Scan {
         private final PartitionView state;
         private final TableView accounts;

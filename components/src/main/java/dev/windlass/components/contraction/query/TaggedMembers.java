@@ -25,26 +25,30 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lists the members of a ring that have a tag. It goes through the ring's members or through all ids whose tags were ever changed,
- * whichever are fewer. So neither a giant with a few marked accounts nor a small ring among many of them takes long.
+ * Lists the members of a ring that have a tag. It goes through the ring's members or through all ids whose tags were
+ * ever changed, whichever are fewer. So neither a huge ring with few tagged accounts nor a small ring in a cluster with
+ * many takes long.
  *
- * <p>Either way is read in <em>stretches</em>, whose finds are always the same. A cursor says how many members have been listed in all, in
- * which stretch to go on, and how many of its finds to skip.
+ * <p>Either list is read in <em>stretches</em>, each of which gives the same members whenever it is read. A cursor says
+ * how many members have been listed in all, in which stretch to go on, and how many of that stretch's members to skip.
  */
 final class TaggedMembers {
-    /** From (id, the tag's number) to the ids that have it. */
+    /** Takes rows of (id, the tag's number), and answers with those ids that have the tag. */
     static final Query AMONG = new Query("ids-with-tag", Routing.BY_KEY, TaggedMembers::among);
 
-    /** From (0, the tag's number, first row of the marks, row after the last) to a row of (whether more follow), and the ids that have it. */
+    /**
+     * Searches a range of {@link TagBook#MARKS}. A request has (0, the tag's number, first row, row after the last).
+     * The answer has a row that tells whether more follow, and then the ids that have the tag.
+     */
     static final Query MARKED = new Query("marks-with-tag", Routing.BY_ADDRESS, TaggedMembers::marked);
 
-    /** From (0) to a row for each tag: its number, whether a prefix gives it, and its name. */
+    /** Lists all tags. The answer has a row for each: its number, whether a prefix gives it, and its name. */
     static final Query NAMES = new Query("names-of-tags", Routing.BY_ADDRESS, TaggedMembers::names);
 
     private static final int STRETCH_IDS = 8_192;
     private static final int STRETCHES_IN_A_PAGE = 32;
 
-    /** An id as it is asked about, answered and sorted. */
+    /** The heap for one id while it is asked about, answered and sorted. */
     private static final int BYTES_PER_ID = 300;
 
     private static final String START = "";
@@ -55,7 +59,10 @@ final class TaggedMembers {
     private final String tag;
     private final int stretchIds;
 
-    /** {@code next} is null after the last. */
+    /**
+     * The tagged members that one stretch of the search has found, and where the next stretch starts, which is null
+     * after the last.
+     */
     private record Stretch(List<AccountId> finds, @Nullable String next) {}
 
     private record Cursor(long listed, int skipped, String stretch) {}
@@ -130,7 +137,10 @@ final class TaggedMembers {
         return new Stretch(finds, page.next());
     }
 
-    /** A stretch is the same few rows of every partition. */
+    /**
+     * Reads one stretch of the ids whose tags were changed, which is the same few rows of every partition. Returns
+     * those that have the tag and are in the ring.
+     */
     private Stretch ofMarks(String start, int number) {
         long from = start.equals(START) ? 0 : Integer.parseUnsignedInt(start);
         long to = from + Math.ceilDiv(stretchIds, window.partitions());

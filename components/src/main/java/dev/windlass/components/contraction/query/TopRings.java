@@ -147,7 +147,7 @@ final class TopRings {
         for (int row = 0; row < request.size(); row++) {
             growths.insert(Keys.addressIndex(request.get(row, 0)));
         }
-        // A later entry of a root replaces an earlier one.
+        // Keep the growth from each root's last entry in this window, which replaces its earlier ones.
         for (int entry = firstEntryOfWindow; entry < entries.size(); entry++) {
             int wanted = growths.find(rootOf(entry));
             if (wanted != KeyedRows.ABSENT) {

@@ -10,7 +10,10 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
-/** Follows the hooks between some pairs of nodes, a few thousand at a time. It keeps only those that have been bypassed, so a way of any length fits. */
+/**
+ * Follows the paths along the hooks between some pairs of nodes, a few thousand links at a time. It keeps only the
+ * hooks that {@link Bypasses} have replaced, so a path of any length fits the heap.
+ */
 final class Ways {
     private static final int GAPS_AT_ONCE = 512;
     private static final int LINKS_AT_ONCE = 4_096;
@@ -26,7 +29,7 @@ final class Ways {
         starts = ends.stream().map(pair -> new Gap(pair.low(), pair.high())).toList();
     }
 
-    /** Goes on until it can tell whether they have more than so many links together. */
+    /** Follows the paths just far enough to tell whether they have more than {@code limit} links together. */
     boolean exceed(long limit) {
         while (links <= limit) {
             List<Gap> open = gaps().stream()
@@ -45,7 +48,10 @@ final class Ways {
         return true;
     }
 
-    /** Goes on to their ends, and returns their bypassed links. It hands over the ends of each stretch between those. */
+    /**
+     * Follows the paths to their ends, and returns their links that bypasses have replaced. {@code stretches} gets the
+     * two ends of each unbroken stretch between those.
+     */
     Set<Bypasses.Pair> bypassed(Consumer<Bypasses.Pair> stretches) {
         var _ = exceed(Long.MAX_VALUE);
         Set<Bypasses.Pair> bypassed = new HashSet<>();

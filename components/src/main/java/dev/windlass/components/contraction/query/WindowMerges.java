@@ -20,7 +20,11 @@ import java.util.function.LongBinaryOperator;
 
 /** Finds the labels that a window changed. They are those of the roots whose rows it wrote, and of the rings that it split. */
 final class WindowMerges {
-    /** From (partition and offset) to a page of (old label or new account, parent, 1 if new). A ring that was split has its largest piece, and the complement of its root's address. */
+    /**
+     * Takes a partition and an offset, and answers with a page of (old label or new account, parent, 1 if new). The row
+     * of a ring that was split has its largest piece as the parent, and then the bitwise complement of its old root's
+     * address.
+     */
     static final Query CHANGED_ROOTS = new Query("changed-roots", Routing.BY_ADDRESS, WindowMerges::changedRoots);
 
     private final PartitionView state;
@@ -82,7 +86,10 @@ final class WindowMerges {
         addSection(count, index -> add.test(slots[index - from]));
     }
 
-    /** Gives each index from the offset on one row, which is a placeholder unless {@code add} has added it. */
+    /**
+     * Adds one row for each of {@code count} indexes, starting at the offset, until the page is full. If {@code add}
+     * adds none for an index, a placeholder does, so that positions stay right.
+     */
     private void addSection(int count, IntPredicate add) {
         for (int index = offset; index < count && !LabelQueries.isFull(answer); index++) {
             if (!add.test(index)) {
@@ -92,7 +99,10 @@ final class WindowMerges {
         offset = Math.max(0, offset - count);
     }
 
-    /** After a rebuild, the roots from before the window include pieces, which were never rings. */
+    /**
+     * Adds a row for a node that was a ring's root before the window, and tells whether it did. It skips pieces of
+     * split rings: after a rebuild those look like earlier roots, but no window has shown them as rings.
+     */
     private boolean addOldRoot(int node) {
         if (!Forest.isRoot(before, node)
                 || Forest.state(accounts, node) == Nodes.DEAD
@@ -117,7 +127,10 @@ final class WindowMerges {
         return before instanceof Nodes then && then.isUnused(slot) && Nodes.of(accounts, slot) == slot && addNew(slot);
     }
 
-    /** An account counts as new if it was gone in the window before. */
+    /**
+     * Adds a row for an account that has come back in an extra node, and tells whether it did. It counts as new only if
+     * it was gone in the window before.
+     */
     private boolean addIfBack(int node) {
         int slot = Nodes.slotOf(accounts, node);
         return Nodes.of(before, slot) == KeyedRows.ABSENT && !isPiece(slot, /* gone= */ true) && addNew(node);

@@ -27,12 +27,21 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
-/** Lists the accounts of the {@link Pieces} that have not ended up with their old ring's heir, and those that are gone. */
+/**
+ * Lists the accounts that a window's retractions have split off: those of the {@link Pieces} that have not ended up in
+ * the same ring as most of their old one. It also lists the accounts that are gone.
+ */
 final class WindowSplits implements Iterator<Labels> {
-    /** From (partition and offset) to a page of pieces: the id at the root, and the fields below. A last row has the next offset, or 0. */
+    /**
+     * Takes a partition and an offset, and answers with a page of pieces. A row has the id of the piece's root, and the
+     * fields below. A last row has the next offset, or 0.
+     */
     static final Query PIECES = new Query("page-of-pieces", Routing.BY_ADDRESS, WindowSplits::pieces);
 
-    /** {@link Pieces#NO_HEIR} for an account that is still gone when the window ends. */
+    /**
+     * The field with the address of the piece's root, or {@link Pieces#NO_HEIR} for an account that is still gone when
+     * the window ends.
+     */
     private static final int ROOT = 1;
 
     private static final int OLD_ROOT = 2;

@@ -5,7 +5,10 @@ import dev.windlass.api.ArchiveSpec;
 import dev.windlass.api.LoopPhase;
 import dev.windlass.api.Rows;
 
-/** An archive that is worked off from its start, and cleared whenever nothing is left. Field 0 of its rows never falls. */
+/**
+ * A stored queue: an archive that is worked off from its start, and cleared whenever nothing is left. Rows must be
+ * added in the order of their field 0.
+ */
 record Backlog(ArchiveSpec spec, Progress done, Lane lane) {
     void add(LoopPhase phase, Rows rows) {
         if (!rows.isEmpty()) {
@@ -19,7 +22,9 @@ record Backlog(ArchiveSpec spec, Progress done, Lane lane) {
         return next < rows.size() && rows.get(next, 0) <= through;
     }
 
-    /** Takes out the first rows whose field 0 is at most {@code through}. */
+    /**
+     * Removes and returns up to {@code limit} of the first rows, as far as their field 0 is at most {@code through}.
+     */
     Rows take(LoopPhase phase, long through, int limit) {
         if (!hasAny(phase, through)) {
             return new Rows(spec.width());

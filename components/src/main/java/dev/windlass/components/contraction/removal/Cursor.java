@@ -10,18 +10,20 @@ import dev.windlass.components.link.LinkRows;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
-/** A place in a partition's link store that lasts from pass to pass. */
+/** A stored position in a partition's link store, by which a scan goes on from pass to pass. */
 record Cursor(int number) {
     static final Cursor LINKS_LEFT = new Cursor(0);
     static final Cursor SEEN = new Cursor(1);
-    /** No entry lies beyond it. */
+    /** The position of a scan that has ended. No entry lies beyond it. */
     static final Position END = Position.ofKey(Long.MAX_VALUE);
 
     private static final int KEY = 1;
     private static final int VALUE = 2;
     private static final int LENGTH = 3;
     private static final int BYTES = 4;
-    /** A position after an entry has one byte more than the kind. */
+    /**
+     * How many longs a position's bytes need. The position just after an entry has that entry's kind and one more byte.
+     */
     private static final int WORDS = Math.ceilDiv(LinkRows.MAX_KIND_BYTES + 1, Long.BYTES);
 
     static final TableSpec TABLE = new TableSpec("link-cursors-v1", BYTES + WORDS).startingEmpty();

@@ -1,9 +1,9 @@
 package dev.windlass.components.contraction.removal;
 
 /**
- * A set of retractions: those whose {@code until} is at most {@code quick}, if they only name accounts and pairs, or at most {@code slow},
- * if they have {@code seen}. So the first kind can overtake the second. In a cut that takes effect, {@code quick} is never less than
- * {@code slow}.
+ * A set of retractions, given by a time for each {@link Lane}. It has those that only name accounts and pairs if their
+ * {@code until} is at most {@code quick}, and those of a range of time if it is at most {@code slow}. So the former can
+ * take effect ahead of the latter. In a cut that takes effect, {@code quick} is never less than {@code slow}.
  */
 public record Cut(long quick, long slow) {
     public static final Cut NONE = new Cut(0, 0);

@@ -13,7 +13,10 @@ import dev.windlass.components.contraction.store.LinkStore;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
-/** Sets one lane's tombstones in one superstep, and counts the work. A link is removed once the owners of both its ends have cut it. */
+/**
+ * Writes one lane's tombstones into the link store in one superstep, and counts the work. A link is removed once the
+ * owners of both its accounts have written theirs.
+ */
 final class Cutter {
     /** Finding a position in the link store costs about as much as reading this many entries. */
     static final int ENTRIES_PER_SEEK = 32;
@@ -29,7 +32,7 @@ final class Cutter {
     final Superstep step;
     final Lane lane;
 
-    // The first and the last of the fences that are being worked on.
+    // The until of the first and of the last retraction whose tombstones are being written.
     final long firstFence;
     final long until;
 
@@ -61,8 +64,9 @@ final class Cutter {
     }
 
     /**
-     * Returns the channel that asks an account's owner to remove a link. A row has the account, its neighbour, the fence and the
-     * kind. The fence is sent as {@code ~fence} if the account is to be {@link Expired}.
+     * Returns the channel that asks an account's owner to remove a link. A row has the account, its neighbour, the
+     * fence and the kind. The fence is sent as {@code ~fence} if the account is to be forgotten once it has no link
+     * (see {@link Expired}).
      */
     static Channel channelOf(Lane lane) {
         return Channel.byAddress(lane.nameOf("cut-ends"), 3);
@@ -135,7 +139,7 @@ final class Cutter {
         work += entries;
     }
 
-    /** Returns how many entries one part of the work may read in this superstep. */
+    /** Returns how many entries of the link store each kind of work, such as a scan, may read in this superstep. */
     int sliceEntries() {
         return HeapCosts.entriesPerRead(step, SLICE_ENTRIES);
     }
@@ -150,8 +154,8 @@ final class Cutter {
     }
 
     /**
-     * Writes a link's tombstones in this partition, in both directions. The reverse entry is seldom here, but a needless tombstone
-     * costs less than a read, and a merge soon drops it.
+     * Writes a link's tombstones in this partition, in both directions. The reverse entry is seldom here, but a
+     * needless tombstone costs less than a read, and the store drops it at its next merge.
      */
     private void cutEnd(long own, long other, byte[] kind, long fence) {
         addTombstone(Keys.addressIndex(own), other, kind, fence);

@@ -27,8 +27,8 @@ record DueLinks(Ages ages, long from, long until) {
     private static final int HASH = 1;
 
     /**
-     * Returns the links that are due under some rules, or nothing unless all rules are expiries with the same ages. The rules must
-     * be sorted by fence.
+     * Returns the links that have newly become old enough under some rules. The result is empty unless all rules are
+     * expiries with the same ages. The rules must be sorted by fence.
      */
     static Optional<DueLinks> of(LoopPhase phase, List<Rule> rules) {
         if (!rules.stream().allMatch(rule -> rule.summary().isExpiry())) {

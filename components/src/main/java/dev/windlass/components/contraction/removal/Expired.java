@@ -18,10 +18,14 @@ import java.util.stream.IntStream;
 public final class Expired {
     private static final int MASKS = 3;
 
-    /** Each row has the key {@code slot / 64}, and then a fence and 64 bits for each of the three masks. */
+    /**
+     * The table of expired accounts. Each row has the key {@code slot / 64}, and then three bit masks for those slots,
+     * each preceded by the {@code until} of the expiry that set it.
+     */
     static final TableSpec TABLE = new TableSpec("expired-accounts", 1 + 2 * MASKS).startingEmpty();
 
-    // The two fields of Progress.FORGETTING, whose comment explains them.
+    // The two fields of Progress.FORGETTING: the fence of the latest expiry that forgets accounts, and the latest slow
+    // fence that a repair or a rebuild has begun to apply.
     private static final int LAST_FENCE = 0;
     private static final int TAKEN_UP = 1;
 
@@ -42,8 +46,8 @@ public final class Expired {
     }
 
     /**
-     * Records that a repair or a rebuild has begun to apply the retractions in {@code cut}. Those may now take effect separately
-     * from later ones, so their masks must not be merged with later masks.
+     * Records that a repair or a rebuild has begun to apply the retractions in {@code cut}. Those may now take effect
+     * separately from later ones, so their bit masks must not be merged with later masks.
      */
     public static void noteTakenUp(LoopPhase phase, Cut cut) {
         if (isPending(phase) && cut.slow() > Progress.FORGETTING.get(phase, TAKEN_UP)) {
@@ -70,7 +74,10 @@ public final class Expired {
         });
     }
 
-    /** Notes that an account loses a link by the running scan. {@code until} is that scan's last fence. */
+    /**
+     * Notes that an account loses a link by the running scan for expired links. {@code until} is that of the scan's
+     * latest expiry.
+     */
     void add(int slot, long until) {
         int row = masks.insert(slot / Long.SIZE);
         int mask = maskFor(row, until);

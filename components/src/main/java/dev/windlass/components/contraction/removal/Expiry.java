@@ -91,14 +91,17 @@ public record Expiry(SortedMap<String, Long> ages, long everyMillis, boolean for
     }
 
     /**
-     * Tells whether the window from {@code start} to {@code end} makes expiries, which it does if it is the first to reach the time
-     * of the next.
+     * Tells whether the window from {@code start} to {@code end} has to create expiries, because it is the first to
+     * reach the time of the next expiry.
      */
     boolean isDue(LoopPhase phase, long start, long end) {
         return mayBeDue(phase, start, end) && end >= nextTime(phase, start, end);
     }
 
-    /** Tells whether any window from the one at {@code start} up to the one that ends at {@code end} might be due. */
+    /**
+     * Tells whether any window from the one at {@code start} up to the one that ends at {@code end} might have to
+     * create expiries.
+     */
     boolean mayBeDue(LoopPhase phase, long start, long end) {
         return !ages.isEmpty() && end / everyMillis > lastUntil(phase, start) / everyMillis;
     }
@@ -130,13 +133,17 @@ public record Expiry(SortedMap<String, Long> ages, long everyMillis, boolean for
         }
     }
 
-    /** Records that a window has had input. That is done even while there are no rules of expiry, since they may come back. */
+    /**
+     * Records that a window has had input. That is done even while there are no rules of expiry, since rules may be set
+     * again later.
+     */
     void noteInput(LoopPhase phase, long start, long end) {
         doubtEarlierNotes(phase, end);
         if (!ages.isEmpty()) {
             noteStart(phase, start, end);
             if (mayBeDue(phase, start, start) && !isPutOff(phase, start, end) && nextTime(phase, start, end) > start) {
-                // Mark the skipped periods as done, or this input would cause an expiry in the middle of a period.
+                // Record the periods that were skipped for lack of input as done, or this input would cause an expiry
+                // in the middle of a period.
                 Progress.EXPIRY.set(phase, LAST_UNTIL, start);
             }
         }
@@ -157,7 +164,8 @@ public record Expiry(SortedMap<String, Long> ages, long everyMillis, boolean for
         doubtEarlierNotes(finish, end);
         long length = end - start;
         if (ages.isEmpty()) {
-            // Only a pass can notice that rules have been set again, so ask for one at ever longer intervals.
+            // There are no rules of expiry now. Only a pass can notice that some have been set again, so ask for one at
+            // ever longer intervals.
             long look = Progress.EXPIRY.get(finish, LAST_INPUT) == 0
                     ? DueWindows.NEVER
                     : start / length + Math.max(1, (end - lastUntil(finish, start)) / length);
@@ -227,7 +235,10 @@ public record Expiry(SortedMap<String, Long> ages, long everyMillis, boolean for
         return Keys.hash(text, 0, text.length);
     }
 
-    /** Starts the bookkeeping in the first pass that has any rule. Links of any age may have come before it. */
+    /**
+     * Starts to record the times of input and of expiries, in the first pass that has any rule of expiry. Links of any
+     * age may have come before it.
+     */
     private static void noteStart(LoopPhase phase, long start, long end) {
         if (Progress.EXPIRY.get(phase, LAST_INPUT) == 0) {
             Progress.EXPIRY.set(phase, LAST_UNTIL, start);

@@ -25,30 +25,41 @@ import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 
 /**
- * The links that joined small rings, which a rebuild files before it drops the live forest's hooks. The link store could not tell them again,
- * since it keeps no direction. Each is in the set of its hooked account, and may since have been retracted.
+ * Saves the links that joined small rings, before a rebuild drops the live forest's hooks. Paths and histories need
+ * them, and the link store cannot replace them, since it keeps no direction. Each is stored under its hooked account,
+ * and may since have been retracted.
  *
- * <p>They have the negative keys of the {@link RetractionLog}'s sets, since a node of 0.5.0 refuses state that it does not declare.
+ * <p>They use the negative keys of the {@link RetractionLog}'s sets, since a node of release 0.5.0 refuses state that
+ * it does not declare.
  */
 public final class FiledHooks {
-    /** A reader takes in all links of a ring, so those of larger ones need not be filed. */
+    /**
+     * Links are saved only for rings of up to this many accounts. A reader has to load all saved links of a ring, which
+     * it would not do for a larger one.
+     */
     public static final int LARGEST_RING = 10_000;
 
-    /** The key of slot 0. Another layout of the entries gets another range. */
+    /**
+     * The key under which the links of slot 0 are saved. Other slots follow it. A new layout of the entries would need
+     * another range of keys.
+     */
     private static final long FIRST_KEY_V1 = -(1L << 32);
 
     private static final int BYTES_PER_ENTRY = 48;
 
-    /** Filing shares the heap with the links that its pass joins. */
+    /** Saving hooks uses the spare heap divided by this, since the pass also has links to join. */
     private static final int SHARES_OF_HEAP = 3;
 
     private static final int LANE = 0;
 
-    /** A link between two addresses. In a set, the window is its value, and its bytes are the rest and the hooked account's rank. */
+    /**
+     * A link that joined two rings, with its accounts as addresses. It is stored as an entry whose value is the window,
+     * and whose bytes are the other fields and the hooked account's rank.
+     */
     public record Joint(long window, long time, long tieBreaker, long src, long dst) {
         private static final int BYTES = 4 * Long.BYTES + 1;
 
-        /** Returns a hook's, if that is known to be the link that joined. */
+        /** Returns the link of a hook, if that is known to be the link which really joined its rings. */
         public static Optional<Joint> of(Joins joins, int hook) {
             if (!isAt(joins, hook)) {
                 return Optional.empty();
@@ -86,12 +97,18 @@ public final class FiledHooks {
 
     private FiledHooks() {}
 
-    /** Goes through up to so many more of the live forest's hooks. Those of the running window wait, since they may be displaced. */
+    /**
+     * Saves the links of up to {@code hooks} more of the live forest's hooks. Those of the running window wait, since
+     * an earlier link may still replace them.
+     */
     public static void fileSome(Superstep step, LoopContext pass, long hooks) {
         file(step, pass, Math.min(hooks, step.headroom().diskBytes() / BYTES_PER_ENTRY), SHARES_OF_HEAP);
     }
 
-    /** Comes just before the switch. A ring whose hooks do not fit the heap only loses its {@code earliest}. */
+    /**
+     * Saves all remaining hooks, just before a rebuild's switch. If some do not fit the heap, their rings' paths and
+     * histories merely report {@code earliest} as false.
+     */
     public static void fileLast(Superstep step, LoopContext pass) {
         file(step, pass, Integer.MAX_VALUE, 1);
     }
@@ -136,21 +153,23 @@ public final class FiledHooks {
     }
 
     /**
-     * The count may be that of an earlier forest, since a switch on a node of 0.5.0 could not clear it. The hooks that this one has from before
-     * that count's era were all joined anew, and so need no filing.
+     * Returns the first hook that has not been saved yet. The stored count may be that of an earlier forest, since a
+     * switch on a node of release 0.5.0 did not clear it. So it is limited to the first hook of the era stored with it.
+     * This forest's hooks from before that era were all joined anew, and need no saving.
      */
     private static int firstUnfiled(Superstep step, Joins joins) {
         return (int) Math.min(Register.HOOKS_FILED.get(step), joins.firstFrom(Register.HOOKS_FILED_BEFORE.get(step)));
     }
 
     /**
-     * While a ring loses nothing, each hook of an account has a higher rank than the last. So the earlier ones of no lower rank go.
-     * Otherwise, links that expire and
-     * join again would fill the disk.
+     * Deletes the saved links of some accounts that have at least the rank of the account's new hook. While a ring
+     * loses nothing, an account's hooks have rising ranks, so those are from before it lost something. Otherwise, links
+     * that expire and join again would fill the disk.
      */
     private static void dropOutdated(Superstep step, SortedMap<Integer, Integer> ranks, long now) {
         Sets sets = step.sets(RetractionLog.SETS);
-        // No fence can be set twice. Any later time will do, since no entry is ever added again.
+        // Each removal from the sets needs a later "until" than the last. One in the future does no harm, since no
+        // removed entry is added again.
         long until = Math.max(now, Register.HOOKS_DROPPED_AT.get(step)) + 1;
         Rows entries = read(sets, ranks.keySet());
         for (int row = 0; row < entries.size(); row++) {

@@ -1,10 +1,13 @@
 package dev.windlass.components.contraction.removal;
 
-/** The retractions of one lane take effect in the order of their {@code until}. The numbers are part of the stored formats. */
+/**
+ * One of the two classes of retractions. Within a lane, retractions take effect in the order of their {@code until}.
+ * The numbers are part of the stored formats.
+ */
 public enum Lane {
-    /** Those that only name accounts and pairs. */
+    /** Retractions that only name accounts and pairs. */
     QUICK(0),
-    /** Those with {@code seen}, which go through all links. */
+    /** Retractions of a range of time (with {@code seen}), which need a scan of all links. */
     SLOW(1);
 
     public final int number;
@@ -13,7 +16,7 @@ public enum Lane {
         this.number = number;
     }
 
-    /** Returns the name of this lane's own part of the job. */
+    /** Returns a name for this lane's own copy of a channel, an archive or some loop state. */
     String nameOf(String part) {
         return part + "-" + number;
     }

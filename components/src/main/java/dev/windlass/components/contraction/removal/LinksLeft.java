@@ -10,8 +10,9 @@ import dev.windlass.components.contraction.store.HeapCosts;
 import dev.windlass.components.contraction.store.LinkStore;
 
 /**
- * Goes through one partition's stored links that a {@link Cut} leaves, a slice at a time. It keeps its place in carried state. All
- * partitions together give each such link that was stored before the {@link #restart} at least once, and perhaps later ones.
+ * Goes through one partition's stored links that the retractions of a {@link Cut} do not remove, a slice at a time. It
+ * keeps its place in carried state. All partitions together give each such link that was stored before the
+ * {@link #restart} at least once, and perhaps later ones.
  */
 public record LinksLeft(int partition) {
     // The fields of a link: its two addresses, the lower first, and the time of a sighting that is not removed. The
@@ -87,8 +88,9 @@ public record LinksLeft(int partition) {
     }
 
     /**
-     * Tells whether a link is listed from this account and not from its neighbour. A hash decides, since always taking the lower
-     * address would give the first partition twice its share.
+     * Tells whether this account's entry of a link, and not its neighbour's, is the one that counts, so that each link
+     * is listed once. A hash decides, since always taking the lower address would give the first partition twice its
+     * share.
      */
     public static boolean isListedFrom(long account, long neighbour) {
         return account == neighbour || (account < neighbour) == (Keys.mix(account + neighbour) < 0);

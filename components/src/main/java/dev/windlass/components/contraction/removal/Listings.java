@@ -13,8 +13,9 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Goes through the stretches of a partition's link store that accounts and pairs stand for, and cuts what it finds. A long stretch goes
- * to the end of the line after each slice. It is valid for one superstep.
+ * Removes the links of retracted accounts and pairs from one partition's link store. Each account or pair is a range of
+ * the store, called a <em>listing</em>. A long one goes to the end of the queue after each slice, so that it holds up
+ * no others. An instance is valid for one superstep.
  */
 final class Listings {
     private static final int AT_ONCE = 2_048;
@@ -27,7 +28,7 @@ final class Listings {
     private static final int LAST_VALUE = 3;
     private static final int FENCE = 4;
     private static final int WIDTH = 5;
-    /** Stands in place of the last value, for a listing of just one neighbour and kind. */
+    /** Stands in place of a range's last value, if the range is just one neighbour and kind. */
     private static final long ONE_LINK = -1;
 
     private static final byte[] NO_KIND = {};
@@ -104,7 +105,7 @@ final class Listings {
         listInOrder(due, limit);
     }
 
-    /** Stores the listings that were added in this superstep. Call it at the superstep's end. */
+    /** Stores the ranges of links to remove that were added in this superstep. Call it at the superstep's end. */
     void flush() {
         backlog.add(cutter.step, added);
         added.clear();
@@ -115,8 +116,8 @@ final class Listings {
     }
 
     /**
-     * Works off some listings in the store's order. One read takes only ranges that do not overlap, so an overlapping one starts
-     * another read.
+     * Removes the links in some ranges, in the link store's order. One read takes only ranges that do not overlap, so
+     * an overlapping one starts another read.
      */
     private void listInOrder(Rows listings, int limit) {
         Rows apart = new Rows(WIDTH);
@@ -147,8 +148,8 @@ final class Listings {
 
     private void list(Rows apart, Rows ranges, int limit) {
         // Skip only links that are certain to be gone already. What the other lane has marked may take effect later
-        // than this. A tombstone of these very fences proves nothing either: a backup may have it from a later window,
-        // without the one for the link's other end.
+        // than this. A tombstone of the retractions being worked on proves nothing either: a backup may have it from a
+        // later window, without the one for the link's other end.
         Cut done = cutter.lane == Lane.QUICK
                 ? new Cut(
                         cutter.firstFence - 1, Retractions.applied(cutter.step).slow())

@@ -15,11 +15,13 @@ import java.util.OptionalLong;
 import java.util.stream.Stream;
 
 /**
- * The part of a pass that sets tombstones. Each lane takes up the fences whose windows have ended, and lifts them when all
- * partitions are done. A partition that has done its share for one pass stops the lane until the next.
+ * The part of a pass that writes retractions' tombstones into the link store. Each lane starts on the retractions whose
+ * windows have ended, and lifts their fences when all partitions are done. A partition that has reached its limit of
+ * work for one pass stops the lane until the next.
  */
 public final class Marking implements Loop {
-    // For each lane, the highest of all partitions' states: DONE, BUSY or STOPPED.
+    // For each lane, the highest of all partitions' states: DONE if it has written all tombstones, BUSY if it goes on,
+    // or STOPPED if it can do no more in this pass.
     static final Aggregate QUICK_STATE = Aggregate.max("quick-marking");
     static final Aggregate SLOW_STATE = Aggregate.max("slow-marking");
 
@@ -30,7 +32,9 @@ public final class Marking implements Loop {
     private static final long BUSY = 2;
     private static final long STOPPED = 3;
 
-    /** The most entries that one pass handles. That takes some 30 ms, by which it may delay a window. */
+    /**
+     * The most entries of the link store that one pass handles. That takes some 30 ms, by which it may delay a window.
+     */
     private static final int ENTRIES_PER_PASS = 250_000;
 
     private static final int DISK_BYTES_PER_ENTRY = 24;
@@ -41,7 +45,7 @@ public final class Marking implements Loop {
 
     private final LoopContext context;
     private final RemovalListener listener;
-    /** One row, with how many entries each lane has handled in this pass. */
+    /** One row, with how many entries of the link store each lane has read or written in this pass. */
     private final Rows work;
 
     /** One row, with how many bytes of tombstones each lane has written in this pass. */
@@ -103,8 +107,8 @@ public final class Marking implements Loop {
     }
 
     /**
-     * Returns the latest fence that a lane may work on now. The slow lane waits for the quick one's earlier fences, since what a
-     * range of time matches depends on all earlier retractions.
+     * Returns the latest {@code until} of any retraction that a lane may work on now. The slow lane waits for the quick
+     * one's earlier fences, since what a range of time matches depends on all earlier retractions.
      */
     private static long latestDue(LoopPhase phase, LoopContext context, Lane lane) {
         long latest = context.window() * context.windowMillis();
@@ -149,8 +153,8 @@ public final class Marking implements Loop {
     }
 
     /**
-     * Fixes which of a lane's fences are worked on together. Fences that become due later wait for the next round, or else the work
-     * might never end.
+     * Fixes which of a lane's retractions have their tombstones written together. Those that become due later wait for
+     * the next round, or else the work might never end.
      */
     private void takeUp(Superstep step, Lane lane, long first) {
         if (Progress.TAKEN_UP.get(step, lane.number) < first) {

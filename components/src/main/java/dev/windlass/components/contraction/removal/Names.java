@@ -22,8 +22,8 @@ record Names(Cutter cutter, Listings listings) {
     }
 
     /**
-     * Returns a lane's stored queue of named accounts and pairs, as {@link RetractionRows} with their {@code until}. Each waits at
-     * the owner of its first id, which may still get its first link until then.
+     * Returns a lane's stored queue of named accounts and pairs, as {@link RetractionRows} with their {@code until}.
+     * Each waits at the owner of its first id, since that id may still get its first link before the {@code until}.
      */
     static Backlog backlogOf(Lane lane) {
         return new Backlog(

@@ -10,12 +10,15 @@ import dev.windlass.api.TableView;
 enum Progress {
     MARKED(0),
     APPLIED(1),
-    /** For each lane, how many rows of its queue of named accounts and pairs are done. */
+    /**
+     * For each lane, how many rows are done: of its queue of named accounts and pairs, and of its queue of ranges of
+     * the link store to remove.
+     */
     NAMES_DONE(2),
     LISTINGS_DONE(3),
     /** How many accounts there were when new accounts were last looked up among the {@link RetractedIds}. */
     UNSEEN_CHECKED(12),
-    /** For each lane, the last of the fences that {@link Marking} is working on together. */
+    /** For each lane, the {@code until} of the last retraction whose tombstones {@link Marking} is writing now. */
     TAKEN_UP(14),
     /**
      * For {@link Expired}: the fence of the latest expiry that forgets accounts, and the slow lane's latest fence that a repair or a
@@ -30,7 +33,7 @@ enum Progress {
      */
     NAMES_CUT(42),
 
-    // Only partition 0 has the following ones.
+    // Only partition 0 has the pairs from here on.
     /** 1 if the last pass had no room on the disks for tombstones. */
     LACKS_DISK(13),
     /** For each lane, the {@code until} up to which the {@link RetractionLog} has recorded retractions as applied. */
@@ -44,8 +47,8 @@ enum Progress {
     /** How many retractions of each lane have taken effect. */
     APPLIED_COUNTS(8),
     /**
-     * For the retractions that a backup has brought along: the time before which all have been taken in, and how many rows of the
-     * running window have been.
+     * For the retractions that a restore has brought back from a backup: the time before which all have been taken in,
+     * and how many rows of those of the running window have been.
      */
     RESTORED_TAKEN(9),
     /** The time of the next retraction that a backup has brought along, and how many restored rows there were when that was worked out. */
@@ -53,11 +56,14 @@ enum Progress {
     /** The {@code until} of the last expiry, and the end of the last window with input. */
     EXPIRY(11),
     /**
-     * How many entries the log had when its index by serial number was last updated, and the window before which that index may lack
-     * some.
+     * How many entries the {@link RetractionLog} had when its index by serial number was last updated, and the window
+     * before which that index may lack some.
      */
     SERIALS_LISTED(30),
-    /** A hash of the ages by which the last expiry was made, and 1 once input is recorded even while there are no ages. */
+    /**
+     * A hash of the ages (the settings of {@code --expire}) that the last expiry used, and 1 once the times of input
+     * are recorded even while no ages are set.
+     */
     EXPIRED_BY(31);
 
     static final TableSpec TABLE = new TableSpec("retraction-progress-v1", 3).startingEmpty();

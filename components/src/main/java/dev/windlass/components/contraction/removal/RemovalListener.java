@@ -2,7 +2,10 @@ package dev.windlass.components.contraction.removal;
 
 import dev.windlass.api.Superstep;
 
-/** Is told what a retraction removes, before that counts as {@linkplain Retractions#marked marked}. It may be told more than once. */
+/**
+ * Receives the links and accounts that a retraction removes, before the retraction counts as
+ * {@linkplain Retractions#marked marked}. It may get the same one more than once.
+ */
 public interface RemovalListener {
     RemovalListener NONE = new RemovalListener() {};
 

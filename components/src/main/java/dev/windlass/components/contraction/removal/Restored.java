@@ -16,7 +16,10 @@ import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
-/** The retractions that a backup brought along for windows after its own. Partition 0 has them until the last has been taken in. */
+/**
+ * The retractions that a backup contains for windows after the backup's own. After a restore, each is taken in when its
+ * window runs. Partition 0 stores them until the last has been.
+ */
 final class Restored {
     static final ArchiveSpec ROWS = new ArchiveSpec("restored-retractions-v1", LinkRows.WIDTH);
 
@@ -27,8 +30,8 @@ final class Restored {
     private static final int ROWS_PER_READ = 1_024;
 
     /**
-     * A pass takes in restored rows up to the node's spare heap divided by this. That is about what it takes of ordinary input with
-     * text ids.
+     * A pass takes in restored rows up to the node's spare heap divided by this. That is about as much as it would take
+     * of ordinary input with text ids.
      */
     private static final int SPARE_HEAP_PER_BYTE = 8;
 
@@ -75,8 +78,8 @@ final class Restored {
         long end = start + context.windowMillis();
         Archive rows = phase.archive(ROWS);
         List<Found> waiting = waiting(rows, phase.table(Progress.TABLE));
-        // Take those of earlier windows whole, since their fences may be lifted after this pass. Only release 0.5.0 has
-        // skipped such windows.
+        // Take in all rows of any retractions of earlier windows at once, since their fences may be lifted after this
+        // pass. There are such only if release 0.5.0 has skipped their windows.
         waiting.stream()
                 .filter(found -> found.time() < start)
                 .forEach(found -> taker.accept(rows.read(found.from, found.to)));

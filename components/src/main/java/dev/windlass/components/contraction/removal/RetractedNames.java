@@ -9,14 +9,20 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import org.jspecify.annotations.Nullable;
 
-/** Digests of what a retraction names. A sender can find its own links among them, but cannot list the ids. They are part of the interface, and are stored. */
+/**
+ * Hashes of the accounts and pairs that a retraction names. With them a sender can check whether its own links were
+ * retracted, but nobody can list the ids. Clients compute them too and they are stored, so they must not change.
+ */
 public final class RetractedNames {
-    /** The digest of an account, or else of a pair. */
+    /** The hash of an account's id if {@code isAccount}, and otherwise that of a pair. */
     public record Name(boolean isAccount, long digest) {}
 
     private RetractedNames() {}
 
-    /** Takes any of {@link RetractionRows} but the first. */
+    /**
+     * Returns the hash of the account or pair in one of a retraction's {@link RetractionRows}. It must not be the first
+     * row, which is the summary.
+     */
     public static Name in(RowView rows, int row) {
         RowType type = RowType.of(rows, row);
         String src = RetractionRows.account(rows, row, RetractionRows.SRC).toString();
@@ -36,7 +42,7 @@ public final class RetractedNames {
         return digest(kind);
     }
 
-    /** A null kind stands for all. */
+    /** Returns the hash of a pair, which is the same either way round. A null {@code kind} stands for all kinds. */
     public static long ofPair(String one, String other, @Nullable String kind) {
         long first = digest(one);
         long second = digest(other);

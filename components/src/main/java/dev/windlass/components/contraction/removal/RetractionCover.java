@@ -10,7 +10,10 @@ import dev.windlass.components.link.RowType;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** The sightings that one retraction's {@code until} must lie after. It goes by hashes, since a wrong match only makes that later. */
+/**
+ * Tells the engine which accepted links a retraction covers, so that its {@code until} is put after all of them. It
+ * compares only hashes, since a false match merely makes the {@code until} later.
+ */
 final class RetractionCover implements CoveringInput.Cover {
     static final CoveringInput DECLARATION = new CoveringInput(RetractionCover::new);
 

@@ -6,10 +6,10 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * Names a retraction before any loop has seen it.
+ * A retraction's id, which is known as soon as it is accepted.
  *
- * @param window the one that ends at its {@code until}
- * @param serial tells it from the others of that window
+ * @param window the window that ends at its {@code until}
+ * @param serial distinguishes it from the other retractions of that window
  */
 public record RetractionId(long window, long serial) {
     private static final Pattern SPELLING = Pattern.compile("r-(0|[1-9][0-9]{0,17})-([0-9a-f]{16})");

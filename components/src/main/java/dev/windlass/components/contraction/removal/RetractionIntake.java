@@ -27,9 +27,10 @@ import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 
 /**
- * Takes in a pass's retractions. Partition 0 logs each one, has all partitions set its fence, and sends what it names to the owners. They
- * store that before any link of the pass, and {@link Marking} goes on from there. It begins at the entry, so a pass without links needs no other
- * superstep. It waits for the next if the store has not been started, or if the entry's messages may be those of later windows.
+ * Takes in a pass's retractions. Partition 0 logs each one, has all partitions set its fence, and sends what it names
+ * to the owners. They store that before any link of the pass, and {@link Marking} goes on from there. This begins in
+ * the pass's first superstep, so a pass without links needs no other. It waits for the second if the link store has not
+ * been started, or if the first one's messages may belong to later windows.
  */
 public final class RetractionIntake {
     /**
@@ -47,8 +48,8 @@ public final class RetractionIntake {
 
     private static final Aggregate BATCHES = Aggregate.sum("batches-of-input");
     /**
-     * Asks the engine for the windows of expiries. It reuses an aggregate that otherwise only supersteps use, since all releases
-     * that share a loop must declare the same number of them.
+     * Asks the engine to run the windows in which expiries are due. It reuses an aggregate that otherwise only
+     * supersteps use, since all releases that share a loop must declare the same number of them.
      */
     private static final DueWindows EXPIRIES = new DueWindows(BATCHES);
 
@@ -66,7 +67,7 @@ public final class RetractionIntake {
     private final Rows due;
     /** A flag, set by adding a row: later windows may share this pass. */
     private final Rows mayShare;
-    // The messages for later windows that share this loop.
+    // The fences and the named accounts and pairs that have arrived for later windows which share this pass.
     private final Deferred laterFences;
     private final Deferred laterNames;
 
@@ -114,8 +115,9 @@ public final class RetractionIntake {
     }
 
     /**
-     * Returns how many later windows may share this loop. Those take in retractions of accounts and pairs, but do nothing else for
-     * any. So unless the wall clock waits, a window that has such work gets a loop of its own.
+     * Returns how many later windows may share this pass. Such a window can take in retractions of accounts and pairs,
+     * but cannot work on any. So a window with such work gets a pass of its own, unless the cluster is behind the wall
+     * clock.
      */
     public int sharingWindows(Superstep step) {
         List<LaterWindow> offered = step.laterWindows();
@@ -163,8 +165,8 @@ public final class RetractionIntake {
     }
 
     /**
-     * Stores the fences and names that have arrived. Call it in each superstep but the first, after the link store has been started
-     * and before it gets any link.
+     * Stores the fences, and the retracted accounts and pairs, that have arrived. Call it in each superstep but the
+     * first, after the link store has been started and before it gets any link.
      */
     public void advance(Superstep step) {
         if (step.number() == 1 && !mayShare.isEmpty()) {
@@ -280,8 +282,9 @@ public final class RetractionIntake {
     }
 
     /**
-     * Logs the rows of some retractions, and sends out their fences and names. It skips a retraction for which {@code log} returns
-     * false. Only a restored one or an expiry can fail so, and their rows are consecutive.
+     * Logs the rows of some retractions, and sends out their fences and the accounts and pairs that they name. It skips
+     * a retraction for which {@code log} returns false. That happens only to a restored retraction or an expiry, whose
+     * rows are consecutive.
      */
     private void send(Superstep step, Rows rows, KeyedRows fenced, IntPredicate log) {
         boolean counts = true;

@@ -89,8 +89,8 @@ record RetractionLog(LoopPhase phase, long time) {
     }
 
     /**
-     * Records an account or a pair that the latest entry names. The request itself expires, and a sender of old links must still be
-     * able to find out.
+     * Records the hash of an account or a pair that the latest logged retraction names. The request itself is deleted
+     * in time, and a sender of old links must still be able to find out whether they were retracted.
      */
     void addName(RetractedNames.Name name) {
         byte[] isAccount = {(byte) (name.isAccount() ? 1 : 0)};
@@ -180,7 +180,7 @@ record RetractionLog(LoopPhase phase, long time) {
                 .map(found -> through(log, found.getLong(), 1).getFirst());
     }
 
-    /** Returns the fingerprint of the request with a serial number, or 0 if it is not known. */
+    /** Returns the fingerprint (a hash of the content) of the request with a serial number, or 0 if it is not known. */
     static long fingerprintOf(SetsView log, long serial) {
         return listed(log, serial).map(found -> found.getLong(Long.BYTES)).orElse(0L);
     }

@@ -45,7 +45,7 @@ public record RetractionReader(PublishedWindow window) {
      */
     private static final Query RESTORED =
             new Query("restored-retractions", Routing.BY_ADDRESS, RetractionReader::answerRestored);
-    /** Returns the fingerprint of a retraction's request. The request has its serial number. */
+    /** Returns the fingerprint, a hash of the content, of the retraction with a given serial number. */
     private static final Query FINGERPRINT =
             new Query("restored-fingerprint", Routing.BY_ADDRESS, RetractionReader::answerFingerprint);
     /**
@@ -127,7 +127,10 @@ public record RetractionReader(PublishedWindow window) {
         }
     }
 
-    /** Returns the fingerprint of the request with a serial, unless release 0.5.0 has logged it. */
+    /**
+     * Returns the fingerprint (a hash of the content) of the request with a serial number. It is empty if the request
+     * is unknown, or was logged by release 0.5.0, which stored none.
+     */
     public OptionalLong fingerprintOf(long serial) {
         Rows answer = ask(FINGERPRINT, serial, 0);
         return answer.isEmpty() || answer.get(0, 0) == 0 ? OptionalLong.empty() : OptionalLong.of(answer.get(0, 0));
@@ -233,8 +236,9 @@ public record RetractionReader(PublishedWindow window) {
     }
 
     /**
-     * Estimates how much of the work on the rings is done for a retraction. One that waits behind a large removal is at 0. If there
-     * is no large removal, this is the rebuild's progress, since an ordinary repair is over at once.
+     * Estimates how much of the splitting of rings is done for a retraction, in percent. One that waits behind a large
+     * removal is at 0. If there is no large removal, this is the rebuild's progress, since an ordinary repair is over
+     * at once.
      */
     private static long percentRelabelled(PartitionView state, Lane lane, long until) {
         if (Register.PREPARATION_PHASE.get(state) == 0) {
@@ -244,7 +248,10 @@ public record RetractionReader(PublishedWindow window) {
         return prepared.includes(lane, until) ? Register.PREPARED_MILLIONTHS.get(state) / MILLIONTHS_PER_PERCENT : 0;
     }
 
-    /** Estimates the progress of a scan from its cursor's position. This one partition stands for all. */
+    /**
+     * Estimates the progress of a scan of the link store in percent, from its cursor's position. It takes this one
+     * partition to be typical of all.
+     */
     private static long percentAt(Cursor cursor, PartitionView state) {
         long key = cursor.get(state.table(Cursor.TABLE)).key();
         int accounts = state.table(Forest.ACCOUNTS).size();

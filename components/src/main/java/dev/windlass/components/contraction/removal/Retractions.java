@@ -7,9 +7,9 @@ import dev.windlass.api.PartitionView;
 import dev.windlass.components.contraction.store.LinkStore;
 
 /**
- * How far retractions have come. One is <em>marked</em> once all its tombstones are in the link store, which is in a window after the one
- * that ends at its {@code until}. It is <em>applied</em> from the window on whose forest lacks its links. All partitions have the same two
- * cuts at the entry of a pass.
+ * How far retractions have come. One is <em>marked</em> once all its tombstones are in the link store, which is in a
+ * window after the one that ends at its {@code until}. It is <em>applied</em> from the first window whose rings no
+ * longer use its links. At the start of a pass, all partitions agree on which are marked and which are applied.
  */
 public final class Retractions {
     private Retractions() {}

@@ -7,7 +7,10 @@ import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the first of many rules that covers some sightings, without trying each. Every branch knows the widest ranges below it. */
+/**
+ * Finds the first of many retractions of a range of time (<em>rules</em>) that covers a link's sightings, without
+ * trying each. Every branch of the tree knows the widest ranges below it, and is skipped if none of those fits.
+ */
 final class RuleTree {
     static final int RULES_PER_LEAF = 16;
 
@@ -17,7 +20,7 @@ final class RuleTree {
     /** The rules whose ranges of time lie within no other rule's. They are sorted, so both their starts and their ends rise. */
     private final List<Rule> widest = new ArrayList<>(1);
 
-    /** Builds a tree over some rules, which must be sorted by fence. */
+    /** Builds a tree over some retractions of a range of time, which must be sorted by their {@code until}. */
     RuleTree(List<Rule> rules) {
         this.rules = rules;
         int each = Math.max(RULES_PER_LEAF, Math.ceilDiv(rules.size(), RULES_PER_LEAF));
@@ -33,7 +36,10 @@ final class RuleTree {
                 });
     }
 
-    /** Returns the first rule that covers a link's sightings, among those whose fences are after a time. */
+    /**
+     * Returns the first retraction that covers a link's sightings, among those whose {@code until} is later than
+     * {@code after}. It returns null if there is none.
+     */
     @Nullable
     Rule firstRule(long after, long firstTime, long lastTime, byte[] kind) {
         int begun = RowSearch.firstMatch(

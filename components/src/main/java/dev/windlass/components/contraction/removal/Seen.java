@@ -6,12 +6,13 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Matches the distinct links whose sightings all lie from one time up to, but not including, another.
+ * A retraction's range of time. It matches the distinct links whose sightings all lie from {@code from} up to, but not
+ * including, {@code to}.
  *
- * @param others whether it is for all kinds but those listed
+ * @param others whether it is for all kinds except {@code kinds}, instead of for those
  */
 public record Seen(long from, long to, List<String> kinds, boolean others) {
-    /** A null kind stands for all. */
+    /** Returns a range for one kind of link, or for all kinds if {@code kind} is null. */
     public static Seen of(long from, long to, @Nullable String kind) {
         return new Seen(from, to, kind == null ? List.of() : List.of(kind), kind == null);
     }

@@ -14,12 +14,16 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Judges links by the retractions that share one {@link SeenScan}, as if each had had a scan of its own. A link is given as some rows of its
- * {@linkplain dev.windlass.api.Sets#past past}.
+ * Decides which links are removed by the retractions that share one {@link SeenScan}, as if each had had a scan of its
+ * own. A link is given as the rows of its {@linkplain dev.windlass.api.Sets#past past}: its sightings and its earlier
+ * removals, in order.
  */
 final class SeenRules {
     record Rule(long fence, Seen seen, Summary summary) {
-        /** Orders rules by fence, with an expiry after the users' retractions of the same window, whichever was logged first. */
+        /**
+         * Orders retractions by their {@code until}, with an expiry after the users' retractions of the same window,
+         * whichever was logged first.
+         */
         static final Comparator<Rule> ORDER =
                 Comparator.comparingLong(Rule::fence).thenComparing(rule -> rule.summary.isExpiry());
 
@@ -29,8 +33,9 @@ final class SeenRules {
         }
 
         /**
-         * Returns the time that a link's last sighting must be before. Only a backup has sightings that reach across a fence, for links that the scan
-         * had left when it was taken. The latest time before the fence leaves them too.
+         * Returns the time that a link's last sighting must be before, for this rule to remove it. There is no limit if
+         * the rule's range reaches its fence. Only a backup has sightings that reach across a fence, for links that the
+         * scan had left when it was taken. The latest time before the fence leaves them too.
          */
         long end() {
             return seen.to() >= fence ? Long.MAX_VALUE : seen.to();
@@ -67,7 +72,10 @@ final class SeenRules {
         return past.get(row, isRemoval(past, row) ? LAST_TIME : FIRST_TIME);
     }
 
-    /** Tells whether any rule may remove one of these sightings, whatever others the link has. */
+    /**
+     * Tells whether any rule may remove one of the sightings in these rows. It is a quick test that ignores the link's
+     * other sightings.
+     */
     boolean mayCut(Rows past, int from, int to) {
         for (int row = from; row < to; row++) {
             long first = past.get(row, FIRST_TIME);
@@ -78,7 +86,10 @@ final class SeenRules {
         return false;
     }
 
-    /** Reports each fence at which a rule removes a link. The given rows must be the link's whole past. */
+    /**
+     * Reports the {@code until} of each retraction that removes a link. The given rows must be all of the link's
+     * sightings and earlier removals.
+     */
     void forEachCut(Rows past, int from, int to, Cuts cuts) {
         long first = SetsView.REMOVED;
         long last = 0;

@@ -41,8 +41,8 @@ import java.util.stream.IntStream;
  */
 final class SeenScan {
     /**
-     * The rules to scan for: the first row of each retraction of a range of time, with its {@code until} and without its reason.
-     * Every partition has them all.
+     * The retractions to scan for: the first row of each retraction of a range of time, with its {@code until} and
+     * without its reason. Every partition has them all.
      */
     static final ArchiveSpec RULES = new ArchiveSpec("seen-rules-v1", LinkRows.WIDTH);
 
@@ -55,7 +55,7 @@ final class SeenScan {
     /** How many rules are read at once. It is small, since those that release 0.5.0 stored include their long reasons. */
     private static final int RULES_PER_READ = 256;
 
-    /** Checking one entry against many rules costs at most as much as reading this many entries. */
+    /** Checking one entry against many retractions costs at most as much as reading this many entries. */
     private static final int MOST_WEIGHT = 4;
 
     /** Searching for expired links skips over this many entries in the time that an ordinary read takes for one. */
@@ -105,8 +105,9 @@ final class SeenScan {
     }
 
     /**
-     * Returns the last fence that shares a scan with {@code first}. A retraction that also names accounts or pairs ends the scan,
-     * since what later fences match depends on those.
+     * Returns the {@code until} of the last retraction that shares a scan with the one at {@code first}. A retraction
+     * that also names accounts or pairs ends the scan, since what later retractions match depends on the removal of
+     * those.
      */
     static long lastFence(LoopPhase phase, long first, long latestDue) {
         List<SeenRules.Rule> due = rulesOf(phase, first, latestDue);
@@ -188,7 +189,10 @@ final class SeenScan {
         return Cursor.SEEN.get(cutter.step).key() == Cursor.END.key();
     }
 
-    /** Judges the next {@code slice} entries of the link store, and returns the position at which to go on. */
+    /**
+     * Checks the next {@code slice} entries of the link store against the retractions, and returns the position at
+     * which to go on.
+     */
     private Position scanAll(Position from, int slice) {
         int limit = Math.ceilDiv(slice, weight);
         Rows entries = links.read(from, LAST_OWN_KEY, limit);
@@ -217,16 +221,16 @@ final class SeenScan {
         if (crowded == entries.size()) {
             return Objects.requireNonNullElse(search.next(), Cursor.END);
         }
-        // This pair may have more kinds than were read, so scan on from it. Take a whole slice only if an earlier scan
-        // has already stopped inside it.
+        // This pair may have more kinds than were read, so scan on from it. Scan a whole slice only if an earlier scan
+        // has already stopped inside this pair, which shows that it has many kinds.
         Position pair = startOf(entries, crowded, from);
         return scanAll(
                 pair, pair.bytes().length > 0 ? slice : Math.min(slice, entries.size() + ENTRIES_PER_CROWDED_PAIR));
     }
 
     /**
-     * Returns the ranges to read for some pairs. Before each pair comes the account's mark for the neighbour's partition, which says
-     * whether that stores more sightings.
+     * Returns the ranges to read for some pairs. Before each pair comes the entry, if any, that says that the
+     * neighbour's partition stores more sightings.
      */
     private static Rows rangesOf(Rows places, Position from) {
         Rows ranges = new Rows(SetsView.WIDTH);
@@ -270,8 +274,9 @@ final class SeenScan {
     }
 
     /**
-     * Judges the links in the first {@code rows} entries, and returns how many links and marks those were. {@code firstMarkedKey}
-     * and {@code firstMark} give the last mark before those entries, if any.
+     * Judges the links in the first {@code rows} entries, and returns how many distinct links and marks those were. A
+     * <em>mark</em> is an entry that says that another partition stores some of the account's links.
+     * {@code firstMarkedKey} and {@code firstMark} give the last mark before these entries, if any.
      */
     private int judge(Rows entries, int rows, long firstMarkedKey, long firstMark) {
         long markedKey = firstMarkedKey;
@@ -294,7 +299,10 @@ final class SeenScan {
         return values;
     }
 
-    /** Returns the mark that covers a position, if the account has one for that neighbour's partition, or else -1. */
+    /**
+     * If the account at a position has an entry (a <em>mark</em>) which says that the neighbour's partition stores some
+     * of its links, returns that entry's value. Otherwise it returns -1.
+     */
     private long markBefore(Position place) {
         long mark = LinkStore.markOf(LinkStore.partitionIn(place.value()));
         Rows first = links.read(new Position(place.key(), mark, new byte[0]), place.key(), 1);

@@ -1,2 +1,2 @@
-/** Takes retractions from the input to tombstones in the link store, and lists the links that they leave. */
+/** Turns the retractions in the input into tombstones in the link store, and lists the links that remain. */
 package dev.windlass.components.contraction.removal;

@@ -21,7 +21,7 @@ public final class Arrears {
      */
     static final ArchiveSpec LINKS = new ArchiveSpec("links-for-rebuild", LinksLeft.WIDTH);
 
-    /** The changes of tags, as rows that {@link TagPass#climbsOf} makes. */
+    /** The changes of tags that the second forest has yet to count, as rows that {@link TagPass#climbsOf} makes. */
     static final ArchiveSpec CLIMBS = new ArchiveSpec("tags-for-rebuild", 3);
 
     /** The archive is rewritten without its joined links once those outnumber the waiting ones by this factor. */

@@ -31,8 +31,8 @@ final class Departure {
     }
 
     /**
-     * Takes the accounts out, and shrinks or ends their rings. The loop that joins them again must start next, and receives the
-     * changes of tags.
+     * Takes the accounts out, and shrinks or ends their rings. The loop that joins them again must start next, since it
+     * receives the messages that subtract their tags from the old rings.
      */
     void carryOut(Superstep step) {
         leave(step, repair.leaving);

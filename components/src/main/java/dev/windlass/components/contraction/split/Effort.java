@@ -30,8 +30,8 @@ public record Effort(
     public static final Effort DEFAULT = new Effort(16, 1 << 20, 1 << 17, 1 << 19, READ_AT_ONCE, MOVED_AT_ONCE);
 
     /**
-     * The least allowed {@code smallRing}. The stored structure of a ring is valid only down to this size, so no ring may shrink
-     * below it.
+     * The least allowed {@code smallRing}. A ring that would shrink below this size must be joined anew as a whole,
+     * since its stored structure would no longer be valid.
      */
     public static final int LEAST_SMALL_RING = 8;
 
@@ -39,39 +39,45 @@ public record Effort(
     private static final int SHARES_OF_BUSIEST = 4;
 
     /**
-     * Each removed link is expected to cut off this many accounts. A repair whose links would exceed its limit that way is not even
-     * tried, since it would probably be given up half way.
+     * Each removed link is expected to cut off this many accounts. A repair whose links would by that estimate cut off
+     * too many is not even tried, since it would probably be given up half way.
      */
     static final int LEAVERS_PER_NOTE = 2;
 
-    /** Each removed link takes as much heap as this many entries. */
+    /**
+     * Each removed link takes as much heap as this many entries of the link store, the unit in which a repair's limits
+     * are counted.
+     */
     static final int ENTRIES_PER_REMOVED_LINK = 4;
 
     /**
-     * A rebuild's slice gets this many entries for each millisecond of a window. With eight partitions on a node, that takes about a
-     * tenth of a core.
+     * A rebuild's slice gets to read this many entries of the link store for each millisecond of a window. With eight
+     * partitions on a node, that takes about a tenth of a core.
      */
     private static final int SLICE_ENTRIES_PER_MILLI = 32;
 
     private static final int LEAST_SLICE_MILLIS = 32;
-    /** If a slice has taken several windows, the next is that many times as large, up to this factor. */
+    /** If a rebuild's slice has taken several windows, the next is that many times as large, up to this factor. */
     private static final int MOST_WINDOWS_PER_SLICE = 4;
 
     /**
-     * While the cluster is behind, slices grow this many times more slowly. They still grow, since small ones save nothing if
-     * supersteps are what makes it late.
+     * While the cluster is behind, a rebuild's slices grow this many times more slowly. They still grow, since if it is
+     * the number of supersteps that makes the cluster late, small slices save nothing.
      */
     private static final int SLOWER_WHILE_BEHIND = 3;
 
-    /** About how many entries of the link store a rebuild reads for each account. */
+    /**
+     * About how many entries of the link store a rebuild reads for each account. It is used to compare a repair's cost
+     * with a rebuild's.
+     */
     private static final int REBUILD_ENTRIES_PER_ACCOUNT = 3;
 
     /** A repair may do this many milliseconds' worth of work even if windows are shorter, since giving it up would cost a whole rebuild. */
     private static final int LEAST_REPAIR_MILLIS = 4_000;
 
     /**
-     * Windows up to this long count as short. A longer one may wait proportionally longer for a removal, since it is still open
-     * meanwhile.
+     * Windows up to this long count as short. A longer one may keep its links waiting proportionally longer for a
+     * removal, since it is still open meanwhile.
      */
     private static final int SHORT_WINDOW_MILLIS = 8_000;
 
@@ -120,14 +126,18 @@ public record Effort(
         return within(mostForRepair, lane == Lane.QUICK ? Math.max(byTime, ofRebuild) : byTime, step);
     }
 
-    /** Returns the limit for each repair of a {@link Preparation}. Only the heap bounds it, and not the length of a window. */
+    /**
+     * Returns the limit on entries for each repair of a {@link Preparation}. Only the heap bounds it, and not the
+     * length of a window.
+     */
     int forPreparation(Superstep step) {
         return within(mostForRepair, Long.MAX_VALUE, step);
     }
 
     /**
-     * Returns the limit on entries for a slice that searches from removed links. Other slices have {@link #mostForSlice}. An urgent
-     * slice may be larger: no retraction can overtake it, so nothing is gained if it ends soon.
+     * Returns how many entries of the link store a {@link Slice} that searches from removed links may use. Other slices
+     * have {@link #mostForSlice}. An urgent slice may be larger: no later retraction can take effect between its
+     * slices, so nothing is gained if it ends soon.
      */
     long forSearching(Superstep step, boolean isUrgent) {
         return Math.max(
@@ -177,8 +187,8 @@ public record Effort(
     }
 
     /**
-     * Returns the limit on entries for the few partitions with the longest searches. They may use heap that the node's other
-     * partitions leave.
+     * Returns how many entries the few partitions with the longest searches may keep in the heap. They may use heap
+     * that the node's other partitions leave.
      */
     static long forBusiest(Superstep step, long forRepair) {
         return Math.clamp(

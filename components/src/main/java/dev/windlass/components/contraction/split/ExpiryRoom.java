@@ -18,12 +18,13 @@ import dev.windlass.components.contraction.store.Nodes;
 public final class ExpiryRoom {
     private static final int BYTES_PER_HEIGHT = 8;
 
-    /** An extra node's row, with its index. */
+    /** The bytes of memory for an extra node's row, with its index. */
     private static final int BYTES_PER_EXTRA_ROW = 40;
 
     /**
-     * For what an expiry takes besides, before its rebuild begins: its masks, and tables' unfilled pages. It is counted for each row that
-     * the rebuild has yet to add, so it stays after heights and moves have taken their shares.
+     * Further bytes for what an expiry needs before its rebuild begins: the bit masks of expired accounts, and tables'
+     * unfilled pages. They are counted for each row that the rebuild has yet to add, so they stay reserved after
+     * heights and moved accounts have used up their own reserves.
      */
     private static final int SLACK_BYTES_PER_ACCOUNT = 6;
 

@@ -15,11 +15,16 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
- * Writes a rebuild's {@linkplain Pieces#EARLY_PIECES early pieces} and then their heirs, a slice at a time, if they are too many for its switch.
- * Neither forest is repaired from then on, so both only grow, and the switch looks only at what has.
+ * Records how rings have split before a rebuild switches to its forest, a slice at a time, if there are too many splits
+ * to record during the switch. It first writes the {@linkplain Pieces#EARLY_PIECES pieces}, and then each old ring's
+ * heir, its largest piece. Neither forest is repaired from then on, so rings only grow, and the switch looks only at
+ * those that have.
  */
 final class Filing {
-    /** The {@link Inheritance#CLAIMS} of all slices. */
+    /**
+     * The candidates for each old ring's largest piece that all slices have found, as rows of
+     * {@link Inheritance#CLAIMS}.
+     */
     static final ArchiveSpec CLAIMS = new ArchiveSpec("early-claims", Inheritance.CLAIMS.width());
 
     final NextKeys suspects;
@@ -54,7 +59,10 @@ final class Filing {
         return new SortedRows(rows, rows.size());
     }
 
-    /** Returns the old roots with an early heir that the live forest has since attached. */
+    /**
+     * Returns the old roots whose heir has been stored ahead of the switch, and whose rings the live forest has since
+     * merged into others.
+     */
     static IntStream attachedRoots(ForestPhase live, ForestPhase building, int partition) {
         Joins hooks = new Joins(live, partition);
         SortedRows heirs = heirs(building);
@@ -74,7 +82,7 @@ final class Filing {
         return IntStream.range(0, found.size()).mapToLong(row -> found.get(row, 0));
     }
 
-    /** Stores the heirs of the old roots that were found. */
+    /** Stores the largest piece of each old ring that this slice has picked. */
     void storeHeirs(ForestPhase live, ForestPhase building) {
         building.archive(Pieces.EARLY_HEIRS)
                 .append(Inheritance.heirsOf(claims.found(), live, live.table(Forest.ACCOUNTS), _ -> false));

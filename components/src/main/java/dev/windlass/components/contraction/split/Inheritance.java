@@ -60,8 +60,8 @@ final class Inheritance {
     }
 
     /**
-     * Returns a stage that stores pieces, and must run in the forest that has them. {@code entry} has to
-     * {@linkplain #announce announce} each piece at least once.
+     * Returns a stage that stores pieces, and must run in the forest that has them. {@code entry} runs in its first
+     * superstep, and has to {@linkplain #announce announce} each piece at least once.
      */
     Loop stage(Consumer<Superstep> entry) {
         return stage(Pieces.PIECES, entry);
@@ -87,15 +87,17 @@ final class Inheritance {
         };
     }
 
-    /** Moves the claims that have been received so far from the heap to an archive. */
+    /**
+     * Moves the candidates for old rings' largest pieces that have been received so far from the heap to an archive.
+     */
     void keepClaims(LoopPhase phase, ArchiveSpec spec) {
         phase.archive(spec).append(heirs.rows());
         heirs.clear();
     }
 
     /**
-     * Merges the claims received so far into the table {@code best}, which keeps each old ring's largest piece, and then forgets
-     * them. Claims to a root that has no row in the table are dropped.
+     * Merges the {@link #CLAIMS} received so far into the table {@code best}, which keeps each old ring's largest
+     * piece, and then forgets them. Claims to a root that has no row in the table are dropped.
      */
     void moveClaimsTo(Table best) {
         for (int claim = 0; claim < heirs.size(); claim++) {
@@ -107,14 +109,17 @@ final class Inheritance {
         heirs.clear();
     }
 
-    /** Loads the claims in the given rows of a table that {@link #moveClaimsTo} has filled back into the heap. */
+    /**
+     * Loads the candidates for old rings' largest pieces back into the heap, from the given rows of a table that
+     * {@link #moveClaimsTo} has filled.
+     */
     void takeClaims(TableView best, IntStream rows) {
         rows.forEach(row -> claim(heirs, best.get(row, 0), best.get(row, HEIR), best.get(row, SIZE)));
     }
 
     /**
-     * For an old root whose ring has since been merged into another: passes its early heir on as a claim to {@code root}, the root
-     * of the merged ring.
+     * Handles an old root whose ring has been merged into another since its largest piece was stored. It offers that
+     * piece to {@code root}, the root of the merged ring, as a candidate for that ring's largest.
      */
     void passOn(Superstep step, SortedRows early, int node, long root) {
         int row = early.find(node);
@@ -126,8 +131,8 @@ final class Inheritance {
     }
 
     /**
-     * Lets the heirs that were stored before the rebuild's switch compete with the claims received now. One that has grown since is
-     * among those claims, and wins.
+     * Compares each old ring's largest piece as stored before the rebuild's switch with the candidates received now,
+     * and keeps the larger. A piece that has grown since it was stored is among those candidates.
      */
     void weighEarly(SortedRows early) {
         for (long root : sortedKeys(heirs)) {
@@ -143,15 +148,18 @@ final class Inheritance {
     }
 
     /**
-     * Stores the heirs. {@code old} is the forest that had the old roots when the window began. A root for which {@code goesOn} is
-     * true keeps its ring, and gets no heir.
+     * Stores each old ring's heir, its largest piece. {@code old} is the forest that had the old roots when the window
+     * began. A root for which {@code goesOn} is true keeps its ring, and gets no heir.
      */
     void end(LoopPhase old, IntPredicate goesOn) {
         old.archive(Pieces.HEIRS).append(heirsOf(heirs, old, old.tableBefore(Forest.ACCOUNTS), goesOn));
         heirs.clear();
     }
 
-    /** Returns rows of {@link Pieces#HEIRS} for the best claims. An old root that is no root in {@code accounts} gets no label. */
+    /**
+     * Returns rows of {@link Pieces#HEIRS} that name each old ring's largest piece. An old root that is no root in
+     * {@code accounts} gets no label.
+     */
     static Rows heirsOf(KeyedRows claims, LoopPhase old, TableView accounts, IntPredicate goesOn) {
         Rows rows = new Rows(Pieces.HEIRS.width(), claims.size());
         for (long root : sortedKeys(claims)) {

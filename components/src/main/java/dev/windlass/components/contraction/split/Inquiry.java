@@ -11,42 +11,54 @@ import dev.windlass.api.TableView;
 import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.Nodes;
 
-/** Asks about nodes, each once, and keeps the answers. So the top of a giant hears from each partition once. A stage has at most one. */
+/**
+ * Asks other partitions about nodes of the forest, and caches the answers. Each node is asked about once, so the root
+ * of a huge ring gets only one question from each partition. A stage may use only one instance.
+ */
 final class Inquiry {
-    /** Fields 1 to this are the asker's. */
+    /** An answer has fields 1 to this. What they mean is up to the {@link Answerer}. */
     static final int LAST_FIELD = 6;
 
-    /** A node's or an account's address, where to answer, and 1 for an account. */
+    /**
+     * Asks an owner about a node or an account. A row has its address, the address to answer to, and 1 if it is an
+     * account.
+     */
     static final Channel QUESTIONS = Channel.byAddress("node-questions", 3);
 
     static final Channel ANSWERS = Channel.byAddress("node-answers", LAST_FIELD + 1);
 
-    /** Field 1 of a row, until it has its answer. */
+    /** The value of a cached row's field 1 while its question is unanswered. */
     private static final long OPEN = Long.MIN_VALUE;
 
     interface Answerer {
-        /** Fills in one row for each node, which is {@link KeyedRows#ABSENT} for an account that is gone. */
+        /**
+         * Fills in one row of {@code answers} for each of {@code nodes}. A node is {@link KeyedRows#ABSENT} if the
+         * question was about an account that is gone.
+         */
         void answer(Superstep step, int[] nodes, Rows answers);
     }
 
     private final int partition;
     private final Answerer answerer;
 
-    /** By a node's address, or by the complement of an account's. */
+    /** The cached answers. The key is a node's address, or the bitwise complement of an account's. */
     private final KeyedRows known;
 
     Inquiry(LoopContext context, Answerer answerer) {
         this(context, context.keyedRows("inquiry", LAST_FIELD + 1), answerer);
     }
 
-    /** Goes on from the answers of earlier stages. */
+    /** Creates an inquiry that uses {@code known} as its cache, and so can reuse the answers of earlier stages. */
     Inquiry(LoopContext context, KeyedRows known, Answerer answerer) {
         this.partition = context.partition();
         this.answerer = answerer;
         this.known = known;
     }
 
-    /** Comes first in each superstep after the entry. */
+    /**
+     * Stores the answers that have arrived, and answers other partitions' questions. Call it first in each superstep
+     * but the stage's first.
+     */
     void exchange(Superstep step) {
         for (Rows answers : step.inbox(ANSWERS)) {
             for (int row = 0; row < answers.size(); row++) {
@@ -71,7 +83,7 @@ final class Inquiry {
         return ask(step, node, node);
     }
 
-    /** All must have been answered. */
+    /** Empties the cache. No question may still be unanswered. */
     void forget() {
         known.clear();
     }

@@ -21,9 +21,9 @@ import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 
 /**
- * Finds the new label of a large ring whose smallest id leaves it. Each partition tries its next few ids in order, and reports the
- * first that stays in the ring, or else the last that it has tried. If the smallest id reported is not in the ring, a
- * {@link LabelScan} finds the label.
+ * Finds the new label of a large ring whose smallest id leaves it. Each partition tries its next few ids above the old
+ * label, in order, and reports the first that stays in the ring, or else the last that it has tried. If the smallest id
+ * reported is not in the ring, a {@link LabelScan} finds the label.
  */
 final class LabelSearch implements Loop {
     /** Asks a partition for a new label. A row has an address in that partition, the old label, and the address of the ring's root. */
@@ -93,8 +93,8 @@ final class LabelSearch implements Loop {
             public void entry(Superstep step) {
                 name(step, repair.triedLabels);
                 Rows untried = repair.untriedLabels;
-                // For the rings that were not tried, report the old label. It is the smallest of all and does not stay,
-                // so the root starts a scan.
+                // For the rings for which no ids were tried, report the old label. It is the smallest of all and does
+                // not stay in the ring, so the root starts a LabelScan.
                 for (int row = 0; row < untried.size(); row++) {
                     step.outbox(FOUND).send(untried.get(row, 2), untried.get(row, 1), 0);
                     step.outbox(FOUND).appendBytes(untried.bytes(), untried.bytesOffset(row), untried.bytesLength(row));

@@ -31,8 +31,8 @@ final class Losses {
     static final int SUM_WIDTH = 3;
 
     /**
-     * A ring that loses its label is joined again as a whole if it has fewer than this many small rings' accounts for each
-     * partition, since a {@link LabelSearch} would seldom find its label.
+     * A ring that loses its label is joined again as a whole if fewer accounts stay than this times
+     * {@link Effort#smallRing} for each partition, since a {@link LabelSearch} would seldom find its label.
      */
     private static final int SPARSE_RING_PER_PARTITION = 4;
 

@@ -33,11 +33,12 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
- * Moves the accounts that a {@link Preparation} has found cut off into their new rings. It does what the end of a {@link Repair}
- * does, but from stored lists and in <em>parts</em> that fit the heap. It reads nothing from the link store.
+ * Moves the accounts that a {@link Preparation} has found cut off into their new rings. It does what the last stages of
+ * a {@link Repair} do, but from stored lists and in <em>parts</em> that fit the heap. It reads nothing from the link
+ * store.
  *
- * <p>It takes as many passes as it needs, all {@linkplain Finish#passBeforeInput before the input} of one window. So no reader sees
- * a half-changed forest, and a failure loses only one pass.
+ * <p>It takes as many passes as it needs, all {@linkplain Finish#passBeforeInput before the input} of one window. So no
+ * reader sees a half-changed forest, and a failure loses only one pass.
  */
 public final class Move {
     /** Asks a root whether all accounts leave its ring. A row has the root's address and an address in the asking partition. */
@@ -50,8 +51,8 @@ public final class Move {
     private static final Channel ANSWERS = Channel.byAddress("ended-ring-answers", 2);
 
     /**
-     * The field of {@link #endedRings} with how many accounts the ring had. The fields before it are those of
-     * {@link Inheritance#CLAIMS}.
+     * The field of {@link #endedRings} with the ring's size before all its accounts left. The fields before it are
+     * those of {@link Inheritance#CLAIMS}.
      */
     private static final int RING_SIZE = 3;
 
@@ -59,12 +60,15 @@ public final class Move {
     private static final long HAS_FILLED_PASS = HAS_MORE << 1;
     private static final long IS_UNTIDY = HAS_FILLED_PASS << 1;
 
-    /** Rows that are merely copied are cheap: this many take the heap of moving one account or joining one link. */
+    /**
+     * A part of the move may copy this many rows in place of moving one account or joining one link, since that takes
+     * as much heap.
+     */
     private static final int ROWS_PER_ITEM = 4;
 
     /**
-     * A window allows only a limited number of passes before its input. Once half are used, the size of a part doubles after every
-     * this many passes.
+     * A window allows only a limited number of passes before its input. Once half are used, the work done at a time
+     * doubles after every this many passes.
      */
     private static final int PASSES_PER_DOUBLING = 4;
 
@@ -89,7 +93,7 @@ public final class Move {
     private enum Term {
         STEP,
         ROUND,
-        /** The row or slot at which the next part of the step will begin. */
+        /** The row or slot at which the move's present step goes on in its next part. */
         NEXT,
         HAS_MORE,
         /** How many accounts and links this pass has handled. */
@@ -121,8 +125,8 @@ public final class Move {
     }
 
     /**
-     * Starts a move, by storing what the preparation's last repair has in the heap. Nothing else may change the forest until the
-     * move has ended.
+     * Starts a move, by storing the leaving accounts, links and rings that the preparation's last repair has in the
+     * heap. Nothing else may change the forest until the move has ended.
      */
     static void begin(ForestPhase forest, LoopContext context, Repair repair, Rows attachedRoots) {
         Rows leaving = repair.leaving.rows();
@@ -148,7 +152,10 @@ public final class Move {
         enter(forest, Step.LEAVING, 0);
     }
 
-    /** Loads the move's stored position and sets the size of the next part. Call it before each part. */
+    /**
+     * Loads the move's stored position and sets the size of its next part, the work that is done at a time. Call it
+     * before each part.
+     */
     public void beginPart(Superstep step) {
         int half = LoopContext.MAX_PASSES_BEFORE_INPUT / 2;
         int doublings = Math.max(0, context.pass() - half) / PASSES_PER_DOUBLING;
@@ -213,8 +220,8 @@ public final class Move {
             case ROOTS -> enter(step, Step.HEIRS, 0);
             case HEIRS -> {
                 takeEffect(step);
-                // A tidying rebuild is otherwise started after an ordinary repair, and a cluster whose removals are all
-                // large has none.
+                // Start a rebuild to free the memory of moved accounts. That is otherwise done after an ordinary
+                // repair, and a cluster whose removals are all large has none.
                 if ((signals & IS_UNTIDY) != 0) {
                     Rebuild.startIfIdle(step, context, "removals have moved many accounts");
                 }
@@ -361,8 +368,8 @@ public final class Move {
     }
 
     /**
-     * Has a row for each root of this partition whose ring loses all its accounts, sorted by address: the ring's largest piece so
-     * far, and {@link #RING_SIZE}.
+     * Returns the table that has a row for each root of this partition whose ring loses all its accounts, sorted by
+     * address: the ring's largest piece so far, and {@link #RING_SIZE}.
      */
     private static Table endedRings(LoopPhase phase) {
         return phase.windowTable("ended-rings", RING_SIZE + 1);

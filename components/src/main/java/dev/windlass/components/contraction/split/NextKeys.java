@@ -12,11 +12,15 @@ import dev.windlass.components.contraction.stages.Variables;
 import dev.windlass.components.contraction.store.Register;
 
 /**
- * A stage that finds an unsorted archive's lowest keys from {@link Register#FILED} on, so that a few scans sort it within a small heap. Of rows
- * with one key, it keeps that whose last field is highest.
+ * A stage that reads the next batch of an unsorted archive in the order of its keys: it scans the whole archive for the
+ * lowest keys from {@link Register#FILED} on. A few such scans sort the archive within a small heap. Of rows with one
+ * key, it keeps the one whose last field is highest.
  */
 final class NextKeys implements Loop {
-    /** Passing over a row costs about this part of what keeping one does. */
+    /**
+     * Scanning this many rows costs about as much as keeping one, so a superstep scans this many for each key that is
+     * wanted.
+     */
     private static final int SCANNED_PER_KEPT = 8;
 
     private static final int ROWS_PER_READ = 4_096;
@@ -37,7 +41,9 @@ final class NextKeys implements Loop {
         scan = new Variables<>(context, "scan of " + spec.name());
     }
 
-    /** Prepares to find all that are left, or else between so many and twice that. */
+    /**
+     * Prepares a scan for between {@code wanted} and twice as many keys, or for all that are left if those are fewer.
+     */
     void begin(int wanted) {
         scan.set(Scan.WANTED, wanted);
         scan.set(Scan.END_KEY, Long.MAX_VALUE);
@@ -77,7 +83,7 @@ final class NextKeys implements Loop {
         return scan.is(Scan.WANTED) && scan.get(Scan.END_KEY) < Long.MAX_VALUE;
     }
 
-    /** Moves on past what it has found. */
+    /** Stores where this scan's keys end, so that the next scan starts there. */
     void pass(LoopPhase phase) {
         Register.FILED.set(phase, scan.get(Scan.END_KEY));
     }

@@ -10,11 +10,12 @@ import dev.windlass.components.contraction.store.Register;
 import java.util.List;
 
 /**
- * One lane's <em>notes</em>, which are the rows of {@link Removed}, as a list that is appended to. An instance is valid for one call
- * of a loop.
+ * One lane's <em>notes</em>, the rows in which {@link Removed} lists the links that retractions have removed, as a list
+ * that is appended to. An instance is valid for one call of a loop.
  *
- * <p>An archive can only be cleared as a whole, and under steady expiry there may never be a moment when all notes are used up. So
- * there are two archives. The younger takes new rows, and they swap roles once the older has no row that is still needed.
+ * <p>An archive can only be cleared as a whole, and under steady expiry there may never be a moment when all notes are
+ * used up. So there are two archives. The younger takes new rows, and they swap roles once the older has no row that is
+ * still needed.
  */
 final class Notes {
     private static final int ROWS_PER_READ = 4_096;
@@ -56,8 +57,8 @@ final class Notes {
     }
 
     /**
-     * Scans from {@code firstRow}, and copies the rows with {@code after < until <= through} until {@code out} has {@code limit}
-     * rows. Returns where to go on.
+     * Scans from {@code firstRow}, and copies the notes with {@code after < until <= through} until {@code out} has
+     * {@code limit} rows. Returns where to go on.
      */
     int addSome(long after, long through, int firstRow, long limit, Rows out) {
         int next = firstRow;
@@ -72,7 +73,10 @@ final class Notes {
         return next;
     }
 
-    /** Drops rows whose {@code until} is at most {@code used}, as far as that is cheap. The remaining rows may get new numbers. */
+    /**
+     * Drops the notes whose {@code until} is at most {@code used}, as far as that is cheap. The remaining rows may get
+     * new numbers.
+     */
     void forgetThrough(long used) {
         if (size() == 0 || (older().size() > 0 ? older() : younger()).get(0, Removed.UNTIL) > used) {
             return;

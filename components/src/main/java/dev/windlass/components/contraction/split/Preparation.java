@@ -50,8 +50,8 @@ public final class Preparation {
     static final ArchiveSpec LINKS = new ArchiveSpec("staged-links", LinksLeft.WIDTH);
 
     /**
-     * How often the last repair may find more work and go back to reading, before a rebuild takes over. Each try leaves the next
-     * less to do.
+     * How often the last repair may find further accounts that must leave, and send the preparation back to reading
+     * their links, before a rebuild takes over. Each try leaves the next less to do.
      */
     private static final int MOST_LAST_REPAIRS = 16;
 
@@ -62,14 +62,14 @@ public final class Preparation {
     private static final int SUPERSTEPS_PER_WINDOW = 4;
 
     /**
-     * Supersteps beyond a window's share are charged to up to this many later windows, in which a cluster that the preparation has
-     * delayed can catch up.
+     * If a preparation uses more supersteps than a window guarantees it, the excess is deducted from up to this many
+     * later windows. In those, a cluster that it has delayed can catch up.
      */
     private static final int MOST_WINDOWS_AHEAD = 2;
 
     private static final long NEVER = Long.MAX_VALUE;
 
-    /** The ordinals are stored, so the order must not change. */
+    /** The phases of a preparation. Their ordinals are stored, so the order must not change. */
     public enum Phase {
         IDLE,
         SEARCHING,
@@ -115,14 +115,17 @@ public final class Preparation {
         };
     }
 
-    /** Tells whether a preparation is under way that later retractions cannot overtake, so that they all wait for it. */
+    /**
+     * Tells whether a preparation is under way that all later retractions must wait for, since none may take effect
+     * ahead of it.
+     */
     public static boolean holdsUpOthers(LoopPhase phase) {
         return isUnderWay(phase) && Register.OVERTAKING_FROM.get(phase) == NEVER;
     }
 
     /**
-     * Tells whether a preparation that {@linkplain #holdsUpOthers holds up others} is under way, or whether this partition has so
-     * many links removed by name that one has to begin.
+     * Tells whether a preparation that {@linkplain #holdsUpOthers holds up others} is under way, or whether this
+     * partition has so many links removed by retractions of accounts and pairs that one has to begin.
      */
     public static boolean isUrgent(LoopPhase phase, LoopContext context, Effort effort) {
         return isUnderWay(phase)
@@ -139,7 +142,10 @@ public final class Preparation {
         return Register.PREPARATION_SERVED.get(phase) >= (window + 1) * SUPERSTEPS_PER_WINDOW;
     }
 
-    /** Counts one superstep towards the preparation's guaranteed share. A share that earlier windows did not use is not carried over. */
+    /**
+     * Counts one superstep towards the preparation's guaranteed {@link #SUPERSTEPS_PER_WINDOW}. What earlier windows
+     * did not use is not carried over.
+     */
     public static void countSuperstep(LoopPhase phase, long window) {
         Register.PREPARATION_SERVED.set(
                 phase,

@@ -7,8 +7,9 @@ import dev.windlass.components.contraction.stages.Variables;
 import dev.windlass.components.contraction.store.Register;
 
 /**
- * Estimates how much of a {@link Preparation} is done, for the status. Each slice adds its share of what is left of its phase, so
- * the estimate never falls. Only the partition that the status asks keeps it, and stands for all.
+ * Estimates how much of a {@link Preparation} is done, for the {@code percent} in a retraction's status. Each slice
+ * adds its share of what is left of its phase, so the estimate never falls. Only the partition with the log of
+ * retractions keeps it, and stands for all.
  */
 final class PreparedShare {
     /** How many removed links, in all partitions, are left for later slices to search from. */

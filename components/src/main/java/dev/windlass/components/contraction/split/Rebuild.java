@@ -52,10 +52,16 @@ public final class Rebuild {
 
     public static final Aggregate LACKING_DISK = Aggregate.sum("rebuild-lacks-disk");
 
-    /** A signal: this partition has more to do in the present phase, or in the switch. */
+    /**
+     * A bit that a stage reports to all partitions: this partition has more to do in the present phase, or in the
+     * switch.
+     */
     public static final long HAS_MORE = Repair.NEXT_SIGNAL;
 
-    /** A signal: this partition has links, new or from its slice, that must be joined before the next task. */
+    /**
+     * A bit that a stage reports to all partitions: this partition has links, new or from its slice, that must be
+     * joined before the next task.
+     */
     public static final long HAS_ARREARS = HAS_MORE << 1;
 
     public static final List<Declaration> DECLARATIONS = List.of(Suspects.QUESTIONS, Suspects.ANSWERS);
@@ -63,15 +69,19 @@ public final class Rebuild {
     /** Changes of tags are applied only once this many are waiting, since they make a pass longer while they travel up to their roots. */
     private static final int LEAST_CLIMBS = 4_096;
 
-    /** A slice takes up to this many of the waiting new links for each entry of its size, or half of them if that is more. */
+    /**
+     * A slice joins up to this many of the waiting new links for each entry that it may read from the link store, or
+     * half of all that wait if that is more.
+     */
     private static final int ARREARS_PER_ENTRY = 2;
 
     private static final int RETRACTED_PER_READ = 4_096;
 
     private static final int ACCOUNTS_PER_EXTRA_NODE = 4;
     /**
-     * Replaces {@link #ACCOUNTS_PER_EXTRA_NODE} if memory is tight. Further extra nodes would then take the memory for the rebuild
-     * that alone can free them.
+     * A rebuild starts once there is an extra node, which a moved account takes, for every so many accounts. This
+     * replaces {@link #ACCOUNTS_PER_EXTRA_NODE} if memory is tight, since further extra nodes would take the memory for
+     * the rebuild that alone can free them.
      */
     static final int ACCOUNTS_PER_EXTRA_NODE_IF_TIGHT = 16;
 
@@ -86,7 +96,7 @@ public final class Rebuild {
     /** The bytes of disk that a rebuild writes for each account: a hook, a share of a group, and the old values of two writes. */
     public static final int DISK_PER_ACCOUNT = 80;
 
-    /** Resetting or counting this many rows takes about the time of joining one link. */
+    /** Resetting or counting this many rows of the second forest takes about the time of joining one link. */
     private static final int ROWS_PER_ENTRY = 8;
 
     private static final int RINGS_PER_ENTRY = 2;
@@ -100,8 +110,8 @@ public final class Rebuild {
         /** The second forest is complete, except for the latest retractions and links. */
         COUNTED,
         /**
-         * Decides whether the switch is large enough to need the next three phases, which prepare it. From here on neither forest is
-         * repaired.
+         * Decides whether the switch to the second forest would be too much work for one window. If so, the next three
+         * phases do most of it beforehand. From here on neither forest is repaired.
          */
         WEIGHING,
         FILING_PIECES,
@@ -281,8 +291,8 @@ public final class Rebuild {
     }
 
     /**
-     * Tells whether this partition wants a rebuild to free the extra nodes of accounts that removals have moved, and has the room
-     * for one.
+     * Tells whether this partition wants a rebuild to free the memory of the extra nodes of accounts that removals have
+     * moved, and has the room for one.
      */
     public static boolean wouldTidy(Superstep step, ForestPhase live, Effort effort) {
         return isUntidy(step, live, effort) && wouldFit(step);
@@ -321,8 +331,8 @@ public final class Rebuild {
         fill(building.table(MainParts.TAKEOVERS), from, to, MainParts.TAKEN_OVER, Forest.NONE);
         fill(building.table(MainParts.TAKEOVERS), from, to, MainParts.OWN_FORMER_RING, Forest.NONE);
         Register.BUILD_CURSOR.set(building, to);
-        // A Sweep, which frees gone accounts' slots, cannot run in later phases. Wait for it here, or back-to-back
-        // rebuilds would starve it.
+        // A Sweep, which frees gone accounts' slots, cannot run in later phases. So stay in this phase until it is
+        // done, or back-to-back rebuilds would starve it.
         boolean sweeps = Sweep.hasWork(building, context.window(), effort);
         note(building, to > from || sweeps, to < end || sweeps);
     }
@@ -361,8 +371,9 @@ public final class Rebuild {
     }
 
     /**
-     * Reads the next slice of links from the link store, if any are left. With caps it skips the running window's links, which the
-     * {@link Arrears} will bring. So it first waits for a window whose links all go to the arrears.
+     * Reads the next slice of links from the link store, if any are left. With caps it skips the running window's
+     * links, which the {@link Arrears} will bring. It then starts reading only in a window all of whose links go to the
+     * arrears.
      */
     public void readStored(Superstep step) {
         if (phase(step) == Phase.JOINING) {
@@ -382,7 +393,8 @@ public final class Rebuild {
      * again.
      */
     public void noteJoined(Superstep phase, LoopContext pass) {
-        // Each hook comes from a link, so saving this many hooks keeps ahead of the joining.
+        // Save the live forest's links that joined rings, which the switch would lose. Each hook comes from a link, so
+        // saving this many keeps ahead of the rebuild's joining.
         FiledHooks.fileSome(phase, pass, entries() + 2L * links.size());
         ForestPhase.building(phase).endEra();
         Arrears.noteJoined(phase, (int) slice.get(Slice.ARREARS));
@@ -395,8 +407,8 @@ public final class Rebuild {
     }
 
     /**
-     * Enters the next roots of the second forest in its size index, and picks some rings for {@link #listing}. It does extra for the
-     * links just joined, so that it catches up with new accounts.
+     * Enters the next roots of the second forest in its size index, and picks some rings to compare with the live
+     * forest. It handles further roots in proportion to the links just joined, so that it catches up with new accounts.
      */
     public void count(Superstep phase) {
         int joined = (int) slice.get(Slice.JOINED);
@@ -446,8 +458,8 @@ public final class Rebuild {
     }
 
     /**
-     * Returns the stage that lists the members of some rings of the second forest: all that were picked, or during the switch the
-     * next few.
+     * Returns the stage that names one member of each of some rings of the second forest: all that were picked, or
+     * during the switch the next few.
      */
     public Loop listing(boolean switching) {
         return suspects.listing(
@@ -489,14 +501,20 @@ public final class Rebuild {
         }
     }
 
-    /** Notes that the second forest has now had all the removals that the live one has. */
+    /**
+     * Notes that the second forest has now had all the removals that the live one has, so that the switch can be
+     * prepared.
+     */
     public static void noteRepaired(LoopPhase phase) {
         if (phase(phase) == Phase.COUNTED) {
             setPhase(phase, Phase.WEIGHING);
         }
     }
 
-    /** Signals whether the switch would have too many pieces to find, or the pass before it too many links to join, for one window. */
+    /**
+     * Reports whether the switch would have too many split rings to look at, or the pass before it too many links to
+     * join, for one window.
+     */
     public void weigh(Superstep step) {
         int most = effort.forSlice(step, context, 1);
         slice.set(Slice.HAS_MORE, step.archive(Suspects.ARCHIVE).size() > most);
@@ -518,8 +536,8 @@ public final class Rebuild {
     }
 
     /**
-     * Returns the stage that chooses what this slice stores ahead of the switch: the next rings that may have split, or with
-     * {@code heirs} the next old rings' heirs.
+     * Returns the stage that chooses what this slice stores ahead of the switch: the next rings that may have split, or
+     * with {@code heirs} the largest pieces of the next old rings.
      */
     public Loop choosing(boolean heirs) {
         NextKeys next = heirs ? filing.claims : filing.suspects;
@@ -531,7 +549,10 @@ public final class Rebuild {
         suspects.take(filing.foundSuspects());
     }
 
-    /** Returns the stage that stores, ahead of the switch, the pieces among the rings that were compared last. */
+    /**
+     * Returns the stage that stores, ahead of the switch, those of the rings just compared that are pieces of a split
+     * ring.
+     */
     public Loop filing() {
         return inheritance.stage(Pieces.EARLY_PIECES, step -> suspects.announce(step, /* all= */ false));
     }
@@ -558,7 +579,7 @@ public final class Rebuild {
         suspects.takeLiveNodes(Filing.attachedRoots(live(phase), building, context.partition()));
     }
 
-    /** Returns the stage that stores the pieces among the rings that were compared last. */
+    /** Returns the stage that stores those of the rings just compared that are pieces of a split ring. */
     public Loop inheriting() {
         return inheritance.stage(building -> {
             SortedRows early = Filing.heirs(building);

@@ -31,7 +31,9 @@ public final class Removed implements RemovalListener {
     static final int UNTIL = 2;
     static final int WIDTH = 3;
 
-    /** Stands in a note's {@link #OTHER} field if the account itself is retracted. */
+    /**
+     * Stands in a note's {@link #OTHER} field, in place of a link's other account, if the account itself is retracted.
+     */
     static final long ITSELF = -1;
 
     /** The slot of each account that has ever been retracted, and for each lane the {@code until} of its first retraction there, or 0. */
@@ -173,7 +175,10 @@ public final class Removed implements RemovalListener {
                 || (isRetracted(accounts, slot, all) && !isRetracted(accounts, slot, Retractions.applied(phase)));
     }
 
-    /** Clears a slot's mark of being retracted, when the slot is freed for another id. Tells whether it had that mark. */
+    /**
+     * Clears the record that a slot's account is retracted, when the slot is freed for another id. Tells whether it had
+     * such a record.
+     */
     static boolean unflag(LoopPhase phase, int slot) {
         Table accounts = phase.table(ACCOUNTS);
         boolean wasRetracted = isRetracted(accounts, slot, Retractions.applied(phase));
@@ -184,8 +189,8 @@ public final class Removed implements RemovalListener {
     }
 
     /**
-     * Drops the notes of retractions that both forests have applied. A lane is skipped while a {@link Preparation} holds a position
-     * in its notes.
+     * Drops the notes of retractions that both forests have applied. A lane is skipped while a {@link Preparation} is
+     * part way through its notes, since dropping rows renumbers them.
      */
     static void forgetUsed(LoopPhase phase) {
         for (Lane lane : Lane.values()) {

@@ -81,15 +81,18 @@ public final class Repair {
     private static final long MOVES_TOO_MANY = HAS_MORE_SLICES << 1;
     private static final long CANNOT_REBUILD = MOVES_TOO_MANY << 1;
 
-    /** The lowest signal bit that a repair does not use, so that other stages can define theirs from here on. */
+    /**
+     * The lowest of the bits that stages report to all partitions which a repair does not use, so that other stages can
+     * define theirs from here on.
+     */
     public static final long NEXT_SIGNAL = CANNOT_REBUILD << 1;
 
     /** The highest limit on a repair's supersteps. A search takes about one superstep for each link of its longest path. */
     private static final int MAX_SUPERSTEPS = 2_500;
 
     /**
-     * A repair may always take this many supersteps. Later removals wait for it, so it gets more only if they fit a window on a slow
-     * cluster, or if a rebuild would take longer.
+     * A repair may always take this many supersteps. Later removals wait for it, so it gets more only if those
+     * supersteps fit into one window even on a slow cluster, or if a rebuild would take longer.
      */
     private static final int LEAST_SUPERSTEPS = 400;
 
@@ -98,24 +101,27 @@ public final class Repair {
     /** A rebuild handles about this many accounts of a partition in the time of one superstep. */
     private static final int ACCOUNTS_PER_SUPERSTEP = 500;
 
-    /** A repair may do this many times as much work that takes no heap as it may keep entries in the heap. */
+    /** A repair may go through this many times as many entries as it may keep in the heap, if it does not keep them. */
     private static final int WORK_PER_ENTRY = 2;
 
-    /** The bytes that moving one account takes: two extra rows, with their index. */
+    /** The bytes that moving one account to another ring takes: two rows of extra nodes, with their index. */
     private static final int BYTES_PER_MOVE = 128;
 
     /** The bytes that a staged account needs: {@link #BYTES_PER_MOVE}, and a row in which the {@link Move} keeps its old root. */
     private static final int BYTES_PER_STAGED = 160;
 
-    /** A slice aims to use its limit on entries divided by this, which leaves a margin for a slice that turns out larger. */
+    /**
+     * A slice of a large removal aims to use its limit on entries divided by this, which leaves a margin if it turns
+     * out to need more.
+     */
     private static final int SHARE_OF_SLICE = 4;
 
     /** This many accounts of a partition may be moved even without spare room, since the budgets leave more slack than they take. */
     private static final int FREE_MOVES = 512;
 
     /**
-     * After this many repairs in a row have been lost to failures, a rebuild takes over. A failure costs a repair all its work, and
-     * a rebuild only a slice.
+     * After this many repairs in a row have been lost to failures, a rebuild takes over. A failure costs a repair all
+     * its work, and costs a rebuild only its running slice.
      */
     private static final int MOST_LOSSES = 8;
 
@@ -148,7 +154,10 @@ public final class Repair {
         SEARCHING,
         /** A slice of a {@link Preparation} that only reads and checks the links of some staged accounts, while windows go on. */
         READING,
-        /** The last repair of a {@link Preparation}. It checks what the slices have left, but changes nothing: a {@link Move} does that. */
+        /**
+         * The last repair of a {@link Preparation}. It completes the proof that the rest of each ring stays connected,
+         * but changes nothing: a {@link Move} does that.
+         */
         LAST
     }
 
@@ -169,7 +178,10 @@ public final class Repair {
         LABEL_CHOICE,
         REJOINING,
         INHERITANCE,
-        /** Stores a slice's results. It is a stage of its own to make sure that no partition has lost its share of them. */
+        /**
+         * Stores a slice's results. It is a stage of its own so that storing begins only once all partitions are known
+         * to have their results still, and none has lost them to a failure.
+         */
         KEEPING,
         GIVING_UP
     }
@@ -198,7 +210,10 @@ public final class Repair {
         FROM_SLOW,
         TO_QUICK,
         TO_SLOW,
-        /** The limit on the entries that the average partition may keep in the heap. */
+        /**
+         * The limit on the links and accounts, counted as entries of the link store, that the average partition may
+         * keep in the heap.
+         */
         ENTRIES_ALLOWED,
         ENTRIES_FOR_BUSIEST,
         MOST_FOR_SLICE,
@@ -215,7 +230,10 @@ public final class Repair {
         LACKING_DISK,
         TASK,
         IS_URGENT,
-        /** No path of the proof may use a link that is removed by a retraction of a time range up to this one. */
+        /**
+         * The {@code until} of the latest retraction of a range of time whose links the proof must avoid. It includes
+         * those of a large removal that is still being prepared.
+         */
         SEARCHED_SLOW,
         /** The signal bits, such as {@code HAS_MORE_SLICES}, that this partition has raised for the decision at the end of a stage. */
         SIGNALS,
@@ -243,7 +261,10 @@ public final class Repair {
     private final Variables<Term> terms;
     private final Supplier<HeightKeeper> heights;
 
-    /** {@code context} is of the window in which the repair began, and {@code window} is the running one. */
+    /**
+     * Creates a view of a repair's state. {@code context} is of the window in which the repair began, and
+     * {@code window} is the running one.
+     */
     public Repair(LoopContext context, long window, Effort effort, boolean isLive, Supplier<HeightKeeper> heights) {
         this.heights = heights;
         this.context = context;
@@ -263,8 +284,8 @@ public final class Repair {
     }
 
     /**
-     * Returns for how many supersteps a pass must go on for the live forest's repair, even though windows wait. That is 0 unless
-     * many repairs have been lost to failures, and then doubles with each further loss.
+     * Returns for how many supersteps a pass must go on for the live forest's repair, even though that delays windows.
+     * That is 0 unless many repairs have been lost to failures, and then doubles with each further loss.
      */
     public static long superstepsOwed(LoopPhase phase) {
         long beyond = Register.LIVE_REPAIRS_LOST.get(phase) - MOST_LOSSES;
@@ -309,11 +330,11 @@ public final class Repair {
     }
 
     /**
-     * Returns the next stage, or null after the last. In the live forest, the retractions may take effect in the running window
-     * during this call.
+     * Returns the next stage, or null after the last. In the live forest, the retractions may take effect in the
+     * running window during this call.
      *
-     * @param standsStill whether the forest will get no link until the repair lets it. The live one must have had none in this
-     *     window.
+     * @param standsStill whether the forest will get no link until the repair lets it. For the live forest that
+     *     also means that it has had no link in this window.
      */
     public @Nullable Stage after(Stage ended, long signals, ForestPhase forest, boolean standsStill) {
         Stage next = choose(ended, signals, forest, standsStill);
@@ -558,8 +579,8 @@ public final class Repair {
     }
 
     /**
-     * Adds an account to those that leave their rings. The last repair skips a staged account that an earlier slice has already
-     * counted.
+     * Adds an account to those that leave their rings. The last repair of a {@link Preparation} skips a staged account
+     * that an earlier slice has already counted.
      */
     void addLeaving(LoopPhase phase, int slot, long root, boolean wholeRing) {
         if (task() == Task.LAST && new Staged(phase).isListed(slot)) {
@@ -736,8 +757,8 @@ public final class Repair {
 
     private void takeEffect(ForestPhase forest) {
         if (isLive && Preparation.isUnderWay(forest)) {
-            // This repair overtakes a preparation. Its leaving accounts lose the heights that earlier slices relied on,
-            // so stage them there too.
+            // This repair takes effect ahead of a large removal. Its leaving accounts lose the heights that the
+            // removal's slices relied on, so have that removal move them too.
             survey().slice().keepFindings(forest);
             Preparation.noteOvertaken(forest, window);
         }

@@ -11,8 +11,9 @@ import dev.windlass.components.contraction.store.Joins;
 import dev.windlass.components.contraction.store.Nodes;
 
 /**
- * Finds the root and the size of the ring of each account in some rows. The size is 0 for an account that is gone. If this window
- * has attached any node on the way, the root's size may be out of date, and {@link Long#MAX_VALUE} is given instead.
+ * Finds the root and the size of the ring of each account in some rows. The size is 0 for an account that is gone. If
+ * this window has merged any ring on the way to the root, the root's size may be out of date, and
+ * {@link Long#MAX_VALUE} is given instead.
  */
 final class RootSearch implements Loop {
     /** The field with the account's address, or with {@code ~address} to start at a node instead. */
@@ -24,7 +25,8 @@ final class RootSearch implements Loop {
     /** The number of fields that the search uses. The caller may have further ones. */
     static final int WIDTH = 3;
 
-    // Answers in place of a size, for a node that is not a root: it was attached in an earlier window, or in this one.
+    // These stand in an answer in place of a size, for a node that is not a root: it was attached in an earlier window,
+    // or in this one.
     private static final long ATTACHED_EARLIER = -1;
     private static final long ATTACHED_NOW = -2;
 

@@ -20,8 +20,8 @@ import java.util.stream.IntStream;
  */
 final class Slice {
     /**
-     * The first slice of a phase expects this many entries for each removed link or account. Later slices go by what the previous
-     * one used.
+     * The first slice of a phase expects to use this many entries of the link store for each removed link or account.
+     * Later slices go by what the previous one used.
      */
     private static final int FIRST_ENTRIES_PER_ITEM = 4;
 
@@ -29,12 +29,15 @@ final class Slice {
     private static final int MOST_GROWTH = 8;
     private static final int SHRINKING = 4;
 
-    /** The last repair takes over once the accounts that are left to read are fewer than a slice's entries divided by this. */
+    /**
+     * The preparation's last repair takes over from the reading slices once the accounts whose links are still unread
+     * are fewer than a slice's limit on entries divided by this.
+     */
     private static final int ENTRIES_PER_LEFT_OVER = 8;
 
     /**
-     * If new links make the staged accounts be read more than this many times each, on average, the slices stop, and the last repair
-     * reads the rest.
+     * A staged account's links are read again whenever it gets a new one. Once that has happened more than this many
+     * times for each, on average, the reading slices stop, and the preparation's last repair reads the rest.
      */
     private static final int MOST_READINGS = 4;
 
@@ -45,7 +48,10 @@ final class Slice {
         /** For each lane, how many notes of removed links will have been searched from once this slice has ended. */
         QUICK_NOTES,
         SLOW_NOTES,
-        /** How many places of the {@link Staged} queue this slice has taken, and how many of them held an account that is still staged. */
+        /**
+         * How many entries of the queue of {@link Staged} accounts this slice has taken, and how many of them held an
+         * account that is still staged.
+         */
         PLACES,
         ACCOUNTS
     }
@@ -66,11 +72,11 @@ final class Slice {
         rings = context.keyedRows("rings-of-staged", RING + 1);
     }
 
-    /** Returns the next rows of {@link Removed} to search from. */
+    /** Returns the next removed links, as rows of {@link Removed}, to search from. */
     Rows nextNotes(Superstep step) {
         Rows notes = new Rows(Removed.WIDTH);
-        // Take all remaining notes if they are fewer than two slices' worth, since a further slice for a small rest
-        // would take as many supersteps as a full one.
+        // Take all remaining removed links if they are fewer than two slices' worth, since a further slice for a small
+        // rest would take as many supersteps as a full one.
         long most = notesLeft(step) < 2L * size(step) ? Long.MAX_VALUE : size(step);
         long left = 0;
         for (Lane lane : Lane.values()) {
@@ -84,7 +90,10 @@ final class Slice {
         return notes;
     }
 
-    /** Updates the estimate of progress. Call it after each superstep of a searching slice but the first. */
+    /**
+     * Updates the estimate of the removal's progress. Call it after each superstep of a searching slice, except its
+     * first.
+     */
     void noteSearched(Superstep step) {
         if (step.number() == 1) {
             share.beginSearching(step, repair.size());
@@ -93,8 +102,8 @@ final class Slice {
     }
 
     /**
-     * Has the proof read the links of the next accounts in the {@link Staged} queue. An account that a later retraction has already
-     * deleted is unstaged.
+     * Has the proof read the links of the next accounts in the {@link Staged} queue. An account that a later retraction
+     * has already deleted is no longer staged.
      */
     void readNext(Superstep step) {
         Staged staged = new Staged(step);
@@ -197,8 +206,8 @@ final class Slice {
     }
 
     /**
-     * Stages the accounts that the proof has found cut off, and stores its anchors. That is safe even for an unfinished proof, since
-     * any account may leave.
+     * Stages the accounts that the proof has found cut off, and stores its anchors. That is safe even for an unfinished
+     * proof, since an account that leaves by mistake is joined to its ring again.
      */
     void keepFindings(LoopPhase phase) {
         new Staged(phase).addAll(IntStream.range(0, proof.leavers()).map(proof::slotOfLeaver));

@@ -23,14 +23,14 @@ final class Survey {
     private static final int FIRST_VISITS = 1_024;
     private static final int MOST_VISITS = 1 << 17;
 
-    /** Running searches may use the repair's limit on entries divided by this. */
+    /** Running searches may keep as many accounts in the heap as the repair's limit on entries divided by this. */
     private static final int SHARE_OF_SEARCHES = 2;
 
     private static final int ROWS_PER_ENTRY = 2;
 
     /**
-     * A repair for a range of time takes only half as many removed links. Later retractions must wait for a repair, but can overtake a
-     * {@link Preparation}.
+     * A repair for a range of time takes only half as many removed links. Later retractions must wait for a repair, but
+     * may take effect ahead of the {@link Preparation} that handles larger removals.
      */
     private static final int SMALLER_IF_BY_TIME = 2;
 

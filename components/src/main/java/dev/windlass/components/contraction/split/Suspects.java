@@ -25,14 +25,17 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
- * Compares the rings of a forest that is being built with the live ones, a slice at a time. Each is within one live ring, so it is a
- * {@linkplain Pieces piece} if it is smaller. Those that were when they last changed are <em>suspects</em>, and the switch looks only at them.
+ * Finds which rings a rebuild splits, by comparing the second forest's rings with the live ones, a slice at a time.
+ * Each new ring lies within one live ring, so it is a {@linkplain Pieces piece} of a split if it is smaller. Rings that
+ * were smaller when last compared are stored as <em>suspects</em>, so that the switch need not compare all rings.
  */
 final class Suspects {
-    /** A {@linkplain Pieces#key key} in each row. */
+    /**
+     * The rings that may be pieces of a split ring, and the accounts that are gone. Each row has a {@link Pieces#key}.
+     */
     static final ArchiveSpec ARCHIVE = new ArchiveSpec("suspects", 1);
 
-    /** An id and where to answer, and back with the account's address. */
+    /** Asks for the address of an account, given its id. A row has the id, and the address to answer to. */
     static final Channel QUESTIONS = Channel.byKey("label-questions", 2);
 
     static final Channel ANSWERS = Channel.byAddress("label-answers", 2);
@@ -40,15 +43,21 @@ final class Suspects {
     private static final int KEY = RootSearch.WIDTH;
     private static final int OWN_SIZE = KEY + 1;
 
-    /** This plus a node of the live forest is a key that only asks for that one's root. */
+    /**
+     * Added to a node of the live forest, this makes a key that stands for no piece, and only asks for that node's
+     * root.
+     */
     private static final long LIVE_NODES = Long.MIN_VALUE;
 
     private final int partition;
 
-    /** The slice: one member of each ring for a {@link RootSearch} in the live forest, and the fields above. */
+    /**
+     * The rings that are being compared. A row has the fields of a {@link RootSearch} for one member in the live
+     * forest, and then the ring's key and its size in the second forest.
+     */
     private final Rows rings;
 
-    /** The keys that are still to be looked at, largest first. */
+    /** The {@linkplain Pieces#key keys} of the rings that are still to be compared, largest first. */
     private final Rows keys;
 
     Suspects(LoopContext context) {
@@ -57,7 +66,7 @@ final class Suspects {
         keys = context.rows("suspects", 1);
     }
 
-    /** Adds those of some slots whose accounts are gone. */
+    /** Stores as suspects those of the given slots whose accounts are gone in the second forest. */
     static void addGone(LoopPhase building, RowView slots) {
         Rows gone = new Rows(1);
         for (int row = 0; row < slots.size(); row++) {
@@ -69,14 +78,20 @@ final class Suspects {
         building.archive(ARCHIVE).append(gone);
     }
 
-    /** Adds rings that may have been compared while the live forest had already split them. */
+    /**
+     * Stores the rings of some roots as suspects. They may have been compared when the live forest had already split
+     * them, and so have seemed whole.
+     */
     static void addRoots(LoopPhase building, int[] roots) {
         Rows keys = new Rows(1);
         Arrays.stream(roots).forEach(root -> keys.add(Pieces.key(root, /* gone= */ false)));
         building.archive(ARCHIVE).append(keys);
     }
 
-    /** Takes up to so many of the rings that have changed since they were compared. Returns what {@link Register#COMPARED} will be after those. */
+    /**
+     * Queues up to {@code limit} rings that have changed since they were last compared. Returns what
+     * {@link Register#COMPARED} will be once those are done.
+     */
     int takeChanged(LoopPhase building, int limit) {
         ArchiveView entries = building.archive(SizeIndex.ENTRIES);
         int from = (int) Register.COMPARED.get(building);
@@ -97,7 +112,10 @@ final class Suspects {
         return !keys.isEmpty();
     }
 
-    /** Returns the stage that makes the next slice, in the forest that is being built. An empty root names its label as the member. */
+    /**
+     * Returns the stage that takes the next queued rings of the second forest, and names one member of each. That is
+     * the root's account, or the ring's label if the root's account has left.
+     */
     Loop listing(ToIntFunction<Superstep> limit) {
         return new Loop() {
             @Override
@@ -117,12 +135,15 @@ final class Suspects {
         };
     }
 
-    /** Returns the stage after that, in the live forest. A ring whose size that cannot tell is a suspect too. */
+    /**
+     * Returns the stage that follows {@link #listing}, and finds each named member's ring in the live forest. If that
+     * ring's size is not known, the new ring counts as a suspect too.
+     */
     Loop searching(LoopContext own) {
         return new RootSearch(own, rings);
     }
 
-    /** Keeps the slice's pieces as suspects. */
+    /** Stores the rings just compared as suspects, if their sizes differ from those of their live rings. */
     void keep(LoopPhase phase) {
         Rows suspects = new Rows(1);
         pieces(/* all= */ false).forEach(row -> suspects.add(rings.get(row, KEY)));
@@ -135,8 +156,9 @@ final class Suspects {
     }
 
     /**
-     * With {@code all}, a ring that is whole counts as its own only piece. That replaces what was {@linkplain Filing filed} for it before links
-     * joined it again.
+     * Reports each piece among the rings just compared to {@link Inheritance}. With {@code all}, a ring that has not
+     * split is reported as its own only piece. That replaces what {@link Filing} stored for it before new links joined
+     * it again.
      */
     void announce(Superstep step, boolean all) {
         pieces(all).forEach(row -> {
@@ -149,7 +171,10 @@ final class Suspects {
         });
     }
 
-    /** Tells the roots of the live nodes that were taken. */
+    /**
+     * Passes each node from {@link #takeLiveNodes} to {@code action}, with the root that was found for it in the live
+     * forest.
+     */
     void forEachLiveNode(BiConsumer<Integer, Long> action) {
         for (int row = 0; row < rings.size() && rings.get(row, KEY) < 0; row++) {
             action.accept((int) (rings.get(row, KEY) - LIVE_NODES), rings.get(row, RootSearch.ROOT));

@@ -18,11 +18,11 @@ import dev.windlass.components.link.AccountId;
 import java.util.stream.IntStream;
 
 /**
- * Frees the slots of accounts that are gone, and the texts of labels that no ring has. It goes through some of one partition's slots
- * in each pass. The engine gives the freed rows to new ids once no kept window has them.
+ * Frees the slots of accounts that are gone, and the texts of labels that no ring has. It goes through some of one
+ * partition's slots in each pass. The engine gives the freed rows to new ids once no kept window has them.
  *
- * <p>Parents, hooks, stored links, heights and notes of removed links name accounts by address. To them, a new id in an old slot is
- * just the old account coming back. So a slot is kept only while something needs its id:
+ * <p>Parents, hooks, stored links, heights and notes of removed links name accounts by address. To all of those, a new
+ * id in an old slot is just the old account coming back. So a slot is kept only while something needs its id:
  *
  * <ul>
  *   <li>a {@link Rebuild} that has begun to join links, whose forest may still have the account;

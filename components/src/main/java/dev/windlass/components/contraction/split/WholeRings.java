@@ -12,7 +12,7 @@ import dev.windlass.components.contraction.store.Joins;
 import dev.windlass.components.contraction.store.MergeLog;
 import dev.windlass.components.contraction.store.Nodes;
 
-/** Lists all accounts of each ring that they all are to leave, by going down its {@linkplain MergeLog tree of members}. */
+/** Lists all accounts of a ring that loses every account, by going down its {@linkplain MergeLog tree of members}. */
 final class WholeRings {
     /**
      * Asks a partition to list one group of a ring's members. A row has the address of the group's first hook, its number of
@@ -50,8 +50,8 @@ final class WholeRings {
     }
 
     /**
-     * Adds a node's account to those that leave, and asks for the groups below it. {@code state} is the node's state when it last
-     * was a root.
+     * Adds a node's account to those that leave, and asks other partitions to list the members that were attached below
+     * it. {@code state} is the node's state when it last was a root.
      */
     private void leave(Superstep step, int node, long state, long root) {
         TableView accounts = step.table(Forest.ACCOUNTS);

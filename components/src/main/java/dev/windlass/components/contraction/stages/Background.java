@@ -35,7 +35,7 @@ public final class Background {
      */
     private static final int LEAST_SUPERSTEPS = 6;
 
-    // The fields of a name of loop state.
+    // The fields of a row of "names", which describes one part of the loop's state: its width, and whether it is keyed.
     private static final int WIDTH = 1;
     private static final int IS_KEYED = 2;
 
@@ -97,7 +97,10 @@ public final class Background {
 
     private final Track track;
     private final LoopContext pass;
-    /** Of all parts that have had rows. It is loop state too, since after a restore some may not be asked for again in that pass. */
+    /**
+     * The names of all parts of the loop's state that have had rows. This list is loop state too, since after a restore
+     * some parts may not be asked for again in that pass, and must still be suspended.
+     */
     private final KeyedRows names;
 
     private final Map<String, Part> unlisted = new LinkedHashMap<>();
@@ -130,7 +133,7 @@ public final class Background {
         return clock.is(Clock.IS_UNDER_WAY);
     }
 
-    /** Runs the loop's next superstep, or else its entry. */
+    /** Runs the loop's next superstep, or its first if it is not under way. */
     public void advance(Superstep step, Loop loop) {
         if (isUnderWay()) {
             clock.add(Clock.SUPERSTEP, 1);

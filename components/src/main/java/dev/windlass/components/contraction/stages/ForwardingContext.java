@@ -2,7 +2,7 @@ package dev.windlass.components.contraction.stages;
 
 import dev.windlass.api.LoopContext;
 
-/** A context that differs from another only in where its state is kept. */
+/** A context that forwards all calls to another, except that subclasses choose where its state is kept. */
 abstract class ForwardingContext implements LoopContext {
     private final LoopContext context;
 

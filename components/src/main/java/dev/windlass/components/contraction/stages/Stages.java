@@ -18,35 +18,50 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs loops in a sequence that is chosen as it goes. Each <em>stage</em> sees an entry, steps from 1, and a finish, in which it cannot
- * publish. That finish shares a superstep with the next entry, so a stage with nothing to do costs one superstep.
+ * Runs loops in a sequence that is chosen as it goes. Each such loop, a <em>stage</em>, gets an entry, steps that are
+ * numbered from 1, and a finish, in which it cannot publish totals. That finish shares a superstep with the next
+ * stage's entry, so a stage with nothing to do costs one superstep.
  *
  * @param <S> names the stages
  */
 public final class Stages<S> implements Loop {
-    /** Bit 0 tells that the stage goes on. The others are the {@linkplain Plan#signals plan's}. */
+    /**
+     * Bits that are ORed over all partitions. Bit 0 says that the running stage needs another superstep. The others are
+     * the {@linkplain Plan#signals plan's signals}.
+     */
     public static final Aggregate SIGNALS = new Aggregate("stage-signals", 0, (left, right) -> left | right);
 
-    /** The one of a plan's signals that ends a stage at once, without a finish. Its messages are dropped. */
+    /**
+     * The signal by which a plan ends the running stage at once, without a finish. The stage's messages are dropped.
+     */
     public static final long ABANDON = 1;
 
     private static final int STAGE = 0;
     private static final int ENTERED_AT = 1;
     private static final int NONE = -1;
 
-    /** Its choices must be the same in all partitions. */
+    /** Chooses the stages and makes their loops. Its choices must be the same in all partitions. */
     public interface Plan<S> {
-        /** Returns the stage after one, or the first if that is null. Null ends them all. */
+        /**
+         * Returns the stage that follows {@code ended}, or the first stage if {@code ended} is null. It returns null if
+         * no stage follows.
+         */
         @Nullable
         S after(@Nullable S ended, long signals, Superstep step);
 
-        /** Makes a stage's loop, also after a restore. The state of {@code own} is freed when the stage ends. */
+        /**
+         * Makes a stage's loop, when the stage starts or is restored. The state of {@code own} is freed when the stage
+         * ends.
+         */
         Loop loopOf(S stage, LoopContext own);
 
-        /** Returns the bits that this partition tells all after a superstep. Those of a stage's last go to {@link #after}. */
+        /**
+         * Returns the bits that this partition reports after each superstep. Those of a stage's last superstep are ORed
+         * over all partitions, and passed to {@link #after}.
+         */
         long signals();
 
-        /** Tells whether no stage will follow one, which saves a superstep. */
+        /** Tells whether {@code stage} is sure to be the last. Knowing that saves a superstep. */
         default boolean isLast(S stage) {
             return false;
         }
@@ -66,12 +81,12 @@ public final class Stages<S> implements Loop {
         position = context.rows("stage", 2);
     }
 
-    /** Returns what all partitions' plans have told after the previous superstep. */
+    /** Returns the signals of all partitions' plans from the previous superstep, ORed together. */
     public static long signalsIn(LoopPhase phase) {
         return phase.aggregated(SIGNALS) >>> 1;
     }
 
-    /** Returns null before the entry and after the last stage. */
+    /** Returns the running stage, or null before the first and after the last. */
     public @Nullable S current() {
         return position.isEmpty() || position.get(0, STAGE) == NONE ? null : stage();
     }
@@ -143,7 +158,10 @@ public final class Stages<S> implements Loop {
         return loop;
     }
 
-    /** Notes whether a stage goes on. Of the last one the engine does that. */
+    /**
+     * Wraps a superstep for the running stage, and notes whether the stage sends or votes, and so needs another. For
+     * the last stage, the engine notices that itself.
+     */
     private final class Turn extends ForwardingPhase {
         final boolean isLast;
         boolean goesOn;
@@ -158,7 +176,7 @@ public final class Stages<S> implements Loop {
             return super.number() - (int) position.get(0, ENTERED_AT);
         }
 
-        /** No stage may follow one that has looked ahead. */
+        /** Only the last stage may let later windows share the pass, since no stage can run after those. */
         @Override
         public List<LaterWindow> laterWindows() {
             return isLast ? super.laterWindows() : List.of();

@@ -9,15 +9,19 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Where a forest's spanning trees differ from its hooks. A link that joined and was then removed may be <em>bypassed</em> by another
- * between its two sides. Nothing else changes, however large the sides are. A rebuild keeps them few, and every partition has them all.
+ * Records where a forest's spanning trees differ from its hooks. When a link that joined is removed, another link
+ * between the same two sides may take its place as a <em>bypass</em>. Nothing else changes, however large the sides
+ * are. Every partition has all bypasses, and a rebuild clears them. Only earlier releases wrote them.
  */
 public final class Bypasses {
-    // A row starts with the addresses of the two nodes of the link that was removed.
+    // A row starts with the addresses of the removed link's two nodes. The new link's two follow from this field on.
     public static final int NEW_PAIR = 2;
     public static final int TIME = 4;
 
-    /** The fields above, with the new link's kind as the row's bytes. A new link may be bypassed later, and an old pair come back. */
+    /**
+     * The bypasses, with the fields above, and the new link's kind as the row's bytes. A new link may itself be
+     * bypassed later, and a removed pair may come back as a new one.
+     */
     public static final ArchiveSpec ARCHIVE = new ArchiveSpec("bypasses", TIME + 1);
 
     /** Two addresses, in either order. */
@@ -26,7 +30,7 @@ public final class Bypasses {
             return new Pair(Math.min(one, other), Math.max(one, other));
         }
 
-        /** Returns the pair in a field and the next. */
+        /** Returns the pair of the addresses in {@code field} and the next field of a row. */
         public static Pair in(RowView rows, int row, int field) {
             return of(rows.get(row, field), rows.get(row, field + 1));
         }
@@ -52,12 +56,15 @@ public final class Bypasses {
         indexed += added.size();
     }
 
-    /** Returns the link that last took the place of one between two nodes, if any has. */
+    /** Returns the link that last replaced the one between two nodes, or null if none has. */
     public @Nullable Pair successorOf(long node, long other) {
         return successors.get(Pair.of(node, other));
     }
 
-    /** Tells whether two nodes are neighbours in the tree, or returns null if the hooks decide that. */
+    /**
+     * Tells whether two nodes are neighbours in the spanning tree, or returns null if no bypass concerns them, so that
+     * the hooks decide.
+     */
     public @Nullable Boolean isInTree(long node, long other) {
         return inTree.isEmpty() ? null : inTree.get(Pair.of(node, other));
     }

@@ -4,10 +4,12 @@ import dev.windlass.api.ArchiveSpec;
 import dev.windlass.api.Keys;
 
 /**
- * The archive of links that are earlier than the one with which an {@linkplain OldHooks old hook} stores their pair of
- * accounts. The pair's earliest link is the hook's own, or one of its window's corrections. Nothing is added any more.
+ * Belongs to the format of early releases. An {@linkplain OldHooks old hook} stores one link between its pair of
+ * accounts, and this archive has any earlier links of that pair. The pair's earliest link is the hook's own, or one of
+ * its window's corrections. Nothing is added any more.
  *
- * <p>A correction is stored at the partition of its {@link #pairKey}. Rows are sorted by window, and then by {@link #order}.
+ * <p>A correction is stored at the partition of its {@link #pairKey}. Rows are sorted by window, and then by
+ * {@link #order}.
  */
 public final class Corrections {
     public static final int WINDOW = 0;
@@ -16,17 +18,20 @@ public final class Corrections {
     public static final int DST = 3;
     public static final int TIME = 4;
 
-    /** The fields above, with the accounts as addresses, and the kind as the row's bytes. */
+    /**
+     * The archive of corrections. A row has the fields above, with the accounts as addresses, and the kind as its
+     * bytes.
+     */
     public static final ArchiveSpec LINKS = new ArchiveSpec("corrections-v1", TIME + 1);
 
     private Corrections() {}
 
-    /** Hashes two addresses, whichever comes first. Different pairs may share a key. */
+    /** Hashes two addresses, with the same result in either order. Different pairs may share a key. */
     public static long pairKey(long account, long other) {
         return Keys.mix(account) + Keys.mix(other);
     }
 
-    /** Orders by pass, and then by 32 bits of the key. */
+    /** Returns a correction's sort key within its window: the pass, and then 32 bits of its {@link #pairKey}. */
     public static long order(int pass, long pairKey) {
         return (long) pass << Integer.SIZE | Integer.toUnsignedLong((int) pairKey);
     }

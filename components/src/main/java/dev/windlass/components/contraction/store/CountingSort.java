@@ -1,10 +1,10 @@
 package dev.windlass.components.contraction.store;
 
-/** Sorts the numbers from 0 up to a count by a small key, and keeps their order within each key. */
+/** Sorts the indexes of an array by the small keys that it holds. Indexes with equal keys keep their order. */
 public final class CountingSort {
     private CountingSort() {}
 
-    /** Returns where each index is in an {@link #order}. */
+    /** Returns the inverse of an {@link #order}: for each index, its position in that order. */
     public static int[] places(int[] order) {
         int[] places = new int[order.length];
         for (int place = 0; place < order.length; place++) {

@@ -3,12 +3,12 @@ package dev.windlass.components.contraction.store;
 import dev.windlass.api.Rows;
 
 /**
- * The row of an edge between two trees: their handles, and the real link that it stands for. The
- * link is the address of its account in each tree, its time, its tie-breaker, and its kind as the row's bytes. Messages that
+ * The layout of the row of an edge between two trees: their handles, and the real link that it stands for. The link is
+ * the address of its account in each tree, its time, its tie-breaker, and its kind as the row's bytes. Messages that
  * carry a link keep it in the same fields.
  *
- * <p>An edge's ends move, but always along links that come {@linkplain #compare before} its own. So each end is joined to the
- * link's account on that side by earlier links alone.
+ * <p>An edge's ends move, but always along links that come {@linkplain #compare before} its own. So each end is joined
+ * to the link's account on that side by earlier links alone.
  */
 public final class Edge {
     public static final int NEAR = 0;
@@ -19,7 +19,7 @@ public final class Edge {
     public static final int TIE_BREAKER = 5;
     public static final int WIDTH = 6;
 
-    /** Marks the account that was the link's {@code src}. */
+    /** A flag in {@link #NEAR_ACCOUNT} or {@link #FAR_ACCOUNT}, set for the account that was the link's {@code src}. */
     public static final long SRC_BIT = Long.MIN_VALUE;
 
     private Edge() {}
@@ -54,7 +54,10 @@ public final class Edge {
         return account(edges, row, isNearSrc(edges, row) ? FAR_ACCOUNT : NEAR_ACCOUNT);
     }
 
-    /** Adds a row with the link of another, seen from the same side or, if {@code turned}, from the other. */
+    /**
+     * Adds an edge with the ends {@code near} and {@code far} to {@code out}, and copies its link from a row of
+     * {@code source}. If {@code turned}, the link's near and far accounts are swapped.
+     */
     public static int add(Rows out, long near, long far, Rows source, int row, boolean turned) {
         long nearAccount = source.get(row, turned ? FAR_ACCOUNT : NEAR_ACCOUNT);
         long farAccount = source.get(row, turned ? NEAR_ACCOUNT : FAR_ACCOUNT);
@@ -65,9 +68,9 @@ public final class Edge {
         return added;
     }
 
-    /** Gives an edge other ends, and then if it is to be {@code turned} makes its near side the far one. */
+    /** Sets an edge's two ends. If {@code turned}, it then swaps its near and far sides, with their accounts. */
     public static void setEnds(Rows edges, int row, long near, long far, boolean turned) {
-        // Either is as likely, so a branch would be mispredicted.
+        // Swap by arithmetic: half of all edges are turned, so a branch would often be mispredicted.
         int swap = turned ? 1 : 0;
         long nearAccount = edges.get(row, NEAR_ACCOUNT);
         long farAccount = edges.get(row, FAR_ACCOUNT);

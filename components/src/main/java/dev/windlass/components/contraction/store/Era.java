@@ -1,8 +1,9 @@
 package dev.windlass.components.contraction.store;
 
 /**
- * When hooks were made. After a retraction, the remaining links are joined <em>anew</em>, as if in a window of their own. A repair
- * does that just before its window's own links. A rebuild does it in many rounds, which count as before all windows.
+ * The period in which hooks were made: with a window's own links, in a repair, or in a rebuild. After a retraction, the
+ * remaining links are joined <em>anew</em>, as if in a window of their own. A repair does that just before its window's
+ * own links. A rebuild does it in many rounds, which count as before all windows.
  *
  * @param round 0 for the window's own links
  */

@@ -21,13 +21,18 @@ import java.util.function.IntPredicate;
  * ATTACHED       parent's address  row of its hook  none if it was alone
  * </pre>
  *
- * <p>An account that was the root of a ring refers to row 0, and its {@linkplain Joins hook} names the ring. After an old hook it refers to the ring itself.
+ * <p>An attached account that was the root of a ring has the reference 0, and its {@linkplain Joins hook} names that
+ * former ring. If its hook is one of the {@link OldHooks}, the reference names the ring instead.
  *
- * <p>So a new row of zeros is a component of one. An attached account's parent never changes, and its hook only
- * within that window. The parent is the root that survived that pass, which was at least half its size, so the depth is logarithmic.
+ * <p>So a new row of zeros is a component of one. An attached account's parent never changes, and its hook only within
+ * that window. The parent is the root that survived that pass, which was at least half its size, so the depth is
+ * logarithmic.
  */
 public final class Forest {
-    /** The table of accounts. Its name carries the version of all that this job stores, since a cluster refuses state under other names. */
+    /**
+     * The table of accounts. Its name carries the version of all that this job stores, so that a release with another
+     * format refuses the state.
+     */
     public static final TableSpec ACCOUNTS =
             new TableSpec("forest-v1", 3).packedBy(ForestPacking::new).withRemoval();
 
@@ -168,12 +173,17 @@ public final class Forest {
         return number(state) + 1;
     }
 
-    /** Returns the number in a state, or in anything else that {@link #pack} made. */
+    /**
+     * Returns the 34-bit number (a size less one, or a hook's row) in a state, or in anything else that {@link #pack}
+     * made.
+     */
     public static long number(long packed) {
         return (packed >>> REFERENCE_BITS) & MAX_NUMBER;
     }
 
-    /** Returns the reference in a state, or in anything else that {@link #pack} made. */
+    /**
+     * Returns the 28-bit reference to a row, or {@link #NONE}, in a state, or in anything else that {@link #pack} made.
+     */
     public static int reference(long packed) {
         return (int) (packed & REFERENCE_MASK) - 1;
     }

@@ -27,7 +27,10 @@ public final class ForestPhase extends ForwardingPhase {
     /** The key of row 0 in the table of repaired roots. That row holds the numbers of hooks and of extra rows after the repair. */
     private static final long FIRST_HOOK = -1;
 
-    /** Marks a {@linkplain #memo memo} that does not depend on the forest, so that both forests share it. */
+    /**
+     * Marks a {@linkplain #memo memo}, a cached object, that does not depend on the forest, so that both forests share
+     * it.
+     */
     public interface OfBothForests {}
 
     private final LoopPhase stored;
@@ -197,7 +200,10 @@ public final class ForestPhase extends ForwardingPhase {
         return era;
     }
 
-    /** Returns the first row of the {@link Joins} whose hook may still be replaced by an earlier link of this era. */
+    /**
+     * Returns the first row of the {@link Joins} whose hook may still be replaced by an earlier link of this
+     * {@link Era}.
+     */
     int firstOpenHook(int firstOfWindow) {
         if (era.isAnew()) {
             return Integer.MAX_VALUE;

@@ -36,12 +36,15 @@ public final class ForestWriter {
     /** The root that is being attached or grown. */
     private final RootRow root;
 
-    // The size, newest group and label that the root which is being grown has reached so far.
+    // The size, newest group and label so far of the surviving root to which groups are being added.
     private final Group grown = new Group();
     private int newestGroup;
     private boolean hasNewLabel;
 
-    /** Creates a writer for a pass, up to which no link is later than {@code latestTime}. */
+    /**
+     * Creates a writer for one pass. No link of that pass, or of the window's earlier ones, may be later than
+     * {@code latestTime}.
+     */
     public ForestWriter(LoopPhase phase, LoopContext context, long latestTime) {
         this.latestTime = latestTime;
         partition = context.partition();
@@ -89,7 +92,10 @@ public final class ForestWriter {
         setHook(hooks, hook, group.survivor, root.size() == 1 ? Forest.NONE : addFormerRing());
     }
 
-    /** Attaches a root to {@code parent} with a hook, where the group's size and label have been added up elsewhere. */
+    /**
+     * Attaches a root to {@code parent} with a hook, but adds it to no group, since the solver has already added up the
+     * sizes and labels.
+     */
     public void attach(Rows hooks, int hook, long parent) {
         root.read(Keys.addressIndex(hooks.get(hook, Edge.NEAR)));
         unlistRoot();
@@ -149,7 +155,7 @@ public final class ForestWriter {
         accounts.setPair(node, Forest.VALUE, 0, Nodes.DEAD);
     }
 
-    /** Enters a root of a forest that has been rebuilt in the {@link SizeIndex}. */
+    /** Adds a root of a rebuild's forest to the {@link SizeIndex}. */
     public void count(int slot) {
         sizes.list(slot, Forest.size(accounts, slot), 0);
     }

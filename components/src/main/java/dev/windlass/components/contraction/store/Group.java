@@ -5,16 +5,20 @@ import dev.windlass.api.RowView;
 import dev.windlass.api.Rows;
 
 /**
- * What some rings add up to: their size, their smallest label and their {@linkplain MainParts main part}. As a row it tells a survivor of
- * the roots that one partition has attached to it in one pass. One instance serves for many groups in turn.
+ * What some rings add up to: their size, their smallest label and their {@linkplain MainParts main part}. As a message,
+ * it tells a surviving root of all the rings that one partition has attached to it in one pass. One instance is reused
+ * for many groups.
  */
 public final class Group {
-    /** Field 0 is the survivor's address. The row's bytes are the label's. */
+    /**
+     * The fields of a group's row. Field 0 is the survivor's address, and the row's bytes are the label's text, if it
+     * has any.
+     */
     private static final int LABEL = 1;
 
     static final int SIZE = 2;
 
-    /** Where the group's hooks start in the {@link Joins}. */
+    /** The field with the address of the group's first hook: its partition, and its row in the {@link Joins}. */
     public static final int FIRST_HOOK = 3;
 
     private static final int MAIN_PART = 4;
@@ -36,7 +40,7 @@ public final class Group {
         return size;
     }
 
-    /** Sets the addresses of its survivor and of its first hook. */
+    /** Sets the addresses of the group's survivor and of its first hook. */
     public void begin(long survivorAddress, long firstHookAddress) {
         survivor = survivorAddress;
         firstHook = firstHookAddress;
@@ -47,7 +51,7 @@ public final class Group {
         survivors.sendCopy(message, moveTo(message));
     }
 
-    /** Adds its row to others, and returns that. The group is then empty. */
+    /** Appends the group as a row to {@code out}, and returns that row's number. The group is then empty. */
     public int moveTo(Rows out) {
         int row = out.add(survivor, label.key(), size, firstHook);
         main.writeTo(out, row, MAIN_PART);
@@ -62,7 +66,10 @@ public final class Group {
         label.consider(ids, row, 0);
     }
 
-    /** Adds a ring as an earlier window left it, given a row that describes it and its root's address. */
+    /**
+     * Adds a ring that an earlier window left, as a candidate for the main part too, given a row that describes it and
+     * its root's address.
+     */
     public void addPart(RowView rings, int row, long root) {
         size += rings.get(row, SIZE);
         main.consider(rings.get(row, SIZE), rings.get(row, LABEL), root);

@@ -24,14 +24,17 @@ public final class Handle {
 
     private Handle() {}
 
-    /** Returns what the table says is above an account: its parent, or its own true handle if it is a root. */
+    /**
+     * Returns what the table says is above an account: its parent, or its own handle, with the exact rank, if it is a
+     * root.
+     */
     public static long storedAbove(TableView accounts, long address) {
         int slot = Keys.addressIndex(address);
         long state = Forest.state(accounts, slot);
         return Forest.isRoot(state) ? ofRoot(address, state) : ofParent(Forest.parent(accounts, slot), state);
     }
 
-    /** Returns the same for the address in field 0 of each row. */
+    /** Returns the handle of the parent, or its own for a root, of the account in field 0 of each row. */
     public static long[] storedAbove(Table accounts, Rows addresses) {
         int[] slots = new int[addresses.size()];
         for (int row = 0; row < slots.length; row++) {
@@ -45,35 +48,38 @@ public final class Handle {
         return aboves;
     }
 
-    /** Returns a root's true handle, given its state. */
+    /** Returns a root's handle with its exact rank, given its state. */
     public static long ofRoot(long address, long state) {
         return ofRing(address, Forest.sizeIn(state));
     }
 
-    /** Returns the same, given the size of its ring. */
+    /** Returns a root's handle with its exact rank, given the size of its ring. */
     public static long ofRing(long address, long size) {
         return of(address, Long.SIZE - Long.numberOfLeadingZeros(size));
     }
 
-    /** Returns an attached account's own handle, with as much of its rank as its state tells. */
+    /** Returns an attached account's own handle. Its rank is the lower bound that the account's state gives. */
     public static long ofAttached(long address, long state) {
         return of(address, leastFormerRank(state));
     }
 
-    /** Returns a parent's handle, with as much of its rank as its child's state tells. */
+    /** Returns a parent's handle. Its rank is the lower bound that follows from its child's state. */
     public static long ofParent(long parent, long childState) {
         return of(parent, leastFormerRank(childState) + 1);
     }
 
     /** Orders handles by rank, and then by a hash of the address. No two accounts share a priority. */
     public static long priority(long handle) {
-        // Each step is one to one on the address's bits.
+        // Each step of this hash is a bijection on the address's bits, so no two addresses collide.
         long hash = (handle * 0x9e3779b97f4bL) & ADDRESS_MASK;
         hash = ((hash ^ (hash >>> (ADDRESS_BITS / 2))) * 0xbf58476d1ce5L) & ADDRESS_MASK;
         return (long) rank(handle) << ADDRESS_BITS | hash;
     }
 
-    /** Marks the true handle of a root that is known to stay one when the pass ends. */
+    /**
+     * Sets the bit in a root's handle that says that it will still be a root when the pass ends. The handle must have
+     * its exact rank.
+     */
     public static long asSurvivor(long handle) {
         return handle | SURVIVOR;
     }

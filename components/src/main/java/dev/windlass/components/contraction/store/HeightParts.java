@@ -19,7 +19,8 @@ public final class HeightParts {
     public static final int SLOT_BITS = 28;
     public static final int ADDRESS_BITS = Short.SIZE + SLOT_BITS;
 
-    // The fields of ROWS and SPARSE_ROWS, after the slot.
+    // The fields of ROWS and SPARSE_ROWS, after the slot: the account's tree, and its level packed with its next lower
+    // neighbour.
     public static final int TREE = 1;
     public static final int PLACE = 2;
 
@@ -62,7 +63,10 @@ public final class HeightParts {
     /** Maps the index of each of the {@link #FLOOD_QUEUES} to how many of its rows are done. */
     public static final TableSpec FLOOD_TAKEN = new TableSpec("flood-taken", 2).startingEmpty();
 
-    /** Messages to roots about their trees that were left over when a pass ended. The next pass sends them. */
+    /**
+     * Messages to roots about their trees of heights that were still unsent when a pass ended. The next pass sends
+     * them.
+     */
     public static final ArchiveSpec UNSENT_NEWS = new ArchiveSpec("unsent-tree-news", 5);
 
     /**

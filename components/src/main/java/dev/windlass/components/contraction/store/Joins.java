@@ -18,10 +18,14 @@ import dev.windlass.api.TableView;
 public final class Joins {
     private static final int SLOT = 0;
 
-    /** As an address: the target's rank below the era's round, and twice the account's own, plus one if the near account is the link's {@code src}. */
+    /**
+     * This field is packed like an address. Its upper half has the era's round, and below that the target's rank. Its
+     * lower half has twice the hooked account's own rank, plus one if the near account is the link's {@code src}.
+     */
     private static final int RANKS_AND_SIDE = 1;
 
-    // Each of these three is stored as its difference from what it usually is, so that it packs to almost nothing.
+    // Each of these three addresses is stored XORed with the one that it usually equals, so that it is mostly 0 and
+    // packs to almost nothing.
     private static final int TARGET_XOR_PARENT = 2;
     private static final int NEAR_ACCOUNT_XOR_OWN = 3;
     private static final int FAR_ACCOUNT_XOR_TARGET = 4;
@@ -30,13 +34,19 @@ public final class Joins {
     private static final int TIE_BREAKER = 6;
     private static final int WINDOW = 7;
 
-    /** A time that no link in this row or an earlier one exceeds. Like the window, it is the same for a whole pass. */
+    /**
+     * The field with a time that no link in this row or an earlier one exceeds. Like the window, it is the same for a
+     * whole pass.
+     */
     private static final int LATEST_TIME = 8;
 
-    /** The account's row of {@link MergeLog#FORMER_RINGS}, or {@link Forest#NONE} if it was alone. */
+    /**
+     * The field with the row of {@link MergeLog#FORMER_RINGS} for the ring whose root the account was, or
+     * {@link Forest#NONE} if it was alone.
+     */
     private static final int FORMER_RING = 9;
 
-    /** The fields above, with the link's kind as the row's bytes. */
+    /** The archive of hooks. A row has the fields above, and the link's kind as its bytes. */
     public static final ArchiveSpec ARCHIVE = new ArchiveSpec("joins", FORMER_RING + 1);
 
     private static final int RANK_BITS = 6;
@@ -61,19 +71,25 @@ public final class Joins {
         this.rows = rows;
     }
 
-    /** Returns the number of the running {@link Era}'s first row. */
+    /**
+     * Returns the first row whose hook was made by the running window's own links, and so may still be replaced by an
+     * earlier link.
+     */
     public static int firstOfWindow(LoopPhase phase) {
         int first = phase.archive(OldHooks.ARCHIVE).size()
                 + phase.archiveBefore(ARCHIVE).size();
         return phase instanceof ForestPhase forest ? forest.firstOpenHook(first) : first;
     }
 
-    /** Returns the number that the next row will get. */
+    /** Returns the number of the row that the next hook will get. */
     public static int next(LoopPhase phase) {
         return phase.archive(OldHooks.ARCHIVE).size() + phase.archive(ARCHIVE).size();
     }
 
-    /** Adds the row for a hook, whose near end must be the true handle of an account with the given parent. */
+    /**
+     * Encodes a hook as a row of {@code out}. Its near end must be the handle, with the exact rank, of an account that
+     * has the given parent.
+     */
     static void encode(Rows hooks, int hook, long parent, int formerRing, Era era, long latestTime, Rows out) {
         long own = hooks.get(hook, Edge.NEAR);
         long target = hooks.get(hook, Edge.FAR);
@@ -96,7 +112,7 @@ public final class Joins {
         return old.size() + rows.size();
     }
 
-    /** Tells whether a row is one of the {@link #old} hooks. */
+    /** Tells whether a row is one of the {@link OldHooks}, which early releases wrote in another format. */
     public boolean isOld(int row) {
         return row < old.size();
     }
@@ -121,27 +137,33 @@ public final class Joins {
                 : new Era(field(row, WINDOW), Keys.addressPartition(field(row, RANKS_AND_SIDE)) >>> RANK_BITS);
     }
 
-    /** Returns the time of the link in a row that is not old. */
+    /** Returns the time of a hook's link. The row must not be one of the {@link OldHooks}. */
     public long time(int row) {
         return field(row, TIME);
     }
 
-    /** Returns the tie-breaker of the link in a row that is not old. */
+    /** Returns the tie-breaker of a hook's link. The row must not be one of the {@link OldHooks}. */
     public long tieBreaker(int row) {
         return field(row, TIE_BREAKER);
     }
 
-    /** Returns a bound on the times in a row that is not old, and in those before it. */
+    /**
+     * Returns a time that no link in this row or an earlier one exceeds. The row must not be one of the
+     * {@link OldHooks}.
+     */
     public long latestTimeUpTo(int row) {
         return field(row, LATEST_TIME);
     }
 
-    /** Returns a lower bound on the ring that a row, which is not old, hooked its account to. */
+    /**
+     * Returns a lower bound on the size of the ring to which a row hooked its account. The row must not be one of the
+     * {@link OldHooks}.
+     */
     public long leastSizeOfTarget(int row) {
         return (1L << targetRank(field(row, RANKS_AND_SIDE))) / 2;
     }
 
-    /** Returns that account's own {@linkplain Handle rank}. */
+    /** Returns the {@linkplain Handle rank} of the account that a row hooks. */
     public int rank(int row) {
         return ownRank(field(row, RANKS_AND_SIDE));
     }
@@ -150,12 +172,15 @@ public final class Joins {
         return Forest.hook(accounts, slot(row)) == row;
     }
 
-    /** Returns the first row that is not old and is of the era with that number or a later one, or else the size. */
+    /**
+     * Returns the first row whose {@link Era#number} is at least {@code era}, or the number of rows if there is none.
+     * It skips the {@link OldHooks}.
+     */
     public int firstFrom(long era) {
         return RowSearch.firstMatch(old.size(), size(), row -> era(row).number() >= era);
     }
 
-    /** Adds a row's hook to some edges, and returns its number there. */
+    /** Adds a row's hook to {@code out} as an {@link Edge}, and returns its row number there. */
     public int addEdge(int row, Rows out) {
         if (isOld(row)) {
             return old.addEdge(row, partition, out);

@@ -28,12 +28,18 @@ public final class LinkStore {
     private static final long LACKS_LINKS = 0;
     private static final long HAS_ALL_LINKS = 1;
 
-    /** Adding this to an address leaves the keys of the first partition's addresses to own accounts. */
+    /**
+     * Added to the address of another partition's account to make its key. That keeps the lowest keys free for the
+     * slots of this partition's own accounts.
+     */
     private static final long ONE_PARTITION = Keys.address(1, 0);
 
     private LinkStore() {}
 
-    /** Returns an account's key in the store of a partition. Own ones are dense, so they pack well. */
+    /**
+     * Returns an account's key in the link store of a partition. The keys of the partition's own accounts are their
+     * slots, which are dense and so pack well.
+     */
     public static long keyOf(long account, int partition) {
         return Keys.addressPartition(account) == partition ? Keys.addressIndex(account) : account + ONE_PARTITION;
     }
@@ -59,12 +65,18 @@ public final class LinkStore {
         return Keys.addressIndex(value) == 0;
     }
 
-    /** Returns the partition of a mark or of a neighbour. */
+    /**
+     * Returns the partition in an entry's value: that of the neighbour, or for a {@linkplain #markOf mark} the one that
+     * stores more of the account's links.
+     */
     public static int partitionIn(long value) {
         return Keys.addressPartition(value);
     }
 
-    /** Starts an empty store. It lacks links if the cluster has taken any before it had a store. */
+    /**
+     * Starts an empty store. {@code complete} is false if the cluster took links before it had a store, which then
+     * lacks those.
+     */
     public static void start(Sets links, boolean complete) {
         links.add(ORIGIN, complete ? HAS_ALL_LINKS : LACKS_LINKS, 0);
     }

@@ -9,13 +9,17 @@ import dev.windlass.api.Table;
 import dev.windlass.api.TableSpec;
 
 /**
- * Keeps track of each ring's <em>main part</em>: the largest ring of the previous window within it, and of equal ones that whose
- * label has the smallest key. Growth is measured from it, and a history is followed back through it.
+ * Keeps track of each ring's <em>main part</em>: the largest ring of the previous window within it, and of equal ones
+ * that whose label has the smallest key. Growth is measured from it, and a history is followed back through it.
  *
- * <p>Which account ends up as the root depends on the passes. It is usually the main part's, and then nothing is stored.
+ * <p>Which account ends up as the root depends on how the window was divided into passes. It is usually the main part's
+ * root, and then nothing has to be stored.
  */
 public final class MainParts {
-    /** A part is three fields of a row, in this order. A size of 0 means that the ring has only new accounts. */
+    /**
+     * A main part takes three consecutive fields of a row, with these offsets. A size of 0 means that the ring has only
+     * new accounts.
+     */
     public static final int SIZE = 0;
 
     public static final int LABEL_KEY = 1;
@@ -25,16 +29,22 @@ public final class MainParts {
     /** The address of the main part in a row of {@link #TAKEOVERS}. */
     public static final int TAKEN_OVER = 1;
 
-    /** The row of {@link MergeLog#FORMER_RINGS} with the root as that window found it, or {@link Forest#NONE} if it was alone. */
+    /**
+     * The field of {@link #TAKEOVERS} with the row of {@link MergeLog#FORMER_RINGS} that describes the root's own ring
+     * before that window, or {@link Forest#NONE} if it was alone.
+     */
     public static final int OWN_FORMER_RING = 2;
 
-    /** By a root's slot: the latest window's main part that was not the root's own. That window attached the part. */
+    /**
+     * Records the roots whose ring's main part was another ring than their own. The key is the root's slot, and the row
+     * is for the latest window in which that was so, which is the window that attached the part.
+     */
     public static final TableSpec TAKEOVERS = new TableSpec("takeovers", OWN_FORMER_RING + 1).startingEmpty();
 
     private final int partition;
     private final Table takeovers;
 
-    /** By a root's slot: its main part so far, if that is not its own. */
+    /** For each root's slot, the ring's main part so far in this window, if that is not the root's own former ring. */
     private final Table foreign;
 
     MainParts(LoopPhase phase, int partition) {
@@ -43,7 +53,7 @@ public final class MainParts {
         foreign = phase.windowTable("main-parts", 1 + WIDTH);
     }
 
-    /** A ring's main part so far. */
+    /** The largest of the previous window's rings that have been merged into one ring so far. */
     public static final class Main {
         private long size;
         private long labelKey;
@@ -59,7 +69,10 @@ public final class MainParts {
             address = 0;
         }
 
-        /** Considers the part that a row holds from one of its fields on. */
+        /**
+         * Makes the part in a row, starting at {@code field}, the main part if it is larger, or as large with a smaller
+         * label's key.
+         */
         public void consider(RowView rows, int row, int field) {
             consider(rows.get(row, field + SIZE), rows.get(row, field + LABEL_KEY), rows.get(row, field + ADDRESS));
         }
@@ -79,7 +92,10 @@ public final class MainParts {
         }
     }
 
-    /** Considers the main part of a root that this pass has not grown yet. */
+    /**
+     * Offers the main part of a root's ring to {@code main} as a candidate. This pass must not have grown that root
+     * yet.
+     */
     void consider(RootRow root, Main main) {
         int row = root.state == root.stateBefore ? KeyedRows.ABSENT : foreign.find(root.slot);
         if (row != KeyedRows.ABSENT) {
@@ -89,7 +105,7 @@ public final class MainParts {
         }
     }
 
-    /** Stores the main part of a root that has grown. */
+    /** Stores the main part of a root that has grown, unless that is the root's own former ring. */
     void note(RootRow root, Main main, Appender formerRings) {
         if (main.size == 0 || main.address == Keys.address(partition, root.slot)) {
             return;

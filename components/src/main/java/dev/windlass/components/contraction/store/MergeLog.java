@@ -10,7 +10,10 @@ import dev.windlass.api.ArchiveSpec;
  * the accounts in its groups, and the members of the rings that those accounts were roots of.
  */
 public final class MergeLog {
-    /** At the survivor: the address of a group's first hook, then its count of members and the previous group. */
+    /**
+     * Each group, stored in its survivor's partition. A row has the address of the group's first hook, and then, packed
+     * into one field, its number of members and the survivor's previous group.
+     */
     public static final ArchiveSpec GROUPS = new ArchiveSpec("merge-groups", 2);
 
     /**
@@ -26,7 +29,7 @@ public final class MergeLog {
         return !Forest.isRoot(state);
     }
 
-    /** Marks a former ring's state, with the one kind that no root has. */
+    /** Marks a former ring's state as {@link #hadGrown}, by giving it the kind ATTACHED, which no root has. */
     static long asGrown(long state) {
         return Forest.state(Forest.ATTACHED, Forest.number(state), Forest.reference(state));
     }

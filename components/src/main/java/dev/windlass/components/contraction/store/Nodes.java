@@ -34,10 +34,16 @@ public class Nodes implements TableView {
     /** The node number of row 0 of {@link #EXTRA}. It is higher than any slot. */
     static final int FIRST_EXTRA = Forest.MAX_REFERENCE + 2;
 
-    /** The bits that mark a state as a forwarding. The number in such a state is the extra row that now holds the slot's first node. */
+    /**
+     * The bits that mark a state as a forwarding, which means that the slot's account has left its first node. The
+     * number in such a state is the extra row that now holds the slot's first node.
+     */
     private static final long FORWARDING = Forest.attachedState(0, Forest.MAX_REFERENCE + 1);
 
-    /** Stands in a forwarding in place of that row, if no other node leads to the first node any more. */
+    /**
+     * Stands in a forwarding in place of the extra row that would hold the slot's first node, if no other node leads to
+     * that node any more.
+     */
     static final int NO_ROW = Integer.MAX_VALUE;
 
     /** The state of a first node that is no longer needed, and of the root of a ring that all accounts have left. */
@@ -70,7 +76,7 @@ public class Nodes implements TableView {
                 : slot;
     }
 
-    /** Returns the slot of the account that a node has, or had. */
+    /** Returns the slot of the account that is in a node, or was before it left. */
     public static int slotOf(TableView accounts, int node) {
         return isExtra(node) ? ((Nodes) accounts).slot(node) : node;
     }
@@ -79,7 +85,7 @@ public class Nodes implements TableView {
         return of(accounts, slotOf(accounts, node)) != node;
     }
 
-    /** Returns the node that the next account to come back will get. */
+    /** Returns the node that will be given to the next account which was gone and comes back. */
     public static int nextExtra(TableView accounts) {
         return FIRST_EXTRA + ((Nodes) accounts).extraRows();
     }
@@ -88,12 +94,15 @@ public class Nodes implements TableView {
         return node >= FIRST_EXTRA;
     }
 
-    /** Returns the {@linkplain Era#moment moment} from which a node had its account. */
+    /**
+     * Returns the {@linkplain Era#moment moment} at which a node's account moved into it, or {@link Long#MIN_VALUE} for
+     * an account's first node.
+     */
     public static long born(TableView accounts, int node) {
         return isExtra(node) ? ((Nodes) accounts).extra.get(node - FIRST_EXTRA, BORN) : Long.MIN_VALUE;
     }
 
-    /** Returns the node that an account had when a hook of that moment was made. */
+    /** Returns the node that an account had when a hook of that {@linkplain Era#moment moment} was made. */
     public int nodeAt(int slot, long moment) {
         int node = lastOf(slot);
         while (born(this, node) > moment) {
@@ -107,7 +116,7 @@ public class Nodes implements TableView {
         return forwarded(slot) == UNUSED;
     }
 
-    /** Returns how many extra rows are in use. */
+    /** Returns how many rows of {@link #EXTRA}, the table of extra nodes, are in use. */
     public int extraRows() {
         return (int) generation.extra.get(registers);
     }

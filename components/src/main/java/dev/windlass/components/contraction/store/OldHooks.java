@@ -6,9 +6,9 @@ import dev.windlass.api.Keys;
 import dev.windlass.api.Rows;
 
 /**
- * The hooks of windows that releases before 0.3.0 published. Their links form a spanning forest, but not the one of the links that
- * joined. In place of a time they have an order: a link's near account was joined to the hooked one, and its far account to the target, by
- * hooks earlier in the order.
+ * The hooks of windows that releases before 0.3.0 published. Their links form a spanning forest, but not the one of the
+ * links that joined. They are ranked by an order in place of their times: a link's near account was joined to the
+ * hooked one, and its far account to the target, by hooks earlier in the order.
  */
 public final class OldHooks {
     private static final int SLOT_AND_ORDER = 0;
@@ -18,7 +18,7 @@ public final class OldHooks {
     private static final int TIME = 4;
     private static final int WINDOW = 5;
 
-    /** The fields above, with the link's kind as the row's bytes. */
+    /** The archive of old hooks. A row has the fields above, and the link's kind as its bytes. */
     public static final ArchiveSpec ARCHIVE = new ArchiveSpec("merges", WINDOW + 1);
 
     private static final long CORRECTED_BIT = Long.MIN_VALUE;
@@ -30,12 +30,12 @@ public final class OldHooks {
         rows = archive;
     }
 
-    /** Returns the pass that an {@link #order} is of. */
+    /** Returns the number of the pass that made a hook, given its {@link #order}. */
     public static long pass(long order) {
         return order >>> ORDER_IN_PASS_BITS;
     }
 
-    /** Returns a hook's place among those of its window. */
+    /** Returns a hook's position in the order in which its window's hooks were made. */
     public long order(int row) {
         return Forest.number(rows.get(row, SLOT_AND_ORDER));
     }

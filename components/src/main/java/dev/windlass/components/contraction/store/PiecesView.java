@@ -8,7 +8,10 @@ import dev.windlass.api.Rows;
 import dev.windlass.api.TableView;
 import java.util.function.IntPredicate;
 
-/** Shows a query one kind of a window's {@link Pieces}: its own rows, and then any early ones. Only those that {@link #holds hold} count. */
+/**
+ * Shows a query a window's {@link Pieces}, or its heirs, as one list: the rows that the window wrote, and then any that
+ * a rebuild wrote before its switch. Only the rows for which {@link #holds} is true are valid.
+ */
 public final class PiecesView {
     private final SortedRows own;
     private final SortedRows early;
@@ -58,7 +61,10 @@ public final class PiecesView {
         }
     }
 
-    /** Returns the row that holds for a key, or {@link Forest#NONE}. */
+    /**
+     * Returns the valid row for a key, or {@link Forest#NONE}. A row of the window itself replaces one written before
+     * the switch.
+     */
     public int find(long key) {
         int row = own.find(key);
         if (row != Forest.NONE) {

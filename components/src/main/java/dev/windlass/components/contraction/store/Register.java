@@ -38,8 +38,8 @@ public enum Register {
     /** No longer used. Releases up to 0.6.0 may have set it. */
     BUILD_IS_STUCK,
     /**
-     * The ticket by which the next pass resumes the live forest's repair, and that for the rebuild's work, if the last pass has
-     * suspended them.
+     * The ticket (see {@code Background.suspend}) by which the next pass resumes the live forest's repair, and that for
+     * the rebuild's work, if the last pass has suspended them.
      */
     SUSPENDED_REPAIR,
     SUSPENDED_BUILD,
@@ -81,8 +81,8 @@ public enum Register {
     GONE_0,
     GONE_1,
     /**
-     * How far this partition has got in writing, ahead of a rebuild's switch, how rings split: first the key of the next piece, and
-     * then of the next old ring.
+     * How far this partition has got in writing, ahead of a rebuild's switch, how rings split: the key of the next
+     * piece while it writes pieces, and then that of the next old ring while it writes their heirs.
      */
     FILED,
     /**
@@ -101,7 +101,10 @@ public enum Register {
     LIVE_REPAIRS_LOST,
     BUILD_REPAIRS_LOST,
 
-    /** 1 if this partition knows that no repair can take the place of the rebuild. */
+    /**
+     * 1 if this partition knows that no repair can take the place of the rebuild, which must then not be called off for
+     * lack of room.
+     */
     BUILD_IS_NEEDED,
     /** The next five are no longer used. Releases up to 0.6.0 may have set them. */
     MAY_TRY_A_PART,
@@ -114,7 +117,10 @@ public enum Register {
      * has replaced the forest.
      */
     HOOKS_FILED,
-    /** The {@code until} with which this partition last removed outdated links from those that {@link #HOOKS_FILED} counts. */
+    /**
+     * The {@code until} with which this partition last removed outdated links from those that {@code FiledHooks} has
+     * saved. The next removal must use a later one.
+     */
     HOOKS_DROPPED_AT,
     /** All hooks that {@link #HOOKS_FILED} counts were made before the {@link Era} with this number. */
     HOOKS_FILED_BEFORE,
@@ -179,12 +185,12 @@ public enum Register {
      */
     PREPARED_MILLIONTHS,
     /**
-     * Large removals are guaranteed some supersteps in each window. This says up to where they have had them, counted in such
-     * supersteps since window 0.
+     * Large removals are guaranteed some supersteps in each window. This is how many of those are used up or have
+     * lapsed, counted from window 0.
      */
     PREPARATION_SERVED;
 
-    /** A register's number, which is also its slot, and its value. */
+    /** The table of all registers. A row has a register's ordinal, which is also its slot, and its value. */
     static final TableSpec TABLE = new TableSpec("forest-registers", 2).startingEmpty();
 
     /** Tells whether any retraction has reached the forests. */

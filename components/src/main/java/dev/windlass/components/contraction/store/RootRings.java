@@ -3,7 +3,10 @@ package dev.windlass.components.contraction.store;
 import dev.windlass.api.LoopContext;
 import dev.windlass.api.LoopPhase;
 
-/** Reads what the rings of one partition's roots would add to a {@link Group}. It is valid for one call of a loop. */
+/**
+ * Reads the size, label and main part of the rings of one partition's roots, and adds them to a {@link Group}. It is
+ * valid for one call of a loop.
+ */
 public final class RootRings {
     /** The root that was read last. */
     final RootRow root;

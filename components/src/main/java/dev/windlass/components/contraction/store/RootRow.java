@@ -14,7 +14,8 @@ final class RootRow {
     long value;
     long state;
 
-    // The row when the window began. For a new account both are zero, as for any account that is alone.
+    // The row's value and state when the window began. For a new account both are zero, as for any account that is
+    // alone.
     long valueBefore;
     long stateBefore;
 

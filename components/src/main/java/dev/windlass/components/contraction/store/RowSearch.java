@@ -2,7 +2,7 @@ package dev.windlass.components.contraction.store;
 
 import java.util.function.IntPredicate;
 
-/** Searches the rows of an archive. All rows after one that matches must match too. */
+/** Binary searches over the rows of an archive. All rows after one that matches must match too. */
 public final class RowSearch {
     private RowSearch() {}
 

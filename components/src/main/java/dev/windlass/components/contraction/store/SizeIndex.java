@@ -10,10 +10,13 @@ import dev.windlass.api.TableView;
  * reached it. An entry goes stale when its root grows or is attached, which a reader sees in the {@link Forest}.
  */
 public final class SizeIndex {
-    /** A size, how many roots have it now, and the head of its {@link SizeList}. */
+    /** A row for each size of ring: the size, how many roots have it now, and the head of its {@link SizeList}. */
     public static final TableSpec SIZES = new TableSpec("sizes", 3);
 
-    /** A root's slot and the previous entry of its size, how much it had grown in the entry's window, and the size. */
+    /**
+     * The entries of all sizes' lists. A row has a root's slot packed with the previous entry of the same size, how
+     * much the root had grown in the entry's window, and the size.
+     */
     public static final ArchiveSpec ENTRIES = new ArchiveSpec("size-entries", 3);
 
     public static final int ROOTS = 1;

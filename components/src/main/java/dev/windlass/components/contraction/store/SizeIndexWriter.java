@@ -5,14 +5,23 @@ import dev.windlass.api.LoopPhase;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Table;
 
-/** Gathers changes to the {@link SizeIndex}, and makes them by size. That touches each common size's row once, and its entries pack well. */
+/**
+ * Gathers changes to the {@link SizeIndex}, and writes them in the order of their sizes. That touches each common
+ * size's row once, and makes its entries pack well.
+ */
 final class SizeIndexWriter {
     private static final int COMMON_SIZES = 32;
 
-    /** A list is searched for gaps whenever about so many of its entries have gone stale. With more, those might uncover what the last search did not reach. */
+    /**
+     * A size's list is searched for runs of stale entries, which readers can then skip, whenever about this many of its
+     * entries have gone stale. With more, readers might get beyond where the last search stopped.
+     */
     private static final int STALE_PER_SEARCH = SizeList.RANKED_ROOTS;
 
-    /** A search may come upon entries that went stale long ago, and this keeps it from holding up a small window. */
+    /**
+     * The most steps that a search for stale entries takes beyond those for the newly stale ones. It may come upon many
+     * that went stale long ago, and must not hold up a small window.
+     */
     private static final int MOST_EARLIER_STALE = 1 << 19;
 
     private static final int ROOT = 0;
@@ -25,7 +34,10 @@ final class SizeIndexWriter {
     private final int[] unlisted = new int[COMMON_SIZES];
     private final Rows listed = new Rows(SIZE + 1);
 
-    /** The slot of each size that is due for a search, and how many roots it has lost. */
+    /**
+     * For each size whose list is to be searched for stale entries: its slot in {@link SizeIndex#SIZES}, and how many
+     * roots it has lost.
+     */
     private final Rows searched = new Rows(2);
 
     SizeIndexWriter(LoopPhase phase) {
@@ -34,7 +46,10 @@ final class SizeIndexWriter {
         entries = new Appender(phase, SizeIndex.ENTRIES);
     }
 
-    /** Takes a root that an earlier writer listed out of the count for its size. */
+    /**
+     * Subtracts one from the count of roots that have {@code size}. The root must have been listed by an earlier
+     * writer.
+     */
     void unlist(long size) {
         if (size < COMMON_SIZES) {
             unlisted[(int) size]++;
@@ -72,7 +87,8 @@ final class SizeIndexWriter {
         int slot = sizes.find(size);
         long left = sizes.get(slot, SizeIndex.ROOTS) - roots;
         sizes.set(slot, SizeIndex.ROOTS, left);
-        // A hash stands in for a count, which would have to be stored.
+        // Decide by a hash whether to search the list, on average once for every STALE_PER_SEARCH roots that it loses.
+        // An exact count would have to be stored.
         long draw = Math.floorMod(Keys.mix(Keys.mix(left) + sizes.get(slot, SizeIndex.HEAD)), STALE_PER_SEARCH);
         if (left > 0 && draw < roots) {
             searched.add(slot, roots);
@@ -89,7 +105,10 @@ final class SizeIndexWriter {
         sizes.set(slot, SizeIndex.HEAD, head);
     }
 
-    /** Lists the next roots as far as they have the same size, and returns where that ends. */
+    /**
+     * Adds entries for the roots from {@code start} on that have the same size, and returns the index of the first with
+     * another size.
+     */
     private int listRun(int[] order, int start) {
         long size = listed.get(order[start], SIZE);
         int slot = sizes.insert(size);

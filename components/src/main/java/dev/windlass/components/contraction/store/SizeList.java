@@ -7,11 +7,15 @@ import dev.windlass.api.Rows;
 import dev.windlass.api.TableView;
 
 /**
- * Goes through one size's list in the {@link SizeIndex}, from the newest entry on. An entry never changes, so long runs of stale ones are listed apart as
- * <em>gaps</em>, and leapt. A root that returns to a size gets a new entry, so a gap stays true.
+ * Goes through one size's list in the {@link SizeIndex}, from the newest entry on. An entry never changes, so long runs
+ * of stale ones are listed separately as <em>gaps</em>, and skipped. A root that returns to a size gets a new entry, so
+ * the entries in a gap stay stale.
  */
 public final class SizeList {
-    /** The first entry of a gap, the one after its last, and the row of the list's next gap. */
+    /**
+     * The runs of stale entries. A row has a run's first entry, the entry after its last, and the row of the list's
+     * next run.
+     */
     public static final ArchiveSpec GAPS = new ArchiveSpec("size-gaps", 3);
 
     private static final int FROM = 0;
@@ -20,7 +24,7 @@ public final class SizeList {
 
     private static final int SHORTEST_GAP = 32;
 
-    /** No ranking asks for more. */
+    /** The most roots that a ranking asks for, and so the most current entries that a search for gaps has to pass. */
     static final int RANKED_ROOTS = 1_024;
 
     private final TableView accounts;
@@ -30,7 +34,7 @@ public final class SizeList {
     private int gap;
     private boolean hasLeapt;
 
-    /** Begins at a list's {@link SizeIndex#HEAD}. */
+    /** Starts at the newest entry of a list, given its {@link SizeIndex#HEAD}. */
     public SizeList(TableView accounts, ArchiveView entries, ArchiveView gaps, long head) {
         this.accounts = accounts;
         this.entries = entries;
@@ -61,7 +65,10 @@ public final class SizeList {
         }
     }
 
-    /** Lists the gaps that a ranking would meet, as far as so many steps go, and returns the new head. */
+    /**
+     * Finds and stores the runs of stale entries that a ranking would meet in a list, in at most {@code maxSteps}
+     * steps. Returns the list's new head.
+     */
     static long noteGaps(TableView accounts, ArchiveView entries, Archive gaps, long head, long maxSteps) {
         SizeList list = new SizeList(accounts, entries, gaps, head);
         Rows found = new Rows(GAPS.width());
@@ -89,7 +96,7 @@ public final class SizeList {
         return head(newestIn(head), first);
     }
 
-    /** Passes one entry or one gap, and tells whether that was a current entry. */
+    /** Moves past one entry, or one run of stale entries, and tells whether that was an entry that is not stale. */
     private boolean step() {
         if (gap != Forest.NONE && gaps.get(gap, FROM) == entry) {
             entry = (int) gaps.get(gap, TO);

@@ -7,7 +7,7 @@ import dev.windlass.api.Table;
 import dev.windlass.components.link.AccountId;
 import java.util.Arrays;
 
-/** Keeps the smallest of some {@linkplain AccountId ids}, with no object for each. */
+/** Keeps the smallest of some {@linkplain AccountId ids}, without creating an object for each. */
 final class SmallestLabel {
     private static final int NONE = -1;
 

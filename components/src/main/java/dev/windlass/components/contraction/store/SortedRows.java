@@ -2,7 +2,10 @@ package dev.windlass.components.contraction.store;
 
 import dev.windlass.api.ArchiveView;
 
-/** The first rows of an archive, which are sorted by field 0. Keys that are asked for in order take about one read of each block. */
+/**
+ * Finds keys among the first {@code size} rows of an archive, which are sorted by field 0. If keys are asked for in
+ * order, each block is read about once.
+ */
 public final class SortedRows {
     private final ArchiveView rows;
     private final int size;

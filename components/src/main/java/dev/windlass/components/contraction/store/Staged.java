@@ -105,7 +105,7 @@ public final class Staged {
         return phase.archive(QUEUE).size() - passed();
     }
 
-    /** Returns how many places of the queue are done. */
+    /** Returns how many entries at the start of the queue have had their links read. */
     public int passed() {
         return (int) Register.STAGED_READ.get(phase);
     }

@@ -1,5 +1,6 @@
 /**
- * What contraction stores. Memory holds three fields for each account, in the {@link
- * dev.windlass.components.contraction.store.Forest}. All that only explains or lists a component is in archives.
+ * What contraction stores. Memory holds three fields for each account, in the
+ * {@link dev.windlass.components.contraction.store.Forest}. What is needed only for paths, histories and lists of
+ * members is on disk, in archives.
  */
 package dev.windlass.components.contraction.store;

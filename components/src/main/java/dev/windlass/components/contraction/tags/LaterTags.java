@@ -23,20 +23,30 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /**
- * The tags of a pass whose solver attaches the roots, perhaps for several windows. The solver hears of each root's counts and of each later
- * window's changes. It knows which root is above an account in each window, and tells that root's owner what to add there.
+ * Keeps the counts of tags right in a pass whose solver attaches all roots, perhaps for several windows. The solver is
+ * told each root's counts, and each later window's changes of tags. It knows which root is above an account in each
+ * window, and tells that root's owner what to add in that window.
  */
 public final class LaterTags {
     public static final int WINDOW = CountChanges.WIDTH;
     public static final int ACCOUNT = WINDOW + 1;
 
-    /** For the solver: a tag, and how much more of it there is from a window on, at or below an account. */
+    /**
+     * Tells the solver of a change in a tag's count. A row has the tag, the change, the window from which it counts,
+     * and the account that it is at or below.
+     */
     public static final Channel COUNTS =
             Channel.byAddress("tags-for-solver", ACCOUNT + 1).asTrailing();
 
-    /** Rows as in {@link TagBook#MARKS}, with their window. */
+    /**
+     * Takes a later window's changes of tags to their accounts' owners. A row is as in {@link TagBook#MARKS}, followed
+     * by the window.
+     */
     private static final Channel MARKS = Channel.byKey("later-tag-changes", WINDOW + 1);
-    /** A root, a tag and a change of its count, with their window. */
+    /**
+     * Tells a root's owner what the solver has worked out. A row has the root, a tag, the change of its count, and the
+     * window.
+     */
     private static final Channel SETTLED =
             Channel.byAddress("settled-tags", WINDOW + 1).asTrailing();
 
@@ -61,7 +71,10 @@ public final class LaterTags {
         flow.declare(COUNTS, MARKS, SETTLED);
     }
 
-    /** A window that brings a new tag needs a loop of its own, which gives that a number. */
+    /**
+     * Tells whether a later window may share this pass. It may not if it uses a tag for the first time, since only a
+     * window's own pass can give the tag a number.
+     */
     public static boolean canShare(Superstep step, LaterWindow later) {
         TagBook book = new TagBook(step::table);
         return later.input().stream()
@@ -72,7 +85,7 @@ public final class LaterTags {
                                 row -> book.numberOf(TagRows.name(batch, row).getBytes(US_ASCII)) != TagBook.UNKNOWN));
     }
 
-    /** Sends a later window's changes to the owners of their accounts. */
+    /** Sends a later window's changes of tags to the owners of their accounts. */
     public static void enter(Superstep step, TagPass pass, LaterWindow later) {
         KeyedRows changes = pass.changesIn(step, later.input());
         for (int row = 0; row < changes.size(); row++) {
@@ -95,7 +108,10 @@ public final class LaterTags {
         settled.addAll(phase.inbox(SETTLED));
     }
 
-    /** Tells the solver what those changes will do up to a window, and adds the addresses of their accounts to some rows. */
+    /**
+     * Tells the solver how the later windows' changes of tags, up to {@code lastWindow}, will change the counts. It
+     * adds the addresses of the changed accounts to {@code accounts}, so that their roots are traced.
+     */
     public void sendChanges(Superstep step, long lastWindow, long solver, NodeFinder nodes, Rows accounts) {
         if (marks.rows().isEmpty()) {
             return;
@@ -126,7 +142,7 @@ public final class LaterTags {
                 });
     }
 
-    /** Tells the solver of a change that has {@linkplain TagPass.Climbs#arrived arrived} at a root. */
+    /** Tells the solver of a change in a tag's count that has {@linkplain TagPass.Climbs#arrived arrived} at a root. */
     public void sendCorrection(Superstep step, long solver, Rows arrived, int row) {
         step.outbox(COUNTS)
                 .send(
@@ -141,7 +157,10 @@ public final class LaterTags {
         return new Reporter(step, solver, context.window());
     }
 
-    /** Stores a window's changes and counts, before its roots are attached. Tells whether it has any changes. */
+    /**
+     * Stores a window's changes of tags and of roots' counts. Call it before the window's roots are attached. Tells
+     * whether any account's own tags were changed.
+     */
     public boolean finish(Finish finish, long window, TagPass pass) {
         Rows changes = marks.take(window);
         if (!changes.isEmpty()) {
@@ -154,7 +173,7 @@ public final class LaterTags {
         return !changes.isEmpty();
     }
 
-    /** Tells the solver of the counts of roots. It is valid for one superstep. */
+    /** Tells the solver how many accounts of each root's ring have each tag. It is valid for one superstep. */
     public static final class Reporter {
         private final TagBook book;
         private final Superstep step;
@@ -180,7 +199,9 @@ public final class LaterTags {
             }
         }
 
-        /** For an account that has yet to arrive, given a row whose key is its id. */
+        /**
+         * Tells the solver the own tags of an account that a later window will bring, given a row whose key is its id.
+         */
         public void sendOwn(long address, RowView ids, int row) {
             if (book.tags() > 0) {
                 sendEach(address, book.own(ids.get(row, 0), ids.copyBytes(row)), 1, window);
@@ -198,7 +219,7 @@ public final class LaterTags {
     public static final class Sums {
         private final Map<Long, CountChanges> byWindow = new TreeMap<>();
 
-        /** Adds a row of {@link #COUNTS} to a root. */
+        /** Adds the change in a row of {@link #COUNTS} to what {@code root} gets in {@code window}. */
         public void add(long window, long root, Rows counts, int row) {
             byWindow.computeIfAbsent(window, _ -> new CountChanges())
                     .add(root, (int) counts.get(row, CountChanges.TAG), counts.get(row, CountChanges.CHANGE));

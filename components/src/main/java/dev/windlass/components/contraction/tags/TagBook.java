@@ -42,7 +42,7 @@ public final class TagBook {
 
     public static final TableSpec BELOW = Forest.TAG_COUNTS;
 
-    /** How many rows of {@link #MARKS} there are. */
+    /** How many ids, in all partitions, have had their tags changed by hand, and so have a row of {@link #MARKS}. */
     public static final Aggregate MARKED = Aggregate.sum("marked-accounts");
 
     public static final RingTags OF_RINGS = new RingTags() {

@@ -27,17 +27,20 @@ import java.util.function.IntToLongFunction;
  * One partition's work on the {@link TagBook} in one pass.
  *
  * <ol>
- *   <li>At the entry, partition 0 has all changes in their order. It numbers new tags, and tells each account's owner what is left of them.
- *   <li>In the next superstep the owners set the own tags. No root is attached that early, so all are attached with their final ones.
+ *   <li>In the first superstep, partition 0 has all changes of tags in their order. It numbers new tags, and tells
+ *       each account's owner the net change.
+ *   <li>In the next superstep the owners set the accounts' own tags. No root is attached that early, so each has its
+ *       final tags by then.
  *   <li>A change of an attached account climbs from parent to parent, and is added to the root that it meets.
- *   <li>A root that is attached hands its own tags and its counts to its survivor. A change that reaches it later climbs on.
+ *   <li>A root that is attached hands its own tags and its counts to its survivor. A change that reaches it later
+ *       climbs on.
  * </ol>
  */
 public final class TagPass {
-    /** A partition's address and a tag's number, with its name. */
+    /** Tells a partition of a new tag. A row has an address there and the tag's number, and its name as the bytes. */
     private static final Channel NAMES = Channel.byAddress("tag-names-to-all", 2);
 
-    /** Rows as in {@link TagBook#MARKS}, for this pass alone. */
+    /** Takes this pass's changes of tags to their accounts' owners. A row is as in {@link TagBook#MARKS}. */
     private static final Channel MARKS = Channel.byKey("tag-changes", 3);
 
     private static final Channel CLIMBING = Channel.byAddress("tag-climbs", CountChanges.WIDTH);
@@ -49,13 +52,16 @@ public final class TagPass {
     private final LoopContext context;
     private final TagPrefixes prefixes;
 
-    /** The slot of each account whose own tags this pass has changed, and those that it has added and removed. */
+    /**
+     * A row for each account whose own tags this pass has changed: its slot, the bits of the tags added, and those of
+     * the tags removed.
+     */
     private final Rows changed;
 
     /**
-     * What a superstep has done with the changes that climb.
+     * What a superstep has done with the changes of counts that are on their way up to their roots.
      *
-     * @param arrived those that it has added to roots
+     * @param arrived the changes that it has added to roots
      * @param goOn whether it has sent any further up
      */
     public record Climbs(Rows arrived, boolean goOn) {}
@@ -71,14 +77,20 @@ public final class TagPass {
         return changed;
     }
 
-    /** Returns what some {@link #changed} tags add to the counts of a second forest, as that is now. */
+    /**
+     * Turns some rows of {@link #changed} into changes of counts for a rebuild's forest, addressed by that forest's
+     * present parents. {@link #climbing} takes them to the roots.
+     */
     public static Rows climbsOf(LoopPhase forest, Rows changed) {
         CountChanges onward = new CountChanges();
         addClimbs(forest, changed, 0, onward);
         return onward.toRows();
     }
 
-    /** Returns a loop that only counts some such changes. */
+    /**
+     * Returns a loop that does nothing but take some changes from {@link #climbsOf} up to their roots, and add them to
+     * the counts there.
+     */
     public static Loop climbing(LoopContext context, Rows climbs) {
         TagPass tags = new TagPass(context, TagPrefixes.NONE);
         return new Loop() {
@@ -100,7 +112,10 @@ public final class TagPass {
         }
     }
 
-    /** Takes the own tags of some nodes, which their accounts are about to leave, off the counts at their {@code roots}. */
+    /**
+     * Subtracts the own tags of accounts that are about to leave their {@code nodes} from the counts at their rings'
+     * {@code roots}.
+     */
     public static void withdraw(Superstep step, int[] nodes, IntToLongFunction roots) {
         TagBook book = new TagBook(step::table);
         CountChanges lost = new CountChanges();
@@ -126,7 +141,10 @@ public final class TagPass {
         }
     }
 
-    /** Comes first in each superstep after the entry. */
+    /**
+     * Stores new tags and changes of tags, and moves changes of counts one level up towards their roots. Call it first
+     * in each superstep but the pass's first.
+     */
     public Climbs advance(Superstep step) {
         for (Rows names : step.inbox(NAMES)) {
             for (int row = 0; row < names.size(); row++) {
@@ -147,7 +165,10 @@ public final class TagPass {
         return new Climbs(arrived, !onward.isEmpty());
     }
 
-    /** Comes just before some roots are attached. {@code survivors} gives the address for each index of {@code roots}. */
+    /**
+     * Sends the tags of some roots' rings to the roots that they will be attached to. Call it just before they are.
+     * {@code survivors} gives that address for each index of {@code roots}.
+     */
     public static void handOver(Superstep step, int[] roots, IntToLongFunction survivors) {
         TagBook book = new TagBook(step::table);
         if (book.tags() == 0) {
@@ -192,7 +213,7 @@ public final class TagPass {
         }
     }
 
-    /** Returns what is left of the changes in some input, as rows of {@link TagBook#MARKS}. */
+    /** Returns each account's net change of tags in some input, as rows of {@link TagBook#MARKS}. */
     KeyedRows changesIn(Superstep step, List<Rows> input) {
         TagBook book = new TagBook(step::table);
         KeyedRows marks = new KeyedRows(MARKS.width());
@@ -210,7 +231,7 @@ public final class TagPass {
     private void fold(Superstep step, TagBook book, Rows batch, int row, boolean added, KeyedRows marks) {
         byte[] name = TagRows.name(batch, row).getBytes(US_ASCII);
         int tag = book.numberOf(name);
-        // Whoever logs a change refuses a name beyond the limit.
+        // Ignore a new tag beyond the limit. That should not occur, since the node that logs a change refuses it.
         if (tag == TagBook.UNKNOWN && added && book.tags() < TagRows.MAX_TAGS) {
             tag = book.tags();
             announce(step, name, tag);
@@ -278,8 +299,8 @@ public final class TagPass {
                 addToRoot(step, changes, row);
                 arrived.addCopy(changes, row);
             } else if (Forest.state(accounts, slot) != Nodes.DEAD) {
-                // A change may have waited for a second forest while that dissolved the ring, and counted its accounts
-                // anew.
+                // A change for a rebuild's forest may find its ring dissolved by a repair. It is then dropped, since
+                // the repair has counted those accounts' tags anew.
                 onward.add(
                         Forest.parent(accounts, slot),
                         (int) changes.get(row, CountChanges.TAG),

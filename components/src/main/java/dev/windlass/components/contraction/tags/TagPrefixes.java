@@ -6,7 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * The tags that ids have by how they start. A cluster keeps those that it was made with.
+ * The rules that give ids a tag by their prefix. A cluster keeps those that it was created with.
  *
  * @param rules each {@code NAME=PREFIX}, in any order. A name may have several prefixes.
  */
