@@ -11,7 +11,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.apache.zookeeper.common.IOUtils;
 
-/** Ends the connections that a host made while it was a member, since their handshakes are never repeated. */
+/** Ends the connections of a host that has left the cluster, since its certificate is checked only in the handshake. */
 public final class CallerWatch {
     /** A connection ends at the second check that it fails, so a node that has just left has this long to finish its calls. */
     private static final int CHECK_SECONDS = 14;
@@ -42,7 +42,7 @@ public final class CallerWatch {
         Set<Connection> failed = connections.stream()
                 .filter(connection -> !trust.isMember(connection.caller()))
                 .collect(Collectors.toSet());
-        // Closing a TLS socket waits for a blocked write.
+        // Close on another thread, since closing a TLS socket waits for a blocked write.
         failed.stream()
                 .filter(failedLastCheck::contains)
                 .forEach(connection -> Thread.startVirtualThread(() -> IOUtils.closeStream(connection.end())));

@@ -32,7 +32,7 @@ public final class ClusterIdentity {
         return own.isPresent() && other.isPresent() && !own.equals(other);
     }
 
-    /** Has the identity saved from now on, before anything acts on it. */
+    /** Has the identity saved to {@code durable} from now on, before anything acts on it. */
     public synchronized void keepIn(Store durable) throws IOException {
         store = durable;
         if (cluster.isPresent()) {

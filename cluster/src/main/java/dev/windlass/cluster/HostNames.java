@@ -17,7 +17,10 @@ import java.util.concurrent.TimeoutException;
 public final class HostNames {
     private static final HostNames SYSTEM = new HostNames(InetAddress::getByName, Duration.ofMillis(500));
 
-    /** A look-up blocks in native code, where a virtual thread would keep its carrier. */
+    /**
+     * The threads for look-ups. They are platform threads, since a look-up blocks in native code, where a virtual
+     * thread would keep its carrier.
+     */
     private final Executor threads = Executors.newCachedThreadPool(
             Thread.ofPlatform().name("host-name").daemon().factory());
 
@@ -35,7 +38,9 @@ public final class HostNames {
         this.patience = patience;
     }
 
-    /** Completes within half a second. If the look-up takes longer, the last one's result stands in for it. */
+    /**
+     * Looks up a node's address, within half a second. If that takes longer, the previous result for its host is used.
+     */
     public static CompletableFuture<InetSocketAddress> resolve(NodeAddress node, Port port) {
         return SYSTEM.find(node.host()).thenApply(address -> new InetSocketAddress(address, node.port(port)));
     }

@@ -29,7 +29,7 @@ public final class KnownNodes {
     private final List<BiConsumer<NodeList, NodeList>> listeners = new CopyOnWriteArrayList<>();
     private final CompletableFuture<Departure> departure = new CompletableFuture<>();
 
-    /** The last list that each peer has offered from its disk alone. */
+    /** The last list that each peer has offered which it has only from its disk, and not from running voters. */
     private final Map<Integer, NodeList> unconfirmedOffers = new ConcurrentHashMap<>();
 
     private final AtomicLong unprovenOffers = new AtomicLong();
@@ -114,7 +114,7 @@ public final class KnownNodes {
         return slow.contains(node);
     }
 
-    /** Notes which nodes the coordinator has given up. */
+    /** Notes which nodes the coordinator counts as down. */
     public void noteDown(Set<Integer> nodes) {
         down = Set.copyOf(nodes);
     }
@@ -160,8 +160,8 @@ public final class KnownNodes {
     public synchronized void adoptConfirmed(NodeList agreed) {
         adopt(agreed);
         if (agreed.agreesWith(list)) {
-            // Either copy may have passed through 0.3.0, which drops the former hosts, or 0.5.0, which drops the
-            // successions.
+            // Prefer the copy with more history. Release 0.3.0 drops the former hosts from a list, and 0.5.0 drops the
+            // signed changes of voters.
             if (!agreed.formerHosts().isEmpty()
                     && agreed.successions().size() >= list.successions().size()) {
                 list = agreed;
@@ -171,8 +171,9 @@ public final class KnownNodes {
     }
 
     /**
-     * Takes in a list that a peer has only from a disk, which may be of a copy of the cluster that has changed its nodes. Voters that
-     * all start during a change have no better source. So it counts if this node has no past, expects a change, or hears it from many.
+     * Considers a list that a peer has only from its disk, which may come from a clone of the cluster that has changed
+     * its nodes. Voters that all start during a change have no better source. So it is adopted if this node's disk is
+     * new, if this node expects the change, or if as many peers as a majority of the voters offer it.
      */
     public synchronized void considerUnconfirmed(int peer, NodeList offered) {
         unconfirmedOffers.put(peer, offered);
@@ -192,8 +193,8 @@ public final class KnownNodes {
     }
 
     /**
-     * Tells whether a machine with these names has left. A list from an old disk may say so of one that is back, and whose offer this
-     * node needs to learn that. So a member's later list counts too. It takes no lock, since handshakes call it.
+     * Tells whether a machine with these names has left the cluster. A list from an old disk may wrongly say so of one
+     * that is back, so a later list that a member offers can overrule it. It takes no lock, since handshakes call it.
      */
     boolean hasLeft(List<String> names) {
         NodeList own = list;
@@ -213,7 +214,10 @@ public final class KnownNodes {
                                 .anyMatch(offered -> offered.version() > own.version() && offered.hasNodeOn(names)));
     }
 
-    /** Notes that a host which could not prove its place has offered a list with this process in it. */
+    /**
+     * Notes that a host which could not prove that it belongs to the cluster has offered a list with this process in
+     * it.
+     */
     public void noteUnprovenOffer() {
         unprovenOffers.incrementAndGet();
     }
@@ -232,7 +236,10 @@ public final class KnownNodes {
         return in.addressOf(id).equals(configured.addressOf(id));
     }
 
-    /** Notes that this node's disk has been in use, so that a list without it means that it has left, and not yet to come. */
+    /**
+     * Notes that this node's disk has been in use. A list without this node then means that it has left, and not that
+     * it has yet to join.
+     */
     public void noteServed() {
         served = true;
     }
@@ -267,7 +274,7 @@ public final class KnownNodes {
         diskRefusingWrites = refusing;
     }
 
-    /** Says which voters this one waits for at the boot gate, and what ends the wait. */
+    /** Says in words which other voters this one waits for before it may start, and what ends the wait. */
     public Optional<String> votersWait() {
         return Optional.ofNullable(votersWait);
     }
@@ -276,7 +283,10 @@ public final class KnownNodes {
         votersWait = wait;
     }
 
-    /** Only a voter that has tried to write finds out for itself. */
+    /**
+     * Sets a test of whether the disk fails writes. Without it, only a voter that has tried to write would find that
+     * out.
+     */
     public void followDiskProbe(BooleanSupplier fails) {
         diskProbeFails = fails;
     }

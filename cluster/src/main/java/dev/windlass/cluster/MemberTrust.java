@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Trusts a caller with a certificate from the cluster's authority, if its host has a node or is about to. */
 public final class MemberTrust implements X509TrustManager {
-    /** Every certificate has these after its own host, for clients on the same machine. */
+    /** The names that every certificate has after its own host, for clients on the same machine. */
     public static final List<String> LOOPBACK_NAMES = List.of("localhost", "127.0.0.1");
 
     private final X509TrustManager authority;
@@ -59,7 +59,10 @@ public final class MemberTrust implements X509TrustManager {
         }
     }
 
-    /** A node that has left must still be told so. */
+    /**
+     * Accepts any server with a certificate from the authority, even one that has left the cluster, since it must still
+     * be told so.
+     */
     @Override
     public void checkServerTrusted(X509Certificate[] chain, String authType) throws CertificateException {
         authority.checkServerTrusted(chain, authType);

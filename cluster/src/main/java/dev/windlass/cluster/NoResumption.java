@@ -25,7 +25,7 @@ final class NoResumption extends X509ExtendedTrustManager {
             throws CertificateException {
         ((SSLSocket) socket).getHandshakeSession().invalidate();
         checkClientTrusted(chain, authType);
-        // Nothing else sees each socket that ZooKeeper accepts.
+        // Register the socket for later checks here, since nothing else sees each one that ZooKeeper accepts.
         watch.add(chain[0], socket::isClosed, socket);
     }
 

@@ -25,7 +25,10 @@ public record NodeConfig(int id, KnownNodes known, Path dataDir, String bindAddr
     private static final String LOOPBACK = "127.0.0.1";
     private static final int NODES_AT_FULL_PACE = 100;
 
-    /** {@code nodes} has this node at the index {@code id}. It counts until the cluster has agreed on another list. */
+    /**
+     * {@code nodes} has this node at the index {@code id}. That list holds until the cluster has agreed on another
+     * list.
+     */
     public NodeConfig(int id, List<NodeAddress> nodes, Path dataDir, String bindAddress, Optional<NodeTls> tls) {
         this(id, new KnownNodes(id, NodeList.first(nodes)), dataDir, bindAddress, tls);
         if (id < 0 || self().equals(NodeAddress.NONE)) {
@@ -75,7 +78,10 @@ public record NodeConfig(int id, KnownNodes known, Path dataDir, String bindAddr
         return id < EngineSettings.MAX_VOTERS;
     }
 
-    /** Stretches the interval of a chore that asks the voters, so that their idle load stops growing at 100 nodes. It also follows {@link Crowding}. */
+    /**
+     * Stretches the interval of a chore that asks the voters, so that their idle load stops growing at 100 nodes. It is
+     * also stretched while the process is short of CPU: see {@link Crowding}.
+     */
     public Duration spaced(Duration inSmallCluster) {
         int factor = Math.max(Crowding.factorOfProcess(), known.lineup().count() / NODES_AT_FULL_PACE);
         return Duration.ofNanos(factor * inSmallCluster.toNanos());

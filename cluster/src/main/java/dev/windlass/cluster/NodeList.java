@@ -42,7 +42,7 @@ public record NodeList(
     /** A node's part in the cluster. Only the last state is final. */
     public enum State {
         MEMBER,
-        /** It still runs, but takes no new copies. */
+        /** The node still runs, but takes no new copies. */
         RETIRING,
         RETIRED
     }
@@ -55,7 +55,10 @@ public record NodeList(
         public static final Step NONE = new Step(List.of(), List.of());
     }
 
-    /** A voter's word on who the voters are from a version on. Its certificate and signature are in Base64. */
+    /**
+     * A voter's signed statement of who the voters are from a version of the list on. Its certificate and signature are
+     * in Base64.
+     */
     public record Succession(int version, List<NodeAddress> voters, String certificate, String signature) {}
 
     public NodeList(
@@ -67,7 +70,10 @@ public record NodeList(
         return new NodeList(cluster, version, voterChanges, entries, step, formerHosts, others);
     }
 
-    /** Returns version 0. The voters' addresses name a cluster, since no two can have the same ones at one time. */
+    /**
+     * Returns version 0 of the list. Its hash of the voters' addresses names the cluster, since no two can have the
+     * same ones at one time.
+     */
     public static NodeList first(List<NodeAddress> nodes) {
         NodeAddress.requireSeparatePorts(nodes);
         List<NodeAddress> voters = nodes.subList(0, EngineSettings.voters(nodes.size()));
@@ -139,7 +145,10 @@ public record NodeList(
         return host -> names.stream().anyMatch(host::equalsIgnoreCase);
     }
 
-    /** Tells whether this is the same version of the same list. A copy that has passed through 0.3.0 lacks the former hosts, and 0.5.0 drops the successions. */
+    /**
+     * Tells whether this is the same version of the same list. A copy that has passed through 0.3.0 lacks the former
+     * hosts, and 0.5.0 drops the signed changes of voters, so those are not compared.
+     */
     public boolean agreesWith(NodeList other) {
         return equals(new NodeList(
                 other.cluster, other.version, other.voterChanges, other.entries, other.step, formerHosts, successions));

@@ -28,8 +28,8 @@ import javax.net.ssl.X509KeyManager;
 import org.apache.zookeeper.common.X509Util;
 
 /**
- * How a node proves itself to its peers, and {@linkplain MemberTrust whom it takes for one}. Members need not be told apart,
- * since any of them may write the metadata.
+ * How a node proves itself to its peers, and {@linkplain MemberTrust whom it accepts as a peer}. Members need not be
+ * told apart, since any of them may write the metadata.
  *
  * @param authorityFile the authority's certificate, as PEM
  * @param identityFile this node's private key and certificate, as PEM
@@ -107,7 +107,8 @@ public record NodeTls(
         if (!(fromNetty.getCause() instanceof SSLException refusal)) {
             return Optional.empty();
         }
-        // That exception's message is a dump of what was sent, which may be an HTTP request with its token.
+        // Do not log a NotSslRecordException's message. It is a dump of what was sent, which may be an HTTP request
+        // with its token.
         return Optional.of("it failed at TLS: "
                 + (refusal instanceof NotSslRecordException ? "it sent plain text" : refusal.getMessage()));
     }
@@ -135,7 +136,7 @@ public record NodeTls(
         return socket;
     }
 
-    /** Takes callers that have left too, so that they can be told. */
+    /** Returns a TLS listener. It accepts callers that have left the cluster too, so that they can be told. */
     SSLServerSocket unboundListener() throws IOException {
         SSLServerSocket listener =
                 (SSLServerSocket) context.getServerSocketFactory().createServerSocket();
@@ -153,7 +154,8 @@ public record NodeTls(
     private static SSLParameters mutual() {
         SSLParameters parameters = new SSLParameters(new String[] {CIPHER_SUITE}, new String[] {PROTOCOL});
         parameters.setNeedClientAuth(true);
-        // A client otherwise computes a key for a second curve too, and a large cluster makes many handshakes at once.
+        // Name one curve. A client otherwise computes a key for a second too, and a large cluster makes many handshakes
+        // at once.
         parameters.setNamedGroups(new String[] {"x25519"});
         return parameters;
     }

@@ -15,7 +15,7 @@ public final class RareLog {
         this.log = log;
     }
 
-    /** Returns a log that says nothing about a wait of the usual length. */
+    /** Returns a log that stays silent at first, for as long as an ordinary wait takes. */
     public static RareLog afterAWhile(Logger log) {
         RareLog rare = new RareLog(log);
         rare.nextNanos += USUAL_WAIT.toNanos();

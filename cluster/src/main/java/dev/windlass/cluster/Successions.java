@@ -15,16 +15,16 @@ import java.util.UUID;
 import java.util.stream.Stream;
 
 /**
- * Lets a node with an old list tell its cluster's later voters from any other host of its authority. One of the voters signs each change
- * of them. See journal/decisions/security/signed-changes-of-voters.md.
+ * Lets a node with an old list tell its cluster's later voters from any other host with a certificate from the same
+ * authority. One of the voters signs each change of them. See journal/decisions/security/signed-changes-of-voters.md.
  */
 public record Successions(NodeTls tls, UUID cluster) {
-    /** Each takes a kilobyte of the list. */
+    /** How many signed changes are kept. Each takes a kilobyte of the list. */
     private static final int KEPT = 64;
 
     private static final String ALGORITHM = "SHA256withECDSA";
 
-    /** Returns the later list, with this node's word for its voters if they are new. */
+    /** Returns the later list, with this node's signature on its voters if they have changed. */
     public NodeList sign(NodeList before, NodeList after) throws IOException {
         List<NodeAddress> voters = after.electorate().voters();
         if (voters.equals(before.electorate().voters())) {
@@ -47,7 +47,10 @@ public record Successions(NodeTls tls, UUID cluster) {
         }
     }
 
-    /** Tells whether an offered list shows that a caller has become a voter since the known one, by the word of that one's voters. */
+    /**
+     * Tells whether an offered list proves that a caller has become a voter since the {@code known} list, by a chain of
+     * changes that starts with a signature of that list's voters.
+     */
     public boolean leadTo(X509Certificate caller, NodeList known, NodeList offered) {
         List<NodeAddress> voters = known.electorate().voters();
         int version = known.version();
@@ -60,7 +63,10 @@ public record Successions(NodeTls tls, UUID cluster) {
         return isAmong(voters, caller);
     }
 
-    /** The signer's certificate may have expired since, which does not take its word back. */
+    /**
+     * Tells whether one of the voters has signed a change. The signature counts even if the signer's certificate has
+     * expired since.
+     */
     private boolean isSignedByOneOf(List<NodeAddress> voters, Succession next) {
         try {
             X509Certificate signer = (X509Certificate) CertificateFactory.getInstance("X.509")

@@ -3,7 +3,10 @@ package dev.windlass.engine;
 import java.time.Duration;
 import java.util.function.Supplier;
 
-/** The settings that may change while a node runs. With less of any, it rejects, fails or deletes more. They supply themselves. */
+/**
+ * The settings that may change while a node runs. With less of any, it rejects, fails or deletes more. An instance is
+ * also a supplier of itself, for settings that never change.
+ */
 public record Allowances(Duration grace, int futureWindows, int maxSupersteps, Keeping kept)
         implements Supplier<Allowances> {
     public Allowances {

@@ -6,10 +6,16 @@ import java.util.concurrent.CompletableFuture;
 /** A client's batch from its first byte until its request ends. Until it is submitted, it may be for any window. */
 @FunctionalInterface
 public interface BatchArrival extends AutoCloseable {
-    /** Notes that the batch names a writer. That does not lapse meanwhile, and the batch gets the room of its mark's window. */
+    /**
+     * Notes that the batch names a writer. The writer does not lapse while the batch arrives, and the batch may use the
+     * room in the budget that is kept for the window of the writer's mark.
+     */
     default void noteWriter(String writer) {}
 
-    /** Notes all that the batch holds, if its submission leaves some out. Their times tell whether its sender has a queue. */
+    /**
+     * Notes all the batch's records, in case its submission leaves some out. Their times tell whether the sender is
+     * working through a backlog.
+     */
     default void noteRead(Rows records) {}
 
     /** Returns the partitions that this node owns, as far as it knows. A batch for one of them needs no forwarding. It does not block. */

@@ -4,6 +4,6 @@ package dev.windlass.engine;
 public enum ClockMode {
     /** The median of the voters' clocks, minus the grace. */
     WALL,
-    /** A client. It starts at 0. */
+    /** A client sets the watermark, which starts at 0. */
     MANUAL
 }

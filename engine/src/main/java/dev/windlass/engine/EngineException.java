@@ -12,7 +12,7 @@ public final class EngineException extends RuntimeException {
         KEY_REUSED,
         /** The call is not possible with the cluster's present clock. For example, a watermark cannot be set on the wall clock. */
         WRONG_CLOCK,
-        /** The time is too far in the future to be meant. */
+        /** The given time is so far in the future that it is taken for a mistake. */
         TOO_FAR_AHEAD,
         /** The cluster is not new, or does not fit the backup. */
         CANNOT_RESTORE,
@@ -24,7 +24,7 @@ public final class EngineException extends RuntimeException {
         TOO_LARGE,
         /** The change was not made, because another may have come in between. Ask again, if it is still wanted. */
         OVERTAKEN,
-        /** A submission with a higher turn has taken the key. */
+        /** A submission with a higher {@link Turn} number has reused the idempotency key, and replaced its verdict. */
         TURN_PASSED,
         /** In the cluster's present state, only an admin may make the call. */
         NEEDS_ADMIN

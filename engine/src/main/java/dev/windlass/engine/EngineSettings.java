@@ -30,7 +30,7 @@ public record EngineSettings(
     public static final int DEFAULT_MAX_SUPERSTEPS = 1_000_000;
     public static final Duration DEFAULT_KEY_RETENTION = Duration.ofHours(1);
 
-    /** Windows reach their bound before this, so it shortens no wait. */
+    /** A window stops waiting for plain senders sooner than this anyway, so the default shortens no wait. */
     public static final Duration DEFAULT_MAX_RETRY_WAIT = Duration.ofSeconds(90);
 
     /** The highest window number. Later windows take no input and never close, so that sums of window numbers cannot overflow. */

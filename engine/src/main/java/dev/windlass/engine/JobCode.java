@@ -15,7 +15,10 @@ import java.util.function.Supplier;
  * window or one request. The code inside must not wait as a fiber, since cancelling would be taken for a failure.
  */
 public final class JobCode {
-    /** The text travels in every report to the coordinator, and must not hold those up. */
+    /**
+     * The most characters of a failure's cause that are kept. The text travels in every report to the coordinator, and
+     * must not hold those up.
+     */
     private static final int MAX_CAUSE_CHARS = 1_000;
 
     private JobCode() {}
@@ -43,10 +46,14 @@ public final class JobCode {
         return result;
     }
 
-    /** For a caller that has caught what a job threw, because some of it has another meaning there. */
+    /**
+     * Turns what a job threw into the job's failure. It is for a caller that catches the throwable itself, to treat
+     * some kinds differently.
+     */
     public static EngineException failure(String place, Throwable thrown) {
         try {
-            // A throwable's methods are the job's code too. Trying them here makes it safe to log.
+            // The throwable's methods are the job's code too, and may throw. Try them here, so that logging it later is
+            // safe.
             thrown.printStackTrace(new PrintWriter(Writer.nullWriter()));
             EngineException failure = EngineException.jobFailed(place + ": " + describe(thrown));
             failure.initCause(thrown);

@@ -11,7 +11,7 @@ public record Keeping(long windows, long linkWindows) {
         return new Keeping(settings.keptWindows(), settings.keptInputWindows());
     }
 
-    /** Returns enough for both. */
+    /** Returns the larger of each count. */
     public Keeping or(Keeping other) {
         return new Keeping(Math.max(windows, other.windows), Math.max(linkWindows, other.linkWindows));
     }

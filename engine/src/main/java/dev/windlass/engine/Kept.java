@@ -15,12 +15,12 @@ public record Kept(long firstWindow, long firstInput) {
         return ALL.and(new Kept(published - keeping.windows() + 1, published - keeping.linkWindows() + 1));
     }
 
-    /** A backup has one window, without its input. */
+    /** Returns what a restored cluster has at first: the backup's one window, without its raw input. */
     public static Kept afterRestoring(long window) {
         return new Kept(window, window + 1);
     }
 
-    /** Returns what both keep. */
+    /** Returns the windows that both keep, which start at the later of each pair of bounds. */
     public Kept and(Kept other) {
         return new Kept(Math.max(firstWindow, other.firstWindow), Math.max(firstInput, other.firstInput));
     }

@@ -15,7 +15,10 @@ public enum Limit {
     CHECKPOINT_PAGE_ROWS(32_768, 4),
     /** How much of a saved loop is encoded in one trip to a compute thread. */
     CUT_SLICE_BYTES(256 << 10, 256),
-    /** How much of a local copy is written or checked at once. A promotion can cut an image short between two slices. */
+    /**
+     * How much of a local copy is written or checked at once. A standby that takes over can stop writing its snapshot
+     * between two slices.
+     */
     IMAGE_SLICE_BYTES(8 << 20, 256),
     /** How much of a window's input one request reads back. */
     INPUT_PAGE_BYTES(1 << 20, 64),
@@ -43,8 +46,8 @@ public enum Limit {
     STAR_MAIL_BYTES(512 << 10, 32),
 
     /**
-     * Up to this size, a pass's record is sent to the standby together with the notice of it, so the standby need not read it from a
-     * ledger.
+     * Up to this size, a pass's journal record is sent to the standby with the notice that it was written, so the
+     * standby need not read it from a ledger.
      */
     HANDED_RECORD_BYTES(64 << 10, 64),
 
@@ -66,7 +69,10 @@ public enum Limit {
     /** The commits in one page of the windows' history. */
     HISTORY_PAGE_COMMITS(64, 2),
 
-    /** How many journals all nodes together take over at once. Five voters of one core serve these within the coordinator's lease. */
+    /**
+     * How many journals all nodes together take over at once. Five voters of one core each can serve that many before
+     * the coordinator's lease runs out.
+     */
     JOURNALS_OPENED_AT_ONCE(6_144, 2),
 
     /** The most windows that are run and committed together as one batch. */

@@ -15,7 +15,7 @@ public interface Requester {
     /** Throws if the client may have given up on its request. */
     void requireWaiting();
 
-    /** Passes if the change is a node's own. */
+    /** Throws if the calling thread's client may have given up. It does nothing if the thread works for no client. */
     static void requireCurrentWaiting() {
         if (CURRENT.isBound()) {
             CURRENT.get().requireWaiting();

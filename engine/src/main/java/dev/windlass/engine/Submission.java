@@ -46,10 +46,10 @@ public record Submission(
      */
     public static final long UNTIL_PRESENT_IN_A_REPLAY = Long.MIN_VALUE + 1;
 
-    /** Starts the keys of ordered submissions. No header can carry it, so no client's key does. */
+    /** The prefix of the keys of {@link #ordered} submissions. No HTTP header can carry it, so no client's key does. */
     private static final String ORDERED = "\u2192";
 
-    /** Follows that in the keys of covering ones. No header can carry it either. */
+    /** Follows {@link #ORDERED} in the keys of {@link #covering} submissions. No header can carry it either. */
     private static final String COVERING = "\u2190";
 
     /**
@@ -63,8 +63,9 @@ public record Submission(
     }
 
     /**
-     * Creates an ordered submission whose window is the last that has an accepted record which it {@linkplain CoveringInput covers}, if
-     * that is after the first open one. These keep their order only among themselves, and their keys never expire.
+     * Creates an {@link #ordered} submission whose records {@linkplain CoveringInput cover} other records, as a
+     * retraction covers links. It goes into the last window that has a covered record, or the first open one if that is
+     * later. Such submissions keep their order only among themselves, and their keys never expire.
      */
     public static Submission covering(String key, long fingerprint, Rows records, byte[] note) {
         return ordered(COVERING + key, fingerprint, records, note);
@@ -100,14 +101,14 @@ public record Submission(
                 note,
                 untilTime,
                 Verdict.NO_READING,
-                // No heldTime, so the records count against their own window's room. Room taken from the next window
-                // would stay taken until that closed.
+                // No heldTime, so the records count against their own window's room in the budget. Room taken from the
+                // next window would stay taken until that closed.
                 /* heldTime= */ null,
                 null,
                 /* restamps= */ true);
     }
 
-    /** Returns this submission with a key that lasts, unless the turn is null. */
+    /** Returns this submission with a {@link Turn}, which keeps its key from expiring. Null gives it none. */
     public Submission inTurn(@Nullable Turn given) {
         return new Submission(
                 key,

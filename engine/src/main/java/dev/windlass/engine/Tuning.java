@@ -28,7 +28,7 @@ public record Tuning(
         long filterBytes,
         Standbys standbys,
         Map<Limit, Integer> limits) {
-    /** From this many nodes on, the voters own no partitions and are given no new copies. */
+    /** From this many nodes on, the voters own no partitions and are given no new copies of ledgers. */
     public static final int SPARE_VOTERS_FROM_NODES = 40;
 
     /** The ways to fail over. In each, a lost node's partitions go to as many survivors as possible. */

@@ -9,10 +9,10 @@ package dev.windlass.engine;
  * @param repeated whether an earlier submission got this verdict, so that this one has added nothing. A stored one has false.
  */
 public record Verdict(long fromTime, long untilTime, byte[] note, int reading, boolean repeated) {
-    /** The submitter gave none. */
+    /** The value of {@code reading} if the submitter did not say how it decoded the request. */
     public static final int NO_READING = 0;
 
-    /** Release 0.2.0 or an earlier one has logged the submission. */
+    /** The value of {@code reading} for a submission that release 0.2.0 or an earlier one has logged. */
     public static final int READING_OF_FIRST_RELEASES = -1;
 
     public Verdict(long fromTime, long untilTime, byte[] note, int reading) {

@@ -1,4 +1,4 @@
 package dev.windlass.engine;
 
-/** A named writer's word that each of its records before {@code mark} has its verdict. */
+/** A named writer's promise that each of its records before {@code mark} has its verdict. */
 public record WriterMark(String name, long mark) {}

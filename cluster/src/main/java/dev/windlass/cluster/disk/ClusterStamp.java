@@ -11,7 +11,10 @@ public record ClusterStamp(Path directory) {
     private static final String PREFIX = "cluster-";
     private static final String NAME = PREFIX + "\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}";
 
-    /** Returns more than one if directories have been copied over each other. */
+    /**
+     * Returns the clusters that the directory is stamped with. There is more than one if directories have been copied
+     * over each other.
+     */
     public List<UUID> read() throws IOException {
         if (Files.notExists(directory)) {
             return List.of();

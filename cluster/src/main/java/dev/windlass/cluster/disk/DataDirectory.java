@@ -18,17 +18,17 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * One process's hold on a node's data directory.
+ * One process's lock on a node's data directory.
  *
  * <p>An empty file names the directory's format, node and cluster size, such as {@code windlass-format-8.node-2-of-5}.
- * Having no contents, it cannot be damaged into a claim that would keep a node from starting. Once the cluster's
- * nodes have been changed it leaves out the size.
+ * Having no contents, it cannot be damaged into a claim that would keep a node from starting. Once the cluster's nodes
+ * have been changed it leaves out the size.
  *
  * <p>A directory of an earlier format gets this release's by one atomic rename, before anything else is written to it.
  * Each stored record has its own version, so nothing more needs converting.
  *
- * <p>A {@link ClusterStamp} names its cluster. Earlier formats have one only among the ledgers, and that is read at every start,
- * so an upgrade has no step that must be finished.
+ * <p>A {@link ClusterStamp} names its cluster. Earlier formats have one only among the ledgers, and that is read at
+ * every start, so an upgrade has no step that must be finished.
  */
 public final class DataDirectory implements Closeable {
     private static final int OLDEST_FORMAT = 1;

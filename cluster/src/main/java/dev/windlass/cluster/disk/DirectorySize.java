@@ -11,7 +11,10 @@ import java.util.function.LongSupplier;
 public final class DirectorySize implements LongSupplier, AutoCloseable {
     private static final Duration MIN_PAUSE = Duration.ofSeconds(1);
 
-    /** A large disk has many files, and is measured less often. */
+    /**
+     * The pause after a measurement is this many times as long as it took, so a large disk with many files is measured
+     * less often.
+     */
     private static final int PAUSE_PER_MEASUREMENT = 100;
 
     private final File directory;
@@ -53,7 +56,10 @@ public final class DirectorySize implements LongSupplier, AutoCloseable {
         }
     }
 
-    /** Files come and go meanwhile. To {@link File} one that has gone is empty, where {@code Files.walk} would throw. */
+    /**
+     * Returns the size of a tree whose files come and go meanwhile. {@link File} counts one that has gone as empty,
+     * where {@code Files.walk} would throw.
+     */
     private static long sizeOf(File file) {
         File[] children = file.listFiles();
         return children == null

@@ -22,7 +22,10 @@ final class DiskProbe {
     private static final Logger LOG = LoggerFactory.getLogger(DiskProbe.class);
     private static final int BLOCK_BYTES = 4 << 10;
 
-    /** Four peers and the node itself each ask once a second. A quick write answers for those that ask just after it. */
+    /**
+     * A write that took less than this also answers the probes that come just after it. Four peers and the node itself
+     * each ask once a second.
+     */
     private static final long QUICK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
     private static final long STANDS_FOR_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -80,7 +83,8 @@ final class DiskProbe {
                 quickUntilNanos = startNanos + STANDS_FOR_NANOS;
             }
         } catch (IOException e) {
-            // A disk that is full or broken is not slow. One whose copies have merely been deleted is not broken.
+            // Do not fail the probe, which measures only speed. Count the disk as broken only if the file was open,
+            // since its folder may merely have been deleted.
             refused = channel != null;
             if (refused) {
                 failures.warn("The disk that holds %s takes no writes, and counts as full: %s"

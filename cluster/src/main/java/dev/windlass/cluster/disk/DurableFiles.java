@@ -96,7 +96,7 @@ public final class DurableFiles {
             }
             sync(path);
         } catch (NoSuchFileException _) {
-            // Its owner has just deleted it, so nothing is left to sync.
+            // The file has just been deleted, so nothing is left to sync.
         }
     }
 

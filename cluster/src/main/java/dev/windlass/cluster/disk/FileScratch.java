@@ -44,7 +44,8 @@ public final class FileScratch implements Scratch {
         DurableFiles.deleteTree(directory);
         Files.createDirectories(directory);
         FileStore disk = Files.getFileStore(directory);
-        // Left for the metadata store and for sealing ledgers, without which nothing could be deleted to make room.
+        // Leave this much free for the metadata store and for sealing ledgers, without which nothing could be deleted
+        // to make room.
         long reservedBytes = Math.min(MAX_RESERVED_BYTES, disk.getTotalSpace() / 8);
         this.folder = new LocalFolder(directory, () -> {
             if (disk.getUsableSpace() < reservedBytes) {
@@ -64,7 +65,8 @@ public final class FileScratch implements Scratch {
             String name = nextName();
             try (Folder.File file = create(name);
                     FileChannel channel = FileChannel.open(directory.resolve(name), READ, WRITE)) {
-                // Touching a mapping first would turn a full disk into a signal, at some later write.
+                // Fill the file before mapping it. Otherwise a full disk would show only as a signal, at some later
+                // write to the mapping.
                 for (long done = 0; done < bytes; done += ZEROS.byteSize()) {
                     file.write(done, ZEROS);
                 }
@@ -95,7 +97,7 @@ public final class FileScratch implements Scratch {
         }
     }
 
-    /** The node loses its partitions meanwhile, so nothing else would try again. */
+    /** Waits until a file can be created again. The node loses its partitions meanwhile, so nothing else would try. */
     private void awaitNewFile() {
         do {
             Uninterruptibles.sleepUninterruptibly(RETRY_INTERVAL);

@@ -21,7 +21,7 @@ public final class Mark {
         this.prefix = name + ".";
     }
 
-    /** Reads the mark, which is 0 if it is missing. It comes before any other call. */
+    /** Reads the number, which is 0 if its file is missing. Call it before any other method. */
     public synchronized void load() throws IOException {
         file = null;
         long found = 0;

@@ -10,7 +10,10 @@ import org.slf4j.LoggerFactory;
 
 /** A node's copy of the list of nodes, behind a checksum. A cluster that has never been changed needs none. */
 public record NodeListFile(Path dataDir) {
-    /** A damaged copy counts as none, which makes this an old disk: the node then learns the list from its peers. */
+    /**
+     * Reads the list. A damaged copy counts as none, and the node then learns the list from its peers, as with an old
+     * disk.
+     */
     public Optional<NodeList> read() throws IOException {
         if (Files.notExists(path())) {
             return Optional.empty();

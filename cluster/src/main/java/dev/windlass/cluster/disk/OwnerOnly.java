@@ -21,7 +21,10 @@ public final class OwnerOnly {
 
     private OwnerOnly() {}
 
-    /** Covers every file and directory that this process creates from now on, also those of libraries. Java has no call for it. */
+    /**
+     * Sets the umask, which covers every file and directory that this process creates from now on, also those of
+     * libraries. Java has no call for it.
+     */
     @SuppressWarnings("restricted") // The function takes and returns a number.
     public static void applyToProcess() {
         Linker linker = Linker.nativeLinker();
@@ -45,7 +48,7 @@ public final class OwnerOnly {
                 Files.setPosixFilePermissions(path, permissions);
             }
         } catch (NoSuchFileException _) {
-            // It will be created for its owner only.
+            // It does not exist yet, and will be created for its owner only.
         } catch (FileSystemException refused) {
             if (Files.isDirectory(path) && Files.isReadable(path)) {
                 for (Path entry : DurableFiles.list(path)) {

@@ -53,11 +53,12 @@ public final class ClusterPlatform implements AutoCloseable {
         KnownNodes known = config.known();
         config.tls().ifPresent(tls -> tls.trust().follow(known));
         config.tls().ifPresent(ZooKeeperTls::applyToProcess);
-        // Its uptime must include the wait for the voters, in which this node turns clients away.
+        // Create the scheduler first. The node's uptime must include the wait for the voters, in which it turns clients
+        // away.
         ThreadScheduler scheduler = new ThreadScheduler(Runtime.getRuntime().availableProcessors());
         try {
             DataDirectory directory = own(DataDirectory.open(config));
-            // An empty ledgers/ may be a new volume.
+            // Only a stamped ledgers/ folder shows that this node has served before. An empty one may be a new volume.
             if (!new ClusterStamp(BookKeeperLedgers.directoryOf(config)).read().isEmpty()) {
                 known.noteServed();
             }
@@ -125,7 +126,7 @@ public final class ClusterPlatform implements AutoCloseable {
             return new ClusterPlatform(config, pageBytes, memory, check);
         } catch (OutOfStepException e) {
             config.known().depart(e.departure());
-            // The departure ends the process, with a status that a failure of this call would race with.
+            // Wait for the departure to end the process. Throwing now could end it first, with another exit status.
             Thread.sleep(Long.MAX_VALUE);
             throw e;
         }
@@ -151,7 +152,10 @@ public final class ClusterPlatform implements AutoCloseable {
         }
     }
 
-    /** Uses the seconds in which a node waits for the voters. It will probably load half of its images, which then take twice their size. */
+    /**
+     * Takes memory for pages from the system in the background, while the node waits for the voters. It will probably
+     * load half of its disk images, which then take twice their size.
+     */
     private static void touchAhead(PagePool pages, long bytes) {
         Thread.ofPlatform().name("touch-pages").daemon().start(() -> {
             while (pages.reservedBytes() < Math.min(bytes, pages.capacityBytes())) {

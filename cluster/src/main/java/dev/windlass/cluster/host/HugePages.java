@@ -22,7 +22,10 @@ final class HugePages implements SegmentAllocator {
     private static final long HUGE_PAGE_BYTES = 2 << 20;
     private static final int MADV_HUGEPAGE = 14;
 
-    /** Only addresses, until they are touched. Malloc's header before each reservation may cost a whole huge page. */
+    /**
+     * How much is allocated at once. It costs only addresses until it is touched, while malloc's header before each
+     * allocation may cost a whole huge page.
+     */
     private static final long RESERVATION_BYTES = 256 << 20;
 
     private final MethodHandle alignedAlloc =
@@ -59,7 +62,7 @@ final class HugePages implements SegmentAllocator {
         MemorySegment memory;
         try {
             memory = (MemorySegment) alignedAlloc.invokeExact(HUGE_PAGE_BYTES, bytes);
-            // Without huge pages this fails, and the memory is as good.
+            // Without huge pages this fails, and the memory still works.
             var _ = (int) madvise.invokeExact(memory, bytes, MADV_HUGEPAGE);
         } catch (Throwable e) {
             throw new LinkageError("A native function cannot throw", e);

@@ -8,8 +8,9 @@ import java.time.Duration;
 import org.apache.bookkeeper.proto.BookieProtocol;
 
 /**
- * Tells a client, once a second, that one large request of its own is still arriving. Its {@link SilenceWatch} could not know,
- * since the buffers on the way have long taken the bytes. A notice is the answer to an entry of no ledger, which the client passes over.
+ * Tells a client, once a second, that one large request of its own is still arriving. Its {@link SilenceWatch} could
+ * not know, since the buffers on the way have long taken the bytes. A notice looks like the answer about an entry of a
+ * ledger that does not exist, which the client ignores.
  */
 final class ArrivalNotices extends ChannelInboundHandlerAdapter {
     private static final Duration INTERVAL = Duration.ofSeconds(1);
@@ -20,13 +21,13 @@ final class ArrivalNotices extends ChannelInboundHandlerAdapter {
 
     private ArrivalNotices() {}
 
-    /** Takes an answer without its length. */
+    /** Tells whether an answer, given without its length prefix, is such a notice. */
     static boolean isNotice(ByteBuf answer) {
         return answer.readableBytes() == NOTICE_BYTES
                 && answer.getLong(answer.readerIndex() + 2 * Integer.BYTES) == Entries.NO_LEDGER_ID;
     }
 
-    /** Takes a bookie's end of a connection. */
+    /** Adds the notices to a bookie's end of a connection. */
     static void addTo(ChannelPipeline pipeline) {
         ArrivalNotices notices = new ArrivalNotices();
         pipeline.addBefore("lengthbaseddecoder", null, notices);

@@ -14,7 +14,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.apache.bookkeeper.client.BKException;
 
-/** One node's bookie, its client of all bookies, and the repair of its copies. */
+/**
+ * One node's <em>bookie</em> (BookKeeper's storage server), its client of all bookies, and the repair of its copies.
+ */
 public final class BookKeeperLedgers implements Ledgers, AutoCloseable {
     private static final Duration GIVE_UP_ON_NODE_AFTER = Duration.ofMillis(TimeLimits.WAIT_FOR_RETURN_MILLIS);
 
@@ -64,19 +66,23 @@ public final class BookKeeperLedgers implements Ledgers, AutoCloseable {
         }
     }
 
-    /** A voter's disk also holds a copy of the catalog, without which its {@link #copies} are not complete. */
+    /** Adds a condition for {@link #copies} to be complete: a voter's copy of the {@link Catalog} must be sound too. */
     public void alsoRequire(BooleanSupplier soundCatalog) {
         catalogIsSound = soundCatalog;
     }
 
-    /** A disk that has room but takes no writes is of no more use to its node than a full one. */
+    /**
+     * Has the disk count as full while a test holds. One that has room but takes no writes is of no more use than a
+     * full one.
+     */
     public void countAsFullWhile(BooleanSupplier refusingWrites) {
         diskRefusesWrites = refusingWrites;
     }
 
     @Override
     public CompletableFuture<Writer> create(String owner) {
-        // In a new cluster the last nodes may have declared their zones only a moment ago.
+        // Read the zones first if some are missing. In a new cluster the last nodes may have declared theirs only a
+        // moment ago.
         CompletableFuture<?> zonesKnown =
                 peers.awaitsZones() ? catalog.readZones() : CompletableFuture.completedFuture(null);
         return zonesKnown
@@ -84,7 +90,10 @@ public final class BookKeeperLedgers implements Ledgers, AutoCloseable {
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(explain(failure)));
     }
 
-    /** Stores that are all being refilled refuse a ledger together, which BookKeeper reports as too few bookies. */
+    /**
+     * Improves the message of a failed creation. Stores that are all being refilled after losing their disks refuse a
+     * ledger together, which BookKeeper reports as too few bookies.
+     */
     private Throwable explain(Throwable failure) {
         return supervisor.isRefilling()
                         && BKException.getExceptionCode(failure) == BKException.Code.NotEnoughBookiesException

@@ -35,20 +35,29 @@ import org.slf4j.LoggerFactory;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A write that fails closes the connection, which fails the calls.
 final class BookieConnections {
-    /** The client would look a name up on the thread that serves all bookies. So it is given this, and the connection finds its own way. */
+    /**
+     * A dummy address for BookKeeper's client, which would look a name up on the thread that serves all bookies. The
+     * connection then looks up the real one itself.
+     */
     static final String STAND_IN_HOST = "0.0.0.0";
 
     private static final RareLog REFUSALS = new RareLog(LoggerFactory.getLogger(BookieConnections.class));
 
-    /** As long as a read or an append may take, since those wait behind the handshake. */
+    /** The time-out of a TLS handshake. It is as long as a read or an append may take, since those wait behind it. */
     private static final int HANDSHAKE_TIMEOUT_SECONDS = 5;
 
-    /** A paused bookie's connection may be too full to take TLS's last message, and its writers wait for the close. */
+    /**
+     * How long closing waits to send TLS's last message. A paused bookie's connection may be too full to take it, and
+     * its writers wait for the close.
+     */
     private static final int GOODBYE_TIMEOUT_MILLIS = 50;
 
     private BookieConnections() {}
 
-    /** Call it once the client has put its own handlers in the pipeline, and before it connects. */
+    /**
+     * Adds TLS and the greeting to a connection to a bookie. Call it once the client has put its own handlers in the
+     * pipeline, and before it connects.
+     */
     static void beginCall(ChannelPipeline pipeline, NodeConfig config) {
         int node = calledNode(pipeline);
         byte[] greeting = Greeting.of(config, node, Port.BOOKIE);
@@ -76,7 +85,10 @@ final class BookieConnections {
         config.tls().ifPresent(tls -> pipeline.addFirst(withTimeLimits(new SslHandler(tls.connectingEngine()))));
     }
 
-    /** Call it before the server starts. Its group of connections is the only thing that sees each new one. */
+    /**
+     * Makes a bookie check each caller's greeting. Call it before the server starts. It hooks into the server's group
+     * of connections, the only thing that sees each new one.
+     */
     static void acceptCalls(BookieServer server, NodeConfig config) {
         DefaultChannelGroup connections =
                 new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, /* stayClosed= */ true) {

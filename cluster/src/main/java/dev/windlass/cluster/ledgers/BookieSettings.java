@@ -24,7 +24,7 @@ final class BookieSettings {
         settings.setNumLongPollWorkerThreads(0);
         settings.setRequestTimerTickDurationMs(1_000);
         settings.setStatisticsEnabled(false);
-        // Otherwise one paused reader holds up the threads that serve all the others.
+        // Without throttling, a paused reader cannot hold up the threads that serve all the others.
         settings.setReadWorkerThreadsThrottlingEnabled(false);
 
         return settings;

@@ -53,7 +53,10 @@ final class BookieSupervisor implements AutoCloseable {
         this.space = space;
     }
 
-    /** Starts the bookie, or leaves that for later if there is hope: room may be freed, or other nodes have copies. */
+    /**
+     * Starts the bookie. If that fails, it tries again later provided that there is hope: room may be freed, or other
+     * nodes have copies.
+     */
     void start() throws IOException, InterruptedException {
         requireFreePort();
         Catalog.Holdings held = Futures.awaitZooKeeper(this::holdings);
@@ -185,9 +188,9 @@ final class BookieSupervisor implements AutoCloseable {
     }
 
     /**
-     * The other nodes must first fix the end of every ledger.
-     * They must also show that they hold the ledgers, since whatever
-     * keeps this store from opening may pass, and may have struck theirs too.
+     * Moves a damaged store aside, so that it can be refilled. The other nodes must first fix the end of every ledger.
+     * They must also show that they hold the ledgers, since this store's trouble may pass, and may have struck theirs
+     * too.
      */
     private void trySettingStoreAside(Set<Long> held) throws InterruptedException {
         peers.setGivingUpOwnStore(peers.copies() == 2);
@@ -256,7 +259,10 @@ final class BookieSupervisor implements AutoCloseable {
         LOG.error("The bookie in {} has failed: {}", directory.store(), ExceptionUtils.getRootCauseMessage(failure));
     }
 
-    /** Of two nodes, the other then seals on its word alone, so the failure must have lasted. */
+    /**
+     * Tells whether the store has failed often enough to be given up. With two copies the failure must also have
+     * lasted, since the other node then seals ledgers from its copy alone.
+     */
     private boolean isBeyondUse() {
         return failures >= FAILURES_BEFORE_SETTING_ASIDE
                 && switch (peers.copies()) {
@@ -266,7 +272,10 @@ final class BookieSupervisor implements AutoCloseable {
                 };
     }
 
-    /** Read before the bookie starts, so that ledgers which it first meets in this run need no check. */
+    /**
+     * Returns the ledgers that this node should have. It is read before the bookie starts, so that ledgers which first
+     * appear in this run need no check.
+     */
     private CompletableFuture<Catalog.Holdings> holdings() {
         return catalog.holdingsOf(peers.self());
     }

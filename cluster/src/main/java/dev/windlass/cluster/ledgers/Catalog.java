@@ -68,7 +68,7 @@ final class Catalog implements AutoCloseable {
     private final KnownNodes known;
     private final CatalogSession session;
 
-    /** One node's index. It is unchanged for as long as {@code version} is. */
+    /** The list of the ledgers that one node holds. It is unchanged for as long as {@code version} is. */
     record Index(long version, Set<Long> ledgers, List<CheckRequest> requests) {
         static final Index UNREAD = new Index(-1, Set.of(), List.of());
     }
@@ -78,7 +78,7 @@ final class Catalog implements AutoCloseable {
     /** What a node's store should have. */
     record Holdings(long generation, Set<Long> ledgers) {}
 
-    /** The value of a node's index. */
+    /** What the catalog stores about a node's store: its {@link StoreGeneration}, and whether it is being refilled. */
     private record Generation(long number, boolean refilling) {
         private static final String REFILLING = " refilling";
 
@@ -237,7 +237,10 @@ final class Catalog implements AutoCloseable {
         });
     }
 
-    /** Returns a node's index, which may be a little stale. It costs one small read while {@code last} is current. */
+    /**
+     * Returns the list of a node's ledgers, which may be a little stale. It costs one small read while {@code last} is
+     * current.
+     */
     CompletableFuture<Index> index(int node, Index last) {
         return session.childrenChangedAt(indexPath(node))
                 .thenCompose(version -> version.equals(OptionalLong.of(last.version()))
@@ -245,7 +248,7 @@ final class Catalog implements AutoCloseable {
                         : session.call(zooKeeper -> list(zooKeeper, node)));
     }
 
-    /** Returns a node's index with every change made before this call. */
+    /** Returns the list of a node's ledgers, with every change made before this call. */
     CompletableFuture<Index> currentIndex(int node) {
         return session.call(zooKeeper -> {
             awaitQuorum(zooKeeper);
@@ -278,15 +281,15 @@ final class Catalog implements AutoCloseable {
         });
     }
 
-    /** Raises a node's generation by one if it is still {@code current}, and returns what it is then. */
+    /** Raises a node's {@link StoreGeneration} by one if it is still {@code current}, and returns what it is then. */
     CompletableFuture<Long> raiseGeneration(int node, long current, Runnable beforeWrite) {
         return session.call(zooKeeper ->
                 replaceGeneration(zooKeeper, node, current, new Generation(current + 1, false), beforeWrite));
     }
 
     /**
-     * Notes that a node's store is being refilled, and tells whether those of some nodes all are. Of several that ask, the last
-     * sees the notes of the others.
+     * Notes that a node's store is being refilled, and tells whether the stores of all {@code nodes} are. Of several
+     * that ask, the last sees the notes of the others.
      */
     CompletableFuture<Boolean> areAllRefilling(int node, long current, List<Integer> nodes) {
         return session.call(zooKeeper -> {
@@ -304,7 +307,8 @@ final class Catalog implements AutoCloseable {
     CompletableFuture<Set<Long>> deletedAmong(List<Long> ledgerIds) {
         return session.call(zooKeeper -> {
             awaitQuorum(zooKeeper);
-            // One request, which is answered for each record on its own. A record has no children to send.
+            // Ask for all ledgers in one request, which is answered for each on its own. Listing children tests that a
+            // record exists, and sends nothing, since it has none.
             List<OpResult> found = zooKeeper.multi(
                     ledgerIds.stream().map(id -> Op.getChildren(recordPath(id))).toList());
             Set<Long> deleted = new HashSet<>();
@@ -324,7 +328,7 @@ final class Catalog implements AutoCloseable {
         });
     }
 
-    /** The set may be a little stale. */
+    /** Returns the nodes that have returned the {@link Strays} of all open ledgers. The set may be a little stale. */
     CompletableFuture<Set<Integer>> nodesThatReturnedStrays() {
         return session.call(zooKeeper -> zooKeeper.exists(STRAYS_RETURNED, false) == null
                 ? Set.of()
@@ -357,7 +361,7 @@ final class Catalog implements AutoCloseable {
                         .toList());
             }
         } catch (KeeperException.NoNodeException _) {
-            // An earlier attempt took some. That has changed the index, so any others are found again.
+            // An earlier attempt has removed some of them. That has changed the index, so any others are found again.
         }
     }
 
@@ -406,7 +410,10 @@ final class Catalog implements AutoCloseable {
         return Generation.decode(zooKeeper.getData(indexPath(node), false, stat));
     }
 
-    /** A voter that lags can only show a lower number, so that alone is read again after a transaction. */
+    /**
+     * Replaces a node's generation if it is {@code current}. A voter that lags can only show a lower number, so only
+     * then is it read again after a transaction.
+     */
     private static long replaceGeneration(
             ZooKeeper zooKeeper, int node, long current, Generation next, Runnable beforeWrite)
             throws KeeperException, InterruptedException {
@@ -470,7 +477,10 @@ final class Catalog implements AutoCloseable {
         return new Versioned<>(LedgerRecords.decode(ledgerId, record), new LongVersion(stat.getVersion()));
     }
 
-    /** A cluster with one copy has one voter, so this read is never stale. */
+    /**
+     * Returns the last entry that was noted for a ledger's only copy, or -1. A cluster with one copy has one voter, so
+     * this read is never stale.
+     */
     private static long lastConfirmed(ZooKeeper zooKeeper, LedgerMetadata metadata)
             throws KeeperException, InterruptedException, BKException {
         try {
@@ -496,7 +506,10 @@ final class Catalog implements AutoCloseable {
         return new Index(stat.getPzxid(), ledgers, requests);
     }
 
-    /** A leader that has been deposed still answers {@code sync}, so what must not be stale follows a transaction. */
+    /**
+     * Makes an empty transaction, after which reads are current. ZooKeeper's {@code sync} is not enough, since a
+     * deposed leader still answers it.
+     */
     static void awaitQuorum(ZooKeeper zooKeeper) throws KeeperException, InterruptedException {
         zooKeeper.multi(List.of(Op.check("/", ANY_VERSION)));
     }

@@ -12,12 +12,15 @@ import org.apache.zookeeper.ZooKeeper;
 
 /** Runs the catalog's blocking calls on a voter that works, and again on another if that one stops working. */
 final class CatalogSession implements AutoCloseable {
-    /** Long enough for ZooKeeper to elect a leader. */
+    /** How long a call keeps trying. It is long enough for ZooKeeper to elect a leader. */
     private static final Duration DEADLINE = Duration.ofSeconds(5);
 
     private final ZooKeeperClient voters;
 
-    /** Must be safe to repeat, since an earlier attempt may have had its effect, or may still be running. */
+    /**
+     * A blocking call to ZooKeeper. It must be safe to repeat, since an earlier attempt may have had its effect, or may
+     * still be running.
+     */
     interface Call<T> {
         T on(ZooKeeper zooKeeper) throws KeeperException, InterruptedException, IOException, BKException;
     }
@@ -31,7 +34,10 @@ final class CatalogSession implements AutoCloseable {
         this.voters = voters;
     }
 
-    /** Fails with the cause itself, since BookKeeper does not recognise a version conflict that is wrapped. */
+    /**
+     * Runs a call. The future fails with the cause itself, since BookKeeper does not recognise a version conflict that
+     * is wrapped.
+     */
     @SuppressWarnings("FutureReturnValueIgnored") // Every outcome ends up in the result.
     <T> CompletableFuture<T> call(Call<T> call) {
         CompletableFuture<T> result = new CompletableFuture<>();

@@ -21,7 +21,7 @@ final class ClientCallbacks extends ForwardingExecutorService implements ThreadB
         this.ownThread = ownThread;
     }
 
-    /** Call it before a client with one worker thread is used. */
+    /** Replaces the client's worker thread. Call it before the client, which must have just one, is used. */
     static ClientCallbacks takeOver(BookKeeper client, EventLoop ioThread) {
         try {
             ExecutorService[] threads = (ExecutorService[])
@@ -34,10 +34,13 @@ final class ClientCallbacks extends ForwardingExecutorService implements ThreadB
         }
     }
 
-    /** Call it before the client closes. That waits for the I/O thread, under a lock which a callback may need. */
+    /**
+     * Gives the callbacks back to the client's own thread. Call it before the client closes, which waits for the I/O
+     * thread under a lock that a callback may need.
+     */
     void handBack() {
         ioThread.submit(() -> isHandedBack = true).awaitUninterruptibly();
-        // Callbacks may have been queued meanwhile.
+        // Wait once more, for the callbacks that were queued meanwhile.
         ioThread.submit(() -> {}).awaitUninterruptibly();
     }
 

@@ -6,7 +6,7 @@ import org.apache.bookkeeper.meta.MetadataDrivers;
 
 /** How BookKeeper's client is set up. */
 final class ClientSettings {
-    /** Only a request that has been mislaid takes so long. */
+    /** The time-out of reads and appends. Only a request that has been lost takes so long. */
     static final int LONGEST_REQUEST_SECONDS = 3_600;
 
     private ClientSettings() {}
@@ -27,13 +27,15 @@ final class ClientSettings {
         settings.setFirstSpeculativeReadTimeout(300);
 
         settings.setClientConnectTimeoutMillis(2_000);
-        // A slow line or disk may need any time. SilenceWatch and StallWatch leave a bookie that is silent.
+        // Use no real time-out, since a slow network or disk may need any time. SilenceWatch and StallWatch give up on
+        // a bookie that is silent.
         settings.setReadEntryTimeout(LONGEST_REQUEST_SECONDS);
         settings.setAddEntryTimeout(LONGEST_REQUEST_SECONDS);
         settings.setAddEntryQuorumTimeout(0);
         settings.setTimeoutMonitorIntervalSec(60);
 
-        // Each change makes the ledger's record longer, and a writer that finds only silent bookies must give up.
+        // Limit how often a ledger changes its bookies. Each change makes its record longer, and a writer that finds
+        // only silent bookies must give up.
         settings.setMaxAllowedEnsembleChanges(16);
         return settings;
     }

@@ -18,7 +18,10 @@ final class ClientThread extends MultiThreadIoEventLoopGroup {
         this.config = config;
     }
 
-    /** The client's handlers are added during the registration, and it connects only after that. */
+    /**
+     * Registers a connection, and then adds our handlers. The client adds its own during the registration, and connects
+     * only after that.
+     */
     @Override
     public ChannelFuture register(Channel connection) {
         return super.register(connection).addListener(registration -> {

@@ -26,10 +26,12 @@ import java.util.stream.IntStream;
  * </pre>
  */
 final class CopyGroups {
-    /** Ends of nodes that lie closer than this differ only by rounding. */
+    /**
+     * Two nodes' ends on the line count as one point if they are closer than this, since they differ only by rounding.
+     */
     private static final double SLIVER = 1e-9;
 
-    /** By the point at which each begins. */
+    /** The groups, by the point from 0 to 1 at which each begins. */
     private final NavigableMap<Double, List<Integer>> groups = new TreeMap<>();
 
     private final Set<Set<Integer>> asSets = new HashSet<>();
@@ -65,7 +67,10 @@ final class CopyGroups {
         return groups.values();
     }
 
-    /** All nodes are equally long, but for those of a domain that would then get more copies of one ledger than it must. */
+    /**
+     * Lays the nodes out on the line. All are equally long, except those of a zone or machine that would then get more
+     * copies of one ledger than it must.
+     */
     private static NavigableMap<Double, Integer> layOut(List<List<Integer>> domains, int copies) {
         List<List<Integer>> largestFirst = new ArrayList<>(domains);
         largestFirst.sort(Comparator.comparingInt(domain -> -domain.size()));

@@ -20,7 +20,10 @@ public record DiskSpace(LongSupplier freeBytes, long reserveBytes) {
                 Math.min(MAX_RESERVE_BYTES, file.getTotalSpace() / 4));
     }
 
-    /** Returns the size at which the journal is emptied. A start after a crash must have room to write it again. */
+    /**
+     * Returns the size at which the store's write-ahead journal is emptied. A start after a crash must have room to
+     * write its entries again.
+     */
     long journalBytes() {
         return reserveBytes / 32;
     }

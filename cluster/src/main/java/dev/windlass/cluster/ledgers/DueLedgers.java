@@ -13,10 +13,13 @@ import java.util.stream.Stream;
 
 /** Ledgers on which some work must be done, and tried again until it succeeds or the ledger is deleted. */
 final class DueLedgers {
-    /** While other nodes are down most work fails, and trying all of it in each round would flood ZooKeeper. */
+    /**
+     * A round ends after so many failures. While other nodes are down most work fails, and trying all of it in each
+     * round would flood ZooKeeper.
+     */
     private static final int MAX_FAILURES_PER_ROUND = 8;
 
-    /** Most of the work on a small ledger is waiting for other nodes. */
+    /** How many ledgers are worked on at once. Most of the work on a small one is waiting for other nodes. */
     private static final int WORKERS = 8;
 
     private final SequencedSet<Long> waiting = new LinkedHashSet<>();
@@ -26,7 +29,7 @@ final class DueLedgers {
         void on(long ledgerId) throws IOException, InterruptedException;
     }
 
-    /** A ledger that is added during the work on it is worked on once more. */
+    /** Adds a ledger. One that is added during the work on it is worked on once more. */
     synchronized void add(long ledgerId) {
         waiting.add(ledgerId);
     }

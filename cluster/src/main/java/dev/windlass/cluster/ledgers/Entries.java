@@ -33,7 +33,10 @@ final class Entries {
     /** A ledger that is in no catalog, to which anyone may write to see whether a bookie answers. */
     static final long PROBE_LEDGER_ID = 1;
 
-    /** The entry id under which a writer sends {@link Receipts} to their notary, as an entry of the ledger {@link #PROBE_LEDGER_ID}. */
+    /**
+     * The entry id under which a writer sends {@link Receipts} to their {@link Notary}, as an entry of the ledger
+     * {@link #PROBE_LEDGER_ID}.
+     */
     static final long RECEIPTS_ENTRY_ID = 1;
 
     static final long FIRST_LEDGER_ID = PROBE_LEDGER_ID + 1;

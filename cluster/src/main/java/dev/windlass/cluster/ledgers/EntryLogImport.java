@@ -22,12 +22,15 @@ import org.slf4j.LoggerFactory;
 final class EntryLogImport {
     private static final int ENTRY_START_BYTES = Integer.BYTES + 2 * Long.BYTES;
 
-    /** The next entry of a ledger by its head, with a wrong checksum. */
+    /** Bytes whose header says that they are a ledger's next entry, but whose checksum is wrong. */
     private record Suspect(long position, int length) {}
 
     private EntryLogImport() {}
 
-    /** {@code ledgers} are all that the catalog has, since the store may have {@link Strays}. */
+    /**
+     * Imports an old store. {@code ledgers} are all that the catalog has, and not just this node's, since the store may
+     * have {@link Strays}.
+     */
     static void run(Path oldStore, Set<Long> ledgers, LedgerStore store) throws IOException, InterruptedException {
         List<Path> files = new ArrayList<>(filesIn(oldStore.resolve("entries/current"), ".log"));
         files.addAll(filesIn(oldStore.resolve("journal/current"), ".txn"));
@@ -70,8 +73,9 @@ final class EntryLogImport {
     }
 
     /**
-     * A crash tears only the end of a file, so a bad entry that ends before a sound one was damaged later, and may have been confirmed.
-     * It is kept, so that the bookie does not deny it. A sound copy in a later file takes its place.
+     * Keeps the damaged entries that lie before a sound one. A crash tears only the end of a file, so these were
+     * damaged later, and may have been confirmed. The bookie must not claim that it never had them. A sound copy in a
+     * later file takes their place.
      */
     private static void keepDamaged(List<Suspect> suspects, long soundFrom, FileWindow file, LedgerStore store)
             throws IOException {

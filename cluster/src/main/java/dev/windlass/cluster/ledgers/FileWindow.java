@@ -21,7 +21,8 @@ final class FileWindow implements Closeable {
     FileWindow(Path path) throws IOException {
         file = FileChannel.open(path);
         try {
-            // By now the name may be another file's, and too small a size would hide entries.
+            // Take the size from the open file. By now the name may be another file's, and too small a size would hide
+            // entries.
             size = file.size();
         } catch (IOException e) {
             file.close();

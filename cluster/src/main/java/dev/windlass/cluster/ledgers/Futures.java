@@ -13,7 +13,10 @@ import org.slf4j.LoggerFactory;
 
 /** Waiting for the client's futures, on the store's own threads. */
 final class Futures {
-    /** Each operation has a shorter limit of its own. This one keeps a lost callback from ending all repair. */
+    /**
+     * The longest wait for any future. Each operation has a shorter limit of its own, and this one keeps a lost
+     * callback from ending all repair.
+     */
     private static final int MAX_WAIT_SECONDS = 30;
 
     private static final int RETRY_MILLIS = 200;
@@ -24,7 +27,7 @@ final class Futures {
         return await(future, MAX_WAIT_SECONDS);
     }
 
-    /** Waits for entries that are on their way to or from bookies, which takes as long as the line needs. */
+    /** Waits for entries that are on their way to or from bookies, which takes as long as the network needs. */
     static <T> T awaitTransfer(CompletableFuture<T> future) throws IOException, InterruptedException {
         return await(future, ClientSettings.LONGEST_REQUEST_SECONDS);
     }

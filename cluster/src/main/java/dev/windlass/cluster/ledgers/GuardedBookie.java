@@ -40,8 +40,8 @@ final class GuardedBookie extends MinimalBookie {
     private final StoreGeneration generation;
 
     /**
-     * The ledgers that this run of the process has not seen from their beginning: those that it held at its start, and those that it
-     * has freed.
+     * The ledgers for which this run of the process cannot say from memory which entries it never got: those that it
+     * held at its start, and those that it has freed.
      */
     private final Set<Long> unwitnessed = ConcurrentHashMap.newKeySet();
 
@@ -152,7 +152,10 @@ final class GuardedBookie extends MinimalBookie {
         }
     }
 
-    /** Tells whether the entries from {@code first} on that this run has taken are all still there. A start seals the others. */
+    /**
+     * Tells whether the entries from {@code first} on that this run of the process has stored are all still intact.
+     * Ledgers with entries of earlier runs are sealed at the start.
+     */
     boolean holdsOpenEnd(long ledgerId, long first) {
         return LongStream.rangeClosed(first, store.highestIdOfRun(ledgerId))
                 .allMatch(entryId -> holdsIntact(ledgerId, entryId));
@@ -172,7 +175,10 @@ final class GuardedBookie extends MinimalBookie {
         return store.bytesOf(ledgerId);
     }
 
-    /** Deletes the file of a closed ledger if the catalog takes a write. The copy is withdrawn from before that until it is gone. */
+    /**
+     * Deletes the file of a closed ledger, provided that {@code write} to the catalog succeeds. From before that write
+     * until the file is gone, the copy shows and accepts no entry.
+     */
     void free(long ledgerId, Supplier<CompletableFuture<?>> write) throws IOException, InterruptedException {
         StoredLedger ledger = store.ledger(ledgerId);
         unwitnessed.add(ledgerId);

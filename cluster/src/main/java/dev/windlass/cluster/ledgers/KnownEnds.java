@@ -82,8 +82,8 @@ final class KnownEnds {
     }
 
     /**
-     * Records {@linkplain #encode encoded} receipts, and returns false if any is for a ledger that has already been
-     * {@linkplain #fence fenced}.
+     * Records {@linkplain #encode encoded} {@link Receipts}, and returns false if any is for a ledger that has already
+     * been {@linkplain #fence fenced}.
      */
     synchronized boolean take(ByteBuffer pairs) {
         boolean isInTime = true;

@@ -48,7 +48,7 @@ final class LedgerClient implements AutoCloseable {
     private final Cache<Long, ReadHandle> openedLately =
             CacheBuilder.newBuilder().maximumSize(MAX_KEPT_HANDLES).build();
 
-    /** Bounds the memory that copying takes. */
+    /** Limits the batches that are being copied at once, and so the memory that copying takes. */
     private final Semaphore batchesInFlight = new Semaphore(3);
 
     private final Peers peers;
@@ -145,8 +145,8 @@ final class LedgerClient implements AutoCloseable {
     }
 
     /**
-     * Returns a ledger's record, having sealed it if that is the only way to learn what a node should hold of it. A ledger of which
-     * nothing is stored stays open.
+     * Returns a ledger's record, having sealed the ledger if that is the only way to learn what a node should hold of
+     * it. A ledger of which nothing is stored stays open.
      */
     Versioned<LedgerMetadata> settleFor(int node, long ledgerId) throws IOException, InterruptedException {
         return settleFor(node, Futures.await(catalog.read(ledgerId)));
@@ -161,7 +161,10 @@ final class LedgerClient implements AutoCloseable {
         }
     }
 
-    /** Fails unless some bookie has the last entry of each fragment that a node should hold. Repair stores that last. */
+    /**
+     * Fails unless some bookie has the last entry of each fragment that a node should hold. Repair stores that entry
+     * last, so it stands for the whole fragment.
+     */
     CompletableFuture<Void> probeCopiesOf(int node, long ledgerId) {
         return open(ledgerId)
                 .thenCompose(ledger -> CompletableFuture.allOf(
@@ -251,8 +254,8 @@ final class LedgerClient implements AutoCloseable {
         if (!(mayHaveIt && holdsEnds(to, ledgerId, fragment))) {
             copy(ledgerId, fragment.first(), fragment.end(), to);
         }
-        // Notify both nodes. The new holder checks its copy, in case it lost its disk before its index listed the
-        // ledger. The old one may free its copy.
+        // Notify both nodes. The new holder checks its copy, in case it lost its disk before the catalog listed the
+        // ledger for it. The old one may free its copy.
         Set<Integer> told = peers.retiring().contains(from) ? Set.of(to) : Set.of(to, from);
         return Futures.await(catalog.update(moved, record.getVersion(), told));
     }

@@ -6,12 +6,12 @@ import java.util.Arrays;
 final class LedgerIndex {
     private static final int LENGTH_BITS = 22;
 
-    /** By entry id, the position above the length, or 0. */
+    /** By entry id, the entry's position in the upper bits and its length in the lower, or 0 if it is missing. */
     private long[] places = {};
 
     private long lastId = -1;
 
-    /** Takes the later of two copies of an entry, since that may be the repair of the other. */
+    /** Adds an entry. Of two copies it keeps the later, since that may be the repair of the other. */
     void add(long entryId, long position, int length) {
         int index = Math.toIntExact(entryId);
         if (index >= places.length) {

@@ -16,7 +16,7 @@ class LedgerReader implements Ledgers.Reader {
     private final LedgerClient client;
     private final ReadHandle original;
 
-    /** Replaced when a read fails, since the ledger's copies may have moved. */
+    /** The handle for reads. It is replaced when one fails, since the ledger's copies may have moved. */
     private volatile ReadHandle latest;
 
     LedgerReader(LedgerClient client, ReadHandle handle) {
@@ -32,7 +32,10 @@ class LedgerReader implements Ledgers.Reader {
                         : completedFuture(new LedgerReader(client, handle)));
     }
 
-    /** The ledger's own record may not say yet that these entries are confirmed, so the caller's word is taken. */
+    /**
+     * Opens a ledger's first entries. It trusts the caller that they are confirmed, since the ledger's own record may
+     * not say so yet.
+     */
     static CompletableFuture<Ledgers.Reader> peek(LedgerClient client, long ledgerId, int entries) {
         return client.openAsLastSeen(ledgerId).thenApply(handle -> new LedgerReader(client, handle) {
             @Override

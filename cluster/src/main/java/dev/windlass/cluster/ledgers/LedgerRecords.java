@@ -29,7 +29,10 @@ final class LedgerRecords {
     /** The note that says whom the ledger was created for. Release 0.2.0 did not write it. */
     private static final String OWNER = "owner";
 
-    /** A note that is present from release 0.5.0 on, whose bookies take only the entries that are meant for them. */
+    /**
+     * A note on ledgers from release 0.5.0 on. Bookies then check the caller's greeting, so an entry cannot have
+     * reached another node than the ledger lists.
+     */
     private static final String GREETED = "greeted";
 
     /** The note that lists each {@link StandIn}, as three numbers. */
@@ -47,7 +50,9 @@ final class LedgerRecords {
     /** A run of entries, from {@code first} up to but not including {@code end}, that the same nodes hold. */
     record Fragment(long first, long end, List<Integer> nodes) {}
 
-    /** A node that holds the fragment from {@code first} on in the place of one that was away. */
+    /**
+     * A node that holds the {@link Fragment} from {@code first} on in place of the node {@code absent}, which was away.
+     */
     record StandIn(long first, int node, int absent) {}
 
     private LedgerRecords() {}
@@ -78,8 +83,8 @@ final class LedgerRecords {
     }
 
     /**
-     * Returns the entry up to which the ledger's record proves that entries were written, or -1. Later ones have their receipts with
-     * the notary.
+     * Returns the entry up to which the ledger's record proves that entries were written, or -1. Later ones have their
+     * receipts with the {@link Notary}.
      */
     static long confirmed(LedgerMetadata metadata) {
         return textOf(metadata, CONFIRMED).map(Long::valueOf).orElse(-1L);
@@ -126,7 +131,7 @@ final class LedgerRecords {
         return nodes;
     }
 
-    /** Returns the holders as of the last {@link #annotated}. */
+    /** Returns every node that has ever had a copy, as of the last call of {@link #annotated}. */
     static Set<Integer> holders(LedgerMetadata metadata) {
         Set<Integer> holders = new TreeSet<>();
         byte[] note = metadata.getCustomMetadata().get(HOLDERS);
@@ -138,7 +143,10 @@ final class LedgerRecords {
         return holders;
     }
 
-    /** Tells whether this metadata, not yet annotated, ends a recovery. That writes the last entries only twice. */
+    /**
+     * Tells whether this metadata, not yet annotated, closes a ledger that somebody other than its writer has sealed.
+     * Such sealing ensures only two copies of the last entries.
+     */
     static boolean endsRecovery(LedgerMetadata metadata) {
         return metadata.isClosed() && metadata.getCustomMetadata().containsKey(RECOVERING);
     }
@@ -197,7 +205,10 @@ final class LedgerRecords {
                         .toList());
     }
 
-    /** Like {@link #withCopyMoved}, for a node that is to get the copy back, unless it was standing in itself. */
+    /**
+     * Like {@link #withCopyMoved}, but notes that {@code from} is to get the copy back, unless it was only a
+     * {@link StandIn} itself.
+     */
     static LedgerMetadata withCopyLent(LedgerMetadata metadata, Fragment fragment, int from, int to) {
         LedgerMetadata moved = withCopyMoved(metadata, fragment, from, to);
         List<StandIn> all = new ArrayList<>(standIns(moved));

@@ -16,15 +16,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a ledger's file holds, as found from the heads of its records.
  *
- * <p>An entry that a crash has torn was never confirmed, and is left out: if two bookies could neither read nor deny it, nobody could
- * seal its ledger. An entry that a note shows to have been synced is never denied, whatever has become of its bytes or its head.
+ * <p>An entry that a crash has torn was never confirmed, and is left out: if two bookies could neither read it nor say
+ * that they lack it, nobody could seal its ledger. An entry that a {@linkplain Records#SYNCED note in the file} shows
+ * to have been synced is never reported as absent, whatever has become of its bytes or its head.
  */
 final class LedgerScan {
     private static final int SECTOR_BYTES = 4 << 10;
 
     private final LedgerIndex index = new LedgerIndex();
 
-    /** The entries that no note has shown to be synced, so far. */
+    /** The entries that no {@link Records#SYNCED} note in the file has covered so far. */
     private final List<Head> unproven = new ArrayList<>();
 
     /** The stretches in which no record could be found. */
@@ -57,12 +58,18 @@ final class LedgerScan {
         return fenced;
     }
 
-    /** Returns a position that lies within no record, not even in one whose end is missing or whose head is not known. */
+    /**
+     * Returns a position at which new records can safely go. It lies within no record, not even one that is cut short
+     * or has a damaged header.
+     */
     long end() {
         return end;
     }
 
-    /** Tells whether an entry that is not in the index may have been synced, and have lost its head since. */
+    /**
+     * Tells whether an entry that is not in the index may have been synced, and have had its record's header damaged
+     * since.
+     */
     boolean mayHaveLost(long entryId) {
         return entryId >= 0 && entryId <= highestIdInDoubt;
     }
@@ -86,14 +93,15 @@ final class LedgerScan {
                 position = head.isPresent() ? end : Records.nextTryAfter(file, position);
                 leap = SECTOR_BYTES;
             } catch (IOException e) {
-                // A disk can take seconds to fail a read, so it is asked ever more rarely.
+                // Skip ahead by ever larger steps, since a disk can take seconds to fail a read.
                 error = e;
                 position += leap;
                 leap *= 2;
             }
         }
         if (end < file.size() || error != null) {
-            // Any bytes that follow a torn head may happen to complete it, and its length would then hide them.
+            // Leave a gap of the largest record's size. New bytes right after a torn header might happen to complete
+            // it, and its length would then hide them.
             end = Math.max(end, file.size()) + Records.MAX_BYTES;
         }
     }

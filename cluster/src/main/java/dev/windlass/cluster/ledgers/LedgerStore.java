@@ -248,7 +248,7 @@ final class LedgerStore implements AutoCloseable {
         syncer.requireHealthy();
     }
 
-    /** Leaves the files as a crash would. */
+    /** Closes the files without a last sync, as a crash would. */
     @Override
     public void close() {
         syncer.close();

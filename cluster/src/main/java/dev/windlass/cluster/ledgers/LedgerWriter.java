@@ -31,7 +31,10 @@ final class LedgerWriter extends LedgerReader implements Ledgers.Writer, StallWa
 
     private final Notary notary;
 
-    /** Records how far the ledger reaches outside its copies: with its notary, or for {@link SoleCopies} in the catalog. */
+    /**
+     * Records how far the ledger reaches outside its copies: with its {@link Notary}, or for {@link SoleCopies} in the
+     * catalog.
+     */
     private final GroupCommit confirmedEnd;
 
     private final AtomicLong started = new AtomicLong();
@@ -49,7 +52,8 @@ final class LedgerWriter extends LedgerReader implements Ledgers.Writer, StallWa
             if (LedgerRecords.hasOneCopy(ledger)) {
                 return catalog.noteConfirmed(ledger, entryId);
             }
-            // The header needs no receipt, since sealing never cuts a ledger off before it.
+            // The ledger's header entry needs no receipt at the notary, since sealing never cuts a ledger off before
+            // it.
             return entryId < Entries.FIRST_ENTRY_ID ? DONE : notary.record(entryId, nodes());
         });
     }
@@ -108,8 +112,9 @@ final class LedgerWriter extends LedgerReader implements Ledgers.Writer, StallWa
     }
 
     /**
-     * Appends an entry. The client picks an entry's nodes first, and queues it next. If a move of the ledger ended in between, the
-     * entry would be confirmed by the old nodes, and a new one would truly deny it. So both are done on the thread that ends moves.
+     * Appends an entry. The client picks an entry's nodes first, and queues it next. If a move of the ledger ended in
+     * between, the entry would be confirmed by the old nodes, and a new node would not have it. So both are done on the
+     * thread that ends moves.
      */
     private CompletableFuture<Long> send(ByteBuf entry) {
         try {

@@ -13,8 +13,8 @@ import org.apache.bookkeeper.client.api.LedgerMetadata;
 import org.apache.bookkeeper.versioning.Versioned;
 
 /**
- * Gives a node that has returned the copies back that this one took in its place, or else the disks would stay uneven. Nothing is sent: if
- * that node no longer has a copy whole, it stays here.
+ * When a node returns, gives it back the copies of ledgers that this node took in its place, or else the disks would
+ * stay uneven. No entries are sent: if that node no longer has a whole copy, the copy stays here.
  */
 final class LentCopies {
     private final Peers peers;
@@ -29,7 +29,10 @@ final class LentCopies {
         this.client = client;
     }
 
-    /** Takes a ledger that this node held at its start, or of whose change it has been told. */
+    /**
+     * Notes whether this node holds a ledger in place of another node. Call it for each that it held at its start, or
+     * of whose change it is told.
+     */
     void consider(LedgerMetadata ledger) {
         List<StandIn> own = ownIn(ledger);
         held.compute(ledger.getLedgerId(), (_, _) -> own.isEmpty() ? null : own);
@@ -70,7 +73,8 @@ final class LentCopies {
                 return client.moveCopy(record, fragment.get(), peers.self(), own.absent());
             }
         }
-        // That node keeps its file for as long as the record has this note.
+        // The copy stays here. Remove the note that it is lent, since the other node keeps its file for as long as the
+        // record has that.
         List<StandIn> others = LedgerRecords.standIns(ledger).stream()
                 .filter(each -> !each.equals(own))
                 .toList();

@@ -32,7 +32,11 @@ final class LocalBookie implements AutoCloseable {
     private final GuardedBookie bookie;
     private @Nullable BookieServer server;
 
-    /** @param held the ledgers of which this node has had a copy */
+    /**
+     * Sets up the bookie, without starting it.
+     *
+     * @param held the ledgers of which this node has had a copy
+     */
     LocalBookie(
             NodeConfig config,
             StoreDirectory directory,
@@ -105,7 +109,10 @@ final class LocalBookie implements AutoCloseable {
         }
     }
 
-    /** Every start checks every copy, so how the last run ended does not matter. */
+    /**
+     * Tells BookKeeper that the last shutdown was unclean. Every start checks every copy, so how the last run really
+     * ended does not matter.
+     */
     private static final class AlwaysChecked implements UncleanShutdownDetection {
         @Override
         public void registerStartUp() {}

@@ -10,7 +10,7 @@ import org.apache.bookkeeper.bookie.StateManager;
 import org.apache.bookkeeper.common.util.Watcher;
 import org.apache.bookkeeper.proto.BookkeeperInternalCallbacks.WriteCallback;
 
-/** Leaves of BookKeeper's interface what version 2 of its protocol calls: adding, reading and fencing. */
+/** Stubs out all of BookKeeper's interface except what version 2 of its protocol calls: adding, reading and fencing. */
 abstract class MinimalBookie implements Bookie {
     private volatile boolean running;
 

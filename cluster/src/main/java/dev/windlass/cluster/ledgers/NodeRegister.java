@@ -23,7 +23,10 @@ import org.apache.zookeeper.data.Stat;
 public final class NodeRegister {
     private static final int RECORDS_PER_CALL = 100;
 
-    /** Neither holds a value. ZooKeeper notes when each was last written, by the one clock of its leader. */
+    /**
+     * Two empty znodes that space out restarts. ZooKeeper notes when each was last written, by its leader's clock,
+     * which gives the time of the last restart and the present.
+     */
     private static final String RESTART_TURN = "/restart-turn";
 
     private static final String RESTART_CLOCK = "/restart-clock";
@@ -40,7 +43,7 @@ public final class NodeRegister {
         this.session = new CatalogSession(voters);
     }
 
-    /** Brings this node's list up to that of one voter, for the price of one small read. */
+    /** Updates this node's list of nodes from one voter, which may lag, for the price of one small read. */
     public CompletableFuture<Void> glance() {
         return session.run(zooKeeper -> refresh(zooKeeper, known));
     }
@@ -54,7 +57,10 @@ public final class NodeRegister {
         return known.list();
     }
 
-    /** Stores the version after {@code before}, and tells whether it was the next. False may hide an earlier success. */
+    /**
+     * Stores the list that follows {@code before}, and tells whether {@code before} was still the latest. It may return
+     * false although an earlier try of this call succeeded.
+     */
     public boolean replace(NodeList before, NodeList after) throws IOException, InterruptedException {
         List<Op> changes = new ArrayList<>();
         changes.add(Op.setData(Catalog.NODES, NodeList.FORMAT.encode(after), before.version()));
@@ -71,7 +77,10 @@ public final class NodeRegister {
         }));
     }
 
-    /** Takes the one turn to restart a node, unless somebody has within that time. False may hide a success. */
+    /**
+     * Takes the cluster's one permission to restart a node, unless somebody has taken it within {@code length}. It may
+     * return false although an earlier try of this call succeeded.
+     */
     public boolean takeRestartTurn(Duration length) throws IOException, InterruptedException {
         return Futures.await(session.call(zooKeeper -> {
             try {
@@ -110,7 +119,7 @@ public final class NodeRegister {
                 return false;
             }
         }
-        // A node that is gone would leave them for good.
+        // Drop the node's requests to check copies, which would stay for good once it is gone.
         Futures.await(session.run(zooKeeper -> Catalog.dismiss(zooKeeper, index.requests())));
         return true;
     }
@@ -146,7 +155,7 @@ public final class NodeRegister {
                     return true;
                 }
             } catch (KeeperException.NoNodeException _) {
-                // It has been deleted since the index was read.
+                // The ledger has been deleted since the node's list was read.
             }
         }
         return false;

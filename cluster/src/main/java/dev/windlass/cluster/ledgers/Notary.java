@@ -8,12 +8,13 @@ import org.apache.bookkeeper.client.BKException;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
 
 /**
- * A writer's handle on the <em>notary</em> of one open ledger: the fourth node, which stores the ledger's {@link Receipts} and has
- * no copy of its latest entries. The ledger's record names that node, so whoever seals the ledger knows whom to ask.
+ * A writer's handle on the <em>notary</em> of one open ledger: the fourth node, which stores the ledger's
+ * {@link Receipts} and has no copy of its latest entries. The ledger's record names that node, so whoever seals the
+ * ledger knows whom to ask.
  *
- * <p>If the notary fails, or is given a copy, the writer names another in the record. That write itself serves as the receipt for
- * all entries so far, and fails once sealing has begun. While no fourth node is healthy, the ledger has no notary, and goes on
- * without receipts.
+ * <p>If the notary fails, or is given a copy, the writer names another in the record. That write itself serves as the
+ * receipt for all entries so far, and fails once sealing has begun. While no fourth node is healthy, the ledger has no
+ * notary, and goes on without receipts.
  */
 final class Notary {
     private static final CompletableFuture<Void> DONE = CompletableFuture.completedFuture(null);

@@ -38,12 +38,15 @@ final class Peers {
     private static final Duration SUSPECT_FOR = Duration.ofSeconds(10);
 
     /**
-     * How long a bookie that has failed is not called. By then the coordinator has given up a silent node too, unless the cluster is
-     * starved.
+     * How long a bookie that has failed is not called. By then the coordinator counts a silent node as down too, unless
+     * the cluster is overloaded.
      */
     private static final Duration NOT_CALLED_FOR = Duration.ofSeconds(2);
 
-    /** With one node in twenty out, six groups of seven are whole. */
+    /**
+     * One node in so many may be unwell while most {@link CopyGroups} still count as whole. Six groups of seven then
+     * are.
+     */
     private static final int NODES_PER_TOLERATED_FAILURE = 20;
 
     private final NodeConfig config;
@@ -134,7 +137,8 @@ final class Peers {
 
     /**
      * Tells whether to connect to a bookie. If it is cut off, every request waits for as long as the attempt lasts, and
-     * nothing can end that sooner. The coordinator's word alone is not enough, since this node may still reach it.
+     * nothing can end that sooner. That the coordinator counts it as down is not enough, since this node may still
+     * reach it.
      */
     synchronized boolean isWorthCalling(int node) {
         boolean silent = isWithin(droppedAtNanos.get(node), NOT_CALLED_FOR)
@@ -231,7 +235,10 @@ final class Peers {
         return config.known().ownZone().isPresent() && !zones().cover(layout().keepers());
     }
 
-    /** Chooses the nodes of a new ledger: a group, with others in the place of its members that are not well. */
+    /**
+     * Chooses the nodes of a new ledger: one of the {@link CopyGroups}, with other nodes in place of its members that
+     * are not well.
+     */
     synchronized Optional<List<Integer>> chooseAll(Collection<Integer> excluded) {
         List<Integer> group = layout().groups().at(ThreadLocalRandom.current().nextDouble());
         return complete(
@@ -241,7 +248,10 @@ final class Peers {
                 excluded);
     }
 
-    /** Returns some holders and as many further nodes as a ledger needs, in any order, since readers take them in turn. */
+    /**
+     * Returns some holders and as many further nodes as a ledger needs, shuffled, since readers go through them in
+     * order.
+     */
     synchronized Optional<List<Integer>> complete(List<Integer> holders, Collection<Integer> excluded) {
         List<Integer> chosen = new ArrayList<>(holders);
         while (chosen.size() < copies()) {
@@ -305,7 +315,10 @@ final class Peers {
                 && config.known().list().is(node, NodeList.State.MEMBER);
     }
 
-    /** Chooses a healthy node in one of some zones. One that has had a copy of the ledger may still have it. */
+    /**
+     * Chooses a healthy node in one of some zones. It prefers one that has had a copy of the ledger, and so may still
+     * have it.
+     */
     synchronized Optional<Integer> chooseIn(List<String> zones, Set<Integer> formerHolders) {
         List<Integer> candidates =
                 nodesIn(zones).filter(this::isHealthy).collect(Collectors.toCollection(ArrayList::new));
@@ -313,20 +326,28 @@ final class Peers {
         return candidates.stream().max(Comparator.comparing(formerHolders::contains));
     }
 
-    /** Returns the zones that have none of some copies, if this node has one of those and shares its zone with another. */
+    /**
+     * Returns the zones without a copy of a ledger, if this node holds a copy and shares its zone with another holder.
+     */
     List<String> zonesToMoveTo(List<Integer> holders) {
         boolean crowded = holders.contains(self()) && sharesZone(self(), holders);
         return crowded ? layout().zonesWithout(holders, zones()) : List.of();
     }
 
-    /** Tells whether two of some copies share a zone, while this node's has none and it may be given one. */
+    /**
+     * Tells whether two of a ledger's holders share a zone, while this node's zone has no copy and this node may be
+     * given one.
+     */
     boolean mayMoveToOwnZone(List<Integer> holders) {
         Zones zones = zones();
         return holders.stream().anyMatch(holder -> sharesZone(holder, holders))
                 && nodesIn(layout().zonesWithout(holders, zones)).anyMatch(node -> node == self());
     }
 
-    /** Tells whether a node takes copies, and could have this node's among some holders without crowding a zone more. */
+    /**
+     * Tells whether another node could take over this node's copy of a ledger, without putting more copies into one
+     * zone.
+     */
     boolean mayTakeOwnPlace(int node, List<Integer> holders) {
         List<Integer> others =
                 holders.stream().filter(holder -> holder != self()).toList();
@@ -341,21 +362,24 @@ final class Peers {
         return isMostly(zone, node -> !isAvoided(node) && !isSlow(node));
     }
 
-    /** Tells whether a new ledger is very likely to get the group that it draws. */
+    /**
+     * Tells whether a new ledger is very likely to get all the nodes of the {@linkplain CopyGroups group} that it
+     * draws.
+     */
     synchronized boolean areMostGroupsWhole() {
         Set<Integer> keepers = layout().keepers();
         return keepers.stream().filter(node -> !isHealthy(node)).count() * NODES_PER_TOLERATED_FAILURE
                 <= keepers.size();
     }
 
-    /** Tells whether at least two nodes are up and take copies, apart from some. */
+    /** Tells whether at least two nodes are up and take copies, apart from a ledger's holders. */
     synchronized boolean hasTwoSparesBeside(Collection<Integer> holders) {
         return takers().filter(node -> !holders.contains(node) && !isAvoided(node))
                         .count()
                 >= 2;
     }
 
-    /** Tells whether the cluster is to carry on without some nodes. */
+    /** Tells whether the cluster could still take links without some nodes. */
     boolean areLosable(List<Integer> nodes) {
         return config.known().lineup().carriesOnWithout(nodes);
     }

@@ -28,10 +28,13 @@ final class Records {
     static final int MAX_BYTES = PREFIX_BYTES + MAX_BODY_BYTES;
     private static final int HEAD_BYTES = PREFIX_BYTES + MIN_BODY_BYTES;
 
-    /** The note that a ledger's writer is to be refused. */
+    /** The kind of note which says that the ledger's writer is to be refused from now on. */
     static final long FENCED = -2;
 
-    /** The note that a range has been synced. A bad record in it is therefore damaged, and was not torn by a crash. */
+    /**
+     * The kind of note which says that a range of the file has been synced. A bad record in that range is therefore
+     * damaged, and was not torn by a crash.
+     */
     static final long SYNCED = -3;
 
     private static final int RANGE_OFFSET = PREFIX_BYTES + 2 * Long.BYTES;

@@ -12,8 +12,9 @@ import org.apache.bookkeeper.client.api.LedgerMetadata;
 import org.apache.bookkeeper.versioning.Versioned;
 
 /**
- * Reads the records for one round of work on {@link DueLedgers}, a hundred at a time. After a start of all nodes, a read for each copy would be
- * most of the voters' work. A record that changes afterwards asks its holders for another check.
+ * Reads the ledgers' catalog records for one round of work on {@link DueLedgers}, a hundred at a time. After a start of
+ * all nodes, a read for each copy would be most of the voters' work. A record that changes afterwards asks its holders
+ * for another check.
  */
 final class RecordsAhead {
     private static final int AT_ONCE = 100;
@@ -41,7 +42,7 @@ final class RecordsAhead {
             try {
                 records.putAll(Futures.await(catalog.readFound(next)));
             } catch (IOException _) {
-                // Each is then read by itself, so that a damaged one holds up no other.
+                // Each record is then read by itself, so that a damaged one holds up no other.
             }
         }
         return Optional.ofNullable(records.remove(ledgerId));

@@ -22,7 +22,10 @@ import org.apache.bookkeeper.versioning.Versioned;
  * record's version lets one of them win.
  */
 final class Relocator {
-    /** A move can make it another node's turn for a ledger that it has seen already, and a retirement must end. */
+    /**
+     * How often all ledgers are looked at again. After a move, this node may have become the one to move a ledger that
+     * it has seen already, and a retirement must not be left waiting.
+     */
     private static final Duration REVIEW_INTERVAL = Duration.ofSeconds(5);
 
     private final Peers peers;
@@ -52,14 +55,14 @@ final class Relocator {
             indexesOfLost.clear();
         }
         if (!lost.equals(indexesOfLost.keySet())) {
-            // Another node's turn may now be this one's.
+            // Look at all ledgers again, since this node may now be their first surviving holder.
             seen.clear();
             reviewedAtNanos = System.nanoTime();
             indexesOfLost.keySet().retainAll(lost);
         }
         seen.retainAll(heldHere);
         for (int node : lost) {
-            // Nothing new is placed on a lost node, so its index is read once.
+            // Nothing new is placed on a lost node, so its list of ledgers is read once.
             if (!indexesOfLost.containsKey(node)) {
                 indexesOfLost.put(node, Futures.await(catalog.currentIndex(node)));
             }

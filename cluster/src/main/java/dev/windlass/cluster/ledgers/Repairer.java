@@ -27,10 +27,10 @@ import org.slf4j.LoggerFactory;
  * Reads back the entries that this node's bookie should hold, and fetches those that are missing or damaged.
  *
  * <p>A node cannot tell that its disk is old, so every start checks every ledger. Later a ledger is checked when the
- * catalog asks for it, when a read finds damage, and slowly in turn.
+ * catalog asks for it, when a read finds damage, and by a slow scan of all ledgers.
  *
- * <p>A start first seals the open ledgers, since only there could a forgotten entry decide anything, and repairs the ledgers
- * whose ends are missing. Reading the others through gives way to the engine while that catches up.
+ * <p>A start first seals the open ledgers, since only there could a forgotten entry decide anything, and repairs the
+ * ledgers whose ends are missing. Reading the others through gives way to the engine while that catches up.
  */
 final class Repairer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Repairer.class);
@@ -41,7 +41,10 @@ final class Repairer implements AutoCloseable {
     private static final int SCRUBBED_BYTES_PER_TURN = 8 << 20;
     private static final Duration COMPLAINT_INTERVAL = Duration.ofSeconds(30);
 
-    /** An engine that takes longer may be waiting for a repair itself. */
+    /**
+     * The longest that checks give way to the engine. One that takes longer to catch up may be waiting for a repair
+     * itself.
+     */
     private static final Duration MAX_DEFERRAL = Duration.ofSeconds(60);
 
     private final int self;
@@ -57,22 +60,31 @@ final class Repairer implements AutoCloseable {
     private final BooleanSupplier engineIsCatchingUp;
     private final long startNanos = System.nanoTime();
 
-    /** Those that the node held at its start, and has not looked at since. */
+    /** The ledgers that the node held at its start, and has not looked at since. */
     private final DueLedgers unseen = new DueLedgers();
 
-    /** Open ones that another holder will come to first, if all nodes have started. Each lost race costs the voters a write. */
+    /**
+     * Open ledgers that another holder will seal first, if all nodes have started. Each lost race to seal one costs the
+     * voters a write.
+     */
     private final DueLedgers leftForLater = new DueLedgers();
 
-    /** Those of them that seemed whole at a glance, and have yet to be read through. */
+    /** The ledgers held at the start whose files had the right size, and have yet to be read through. */
     private final DueLedgers unread = new DueLedgers();
 
-    /** Any entry of these may be missing, so they are sealed if this bookie holds their open end. */
+    /** The ledgers of which any entry may be missing here. They are sealed if this bookie holds their open end. */
     private final DueLedgers inDoubt = new DueLedgers();
 
-    /** Only the finished fragments of these need a check, so their writers are left alone. */
+    /**
+     * The ledgers that the catalog has asked this node to check. Only their finished fragments need that, so their
+     * writers are left alone.
+     */
     private final DueLedgers requested = new DueLedgers();
 
-    /** Those with entries of which no copy is left. No work would help, so they are only looked at in their turn. */
+    /**
+     * The ledgers with entries of which no copy is left. No repair would help, so only the slow scan looks at them
+     * again.
+     */
     private final Set<Long> lost = ConcurrentHashMap.newKeySet();
 
     private final Queue<Long> scrubQueue = new ArrayDeque<>();
@@ -107,7 +119,7 @@ final class Repairer implements AutoCloseable {
         spreader = new Spreader(peers, catalog, client, heldAtStart);
         surplus = new SurplusCopies(peers, catalog);
         lent = new LentCopies(peers, catalog, client);
-        // After a start of all nodes, three holders in the same order would race to seal every ledger.
+        // Shuffle them, or after a start of all nodes, a ledger's three holders would race to seal it at the same time.
         List<Long> shuffled = new ArrayList<>(heldAtStart);
         Collections.shuffle(shuffled);
         shuffled.forEach(unseen::add);
@@ -140,7 +152,7 @@ final class Repairer implements AutoCloseable {
         return spreader.crowdedLedgers();
     }
 
-    /** The thread is not interrupted, because that would close the bookie's files under it. */
+    /** Stops the repairs. The thread is not interrupted, because that would close the bookie's files under it. */
     @Override
     public void close() {
         closed.countDown();
@@ -197,7 +209,10 @@ final class Repairer implements AutoCloseable {
         }
     }
 
-    /** A request can be dismissed before it is met, because a crash leads to a check of everything. */
+    /**
+     * Takes the catalog's requests to check ledgers. They are deleted there before the checks are done, which is safe
+     * because a crash leads to a check of everything.
+     */
     private void takeRequests() throws IOException, InterruptedException {
         try {
             index = Futures.await(catalog.index(self, index));
@@ -338,7 +353,7 @@ final class Repairer implements AutoCloseable {
         return closed.getCount() == 0;
     }
 
-    /** Failures are routine while nodes start and stop, so only lasting ones are worth a line. */
+    /** Logs a failed round. Failures are routine while nodes start and stop, so only lasting ones get a warning. */
     private void complain(Exception failure) {
         LOG.debug("A round of repair failed", failure);
         if (System.nanoTime() - quietSinceNanos > COMPLAINT_INTERVAL.toNanos()) {

@@ -7,17 +7,18 @@ import org.apache.bookkeeper.util.collections.SynchronizedHashMultiMap;
 import org.apache.commons.lang3.reflect.FieldUtils;
 
 /**
- * Where BookKeeper's client keeps a request while another for the same entry is under way.
+ * Replaces the map in which BookKeeper's client keeps a request while another for the same entry is under way.
  *
- * <p>When a connection closes, the client fails these for as long as it finds any. The map of BookKeeper 4.18 looks only into its first
- * bucket, and keeps those that have become empty. The other requests would then wait for an hour, and hold up a seal or a repair.
+ * <p>When a connection closes, the client fails these for as long as it finds any. The map of BookKeeper 4.18 looks
+ * only into its first bucket, and keeps those that have become empty. The other requests would then wait for an hour,
+ * and hold up a seal or a repair.
  */
 final class RepeatedRequests<K, V> extends SynchronizedHashMultiMap<K, V> {
     private static final String FIELD = "completionObjectsV2Conflicts";
 
     private RepeatedRequests() {}
 
-    /** Call it before the connection is made. The client has no request out before its first. */
+    /** Installs this map in a connection's client. Call it before the connection is made, while no request is out. */
     static void trackIn(ChannelPipeline pipeline) {
         PerChannelBookieClient client = pipeline.get(PerChannelBookieClient.class);
         try {

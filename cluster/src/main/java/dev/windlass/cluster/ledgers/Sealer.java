@@ -34,7 +34,7 @@ final class Sealer {
     /** How long to wait for a bookie's answer. It may hang even on a node that the coordinator still hears from. */
     private static final Duration SILENT_AFTER = Duration.ofSeconds(1);
 
-    /** Bounds the memory of one seal. */
+    /** How many entries are fetched or copied at once, which bounds the memory of one seal. */
     private static final int ENTRIES_IN_FLIGHT = 4;
 
     private final Peers peers;
@@ -126,7 +126,8 @@ final class Sealer {
         long likelyEnd = tip.map(found -> found.entry().id() + 1).orElse(0L);
         long bytes = tip.map(found -> found.entry().ledgerBytes()).orElse(Long.MAX_VALUE);
         long end = confirmed + 1;
-        // Where nothing could be written without two of the copies, waiting for them costs nothing.
+        // Find out whether other nodes could replace two silent copies. If not, nothing can be written without those
+        // anyway, so waiting for them costs nothing.
         boolean hasSpares = peers.hasTwoSparesBeside(nodes);
         Optional<WeakEnd> weakEnd = Optional.empty();
         Deque<Survey> surveys = new ArrayDeque<>();
@@ -156,7 +157,7 @@ final class Sealer {
         if (end == 0) {
             throw new NothingStored(ledgerId, nodes);
         }
-        // The length only tells a file that is too short, so where it is not known it is overstated.
+        // The ledger's length is only used to find a file that is too short, so where it is not known it is overstated.
         return LedgerMetadataBuilder.from(weakEnd.isPresent() ? withEndCopied(ledger, weakEnd.get(), end) : ledger)
                 .withClosedState()
                 .withLastEntryId(end - 1)
@@ -248,8 +249,8 @@ final class Sealer {
             Map<Integer, Answer> answers = survey.answers();
             List<Vote> votes = answers.entrySet().stream()
                     .flatMap(copy -> voteOf(copy.getKey(), ledgerId, copy.getValue(), survey.age()).stream())
-                    // Disks that have nothing of the ledger may have been away, while stand-ins took it. So the last
-                    // copy is waited for.
+                    // Keep waiting for a silent copy if the others have nothing of the ledger. Their real disks may
+                    // have been away while empty ones took their place.
                     .map(vote -> blank && vote == Vote.LONG_SILENT ? Vote.SILENT : vote)
                     .toList();
             boolean allIn = !answers.containsValue(Answer.PENDING);
@@ -274,8 +275,8 @@ final class Sealer {
     }
 
     /**
-     * Throws if there is a receipt for an entry that the copies deny having. They must then have lost it, so the ledger cannot be
-     * sealed before it.
+     * Throws if there is a {@linkplain Receipts receipt} for an entry that the copies say they lack. They must then
+     * have lost it, so the ledger cannot be sealed before it.
      */
     private void requireNoReceipt(LedgerMetadata ledger, long entryId, Map<Integer, Answer> answers)
             throws IOException, InterruptedException {
@@ -292,8 +293,8 @@ final class Sealer {
     }
 
     /**
-     * Asks the ledger's notary whether it has a receipt for an entry. A notary that stays silent as long as a copy may counts as
-     * having none, since the cluster must carry on without any two nodes, or a zone.
+     * Asks the ledger's {@link Notary} whether it has a receipt for an entry. A notary that stays silent for as long as
+     * a copy is waited for counts as having none, since the cluster must carry on without any two nodes, or a zone.
      */
     private boolean notaryHasReceipt(LedgerMetadata ledger, long entryId) throws InterruptedException {
         Optional<Integer> notary = LedgerRecords.notary(ledger);
@@ -321,7 +322,10 @@ final class Sealer {
         }
     }
 
-    /** Completes once the entry will outlast any one node or zone. Repair makes the third copy. */
+    /**
+     * Stores an entry on copies that lack it, and completes once it will outlast any one node or zone. Repair makes the
+     * third copy.
+     */
     private CompletableFuture<Void> storeOnDeniers(
             Map<Integer, Answer> answers, long ledgerId, Entry entry, long lastConfirmed) {
         List<Integer> holders = holders(answers);

@@ -12,8 +12,9 @@ import java.util.concurrent.TimeUnit;
 /**
  * Closes a connection to a bookie that owes answers and has sent nothing for 5 s, which fails all its requests.
  *
- * <p>BookKeeper's own limits run from when a request was made, so on a slow line they would fail the end of a large record every
- * time. Time is counted in ticks, so that a pause of this process is not blamed on the bookie. See also {@link ArrivalNotices}.
+ * <p>BookKeeper's own limits run from when a request was made, so on a slow network they would fail the end of a large
+ * record every time. Time is counted in ticks, so that a pause of this process is not blamed on the bookie. See also
+ * {@link ArrivalNotices}.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // The client hears of a failed write or a closed connection by itself.
 final class SilenceWatch extends ChannelDuplexHandler {
@@ -27,7 +28,7 @@ final class SilenceWatch extends ChannelDuplexHandler {
 
     private SilenceWatch() {}
 
-    /** Call it once the client has put its own handlers in the pipeline. */
+    /** Adds the watch to a connection. Call it once the client has put its own handlers in the pipeline. */
     static void addTo(ChannelPipeline pipeline) {
         SilenceWatch watch = new SilenceWatch();
         pipeline.addBefore(FRAME_DECODER, null, new ChannelInboundHandlerAdapter() {

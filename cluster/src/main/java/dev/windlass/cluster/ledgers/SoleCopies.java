@@ -28,7 +28,7 @@ final class SoleCopies {
                     + " the data directory or restore a backup into a new one, and send the later input again";
     private static final int MAX_FAULTS_KEPT = 4_096;
 
-    /** The local bookie's recent read faults. Its answers do not tell damage from a read error that may pass, but these do. */
+    /** The local bookie's recent read faults. Unlike its answers, these tell damage from a read error that may pass. */
     private final Cache<EntryId, ReadFault> recentFaults =
             CacheBuilder.newBuilder().maximumSize(MAX_FAULTS_KEPT).build();
 
@@ -85,7 +85,10 @@ final class SoleCopies {
         return explained;
     }
 
-    /** Asks the bookie itself, since the client's own errors do not tell its denial from its silence. */
+    /**
+     * Throws unless the bookie has an entry. It asks the bookie directly, since the client's errors do not tell a
+     * missing entry from no answer.
+     */
     private void requireHeld(LedgerMetadata ledger, long entryId) throws IOException, InterruptedException {
         CompletableFuture<Integer> answer = new CompletableFuture<>();
         bookies.readEntry(

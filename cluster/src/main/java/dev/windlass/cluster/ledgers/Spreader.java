@@ -30,7 +30,10 @@ import org.apache.bookkeeper.versioning.Versioned;
  * record's version lets one of them win.
  */
 final class Spreader {
-    /** An open ledger can move without any news to this node. Most that are astray are replaced by then anyway. */
+    /**
+     * How often open ledgers are checked for being on the wrong nodes, since they can move without any news to this
+     * node. Most such ledgers have been replaced by then anyway.
+     */
     private static final Duration OPEN_LEDGERS_INTERVAL = Duration.ofSeconds(60);
 
     private final Peers peers;
@@ -41,19 +44,24 @@ final class Spreader {
     private final Set<Long> examined = new HashSet<>();
     private final Set<Long> open = ConcurrentHashMap.newKeySet();
 
-    /** For each crowded ledger, the zones that lack a copy of it. */
+    /** For each ledger with two copies in this node's zone, the zones that lack a copy of it. */
     private final Map<Long, Set<String>> crowded = new ConcurrentHashMap<>();
 
     private final Map<String, Long> zoneFitSinceNanos = new HashMap<>();
     private volatile Map<String, List<Integer>> examinedUnder = Map.of();
     private volatile boolean reviewingAll;
 
-    /** The zones that were up when this node last made sure that it knew of all its crowded ledgers. */
+    /**
+     * The zones that were up when this node last made sure that it knew of all its ledgers with two copies in one zone.
+     */
     private volatile Set<String> upWhenExamined = Set.of();
 
     private long openLedgersSeenNanos = System.nanoTime();
 
-    /** Without zones only open ledgers matter, and a start seals those that it finds. */
+    /**
+     * The ledgers held at the start count as examined. Without zones only open ledgers matter, and a start seals those
+     * that it finds.
+     */
     Spreader(Peers peers, Catalog catalog, LedgerClient client, Set<Long> heldAtStart) {
         this.peers = peers;
         this.catalog = catalog;
@@ -61,7 +69,7 @@ final class Spreader {
         examined.addAll(heldAtStart);
     }
 
-    /** Tells whether copies are about to move. Those that wait for a zone that is down or full are not. */
+    /** Tells whether copies are about to move. Copies that wait for a zone which is down or full do not count. */
     boolean isBusy() {
         if (!peers.layout().zones().equals(examinedUnder) || reviewingAll || !upWhenExamined.containsAll(zonesUp())) {
             return true;
@@ -77,7 +85,8 @@ final class Spreader {
         Set<String> up = zonesUp();
         Catalog.Index index = lastRead;
         if (!upWhenExamined.containsAll(up)) {
-            // Copies may have come, and open ledgers moved, up to the moment at which the zone returned.
+            // Read this node's ledgers afresh. Copies may have come, and open ledgers moved, up to the moment at which
+            // the zone returned.
             index = Futures.await(catalog.currentIndex(peers.self()));
             examined.removeAll(open);
         }
@@ -100,7 +109,8 @@ final class Spreader {
 
         Set<String> ready = readyZones(zones);
         List<Long> waiting = new ArrayList<>(crowded.keySet());
-        // The other node in this zone has the same ledgers to move, and should not copy the same one at the same time.
+        // Shuffle them, since the other node in this zone has the same ledgers to move, and should not copy the same
+        // one at the same time.
         Collections.shuffle(waiting);
         waiting.stream()
                 .filter(ledgerId -> !Collections.disjoint(crowded.getOrDefault(ledgerId, Set.of()), ready))
@@ -114,7 +124,10 @@ final class Spreader {
         }
     }
 
-    /** Seals the open ledgers that are astray, unless their successors would probably be so too. */
+    /**
+     * Seals the open ledgers whose nodes are not one of the {@link CopyGroups}, unless the ledgers that replace them
+     * would probably be no better.
+     */
     void regroup(BooleanSupplier stop) throws IOException, InterruptedException {
         DueLedgers due = new DueLedgers();
         open.forEach(due::add);
@@ -128,7 +141,10 @@ final class Spreader {
                 stop);
     }
 
-    /** A zone's first nodes to return would get all its copies, so the others are awaited for a while. */
+    /**
+     * Returns the zones that may be given copies. A zone's first nodes to return would get all of them, so its other
+     * nodes are awaited for a while.
+     */
     private Set<String> readyZones(Map<String, List<Integer>> zones) {
         long now = System.nanoTime();
         zoneFitSinceNanos.keySet().removeIf(zone -> !peers.isZoneUp(zone));

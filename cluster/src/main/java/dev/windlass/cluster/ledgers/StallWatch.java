@@ -122,7 +122,7 @@ final class StallWatch {
     }
 
     private void lookAt(Watched writer, Progress last, Set<Integer> givenUp) {
-        // An idle writer moves too, since its next append may be one that a window waits for.
+        // Move even an idle writer off a slow node, since its next append may be one that a window waits for.
         writer.nodes().stream()
                 .filter(node -> peers.isWorthLeaving(node, writer.nodes()))
                 .findFirst()

@@ -29,7 +29,10 @@ final class StoreDirectory {
 
     private final Path root;
 
-    /** Refuses another cluster's store, since the bookie would delete every ledger that the catalog does not know. */
+    /**
+     * Opens the directory. It refuses another cluster's store, since the bookie would delete every ledger that the
+     * catalog does not know.
+     */
     StoreDirectory(Path root, UUID cluster) throws IOException {
         this.root = root;
         DurableFiles.createDirectories(root);
@@ -52,7 +55,10 @@ final class StoreDirectory {
         return root.resolve(STORE);
     }
 
-    /** Returns where the store of an earlier release is, if there is one. It is moved into the new, so that both are set aside as one. */
+    /**
+     * Returns where the store of an earlier release is, if there is one. It is first moved into the new store's folder,
+     * so that damage sets both aside together.
+     */
     Path takeOldStore() throws IOException {
         Path taken = store().resolve(OLD_STORE);
         if (Files.exists(root.resolve(OLD_STORE))) {
@@ -70,7 +76,10 @@ final class StoreDirectory {
                         .anyMatch(name -> name.equals(OLD_STORE) || LedgerStore.mayHoldEntries(name));
     }
 
-    /** BookKeeper's library for checksums would unpack itself into the temporary directory, and stay there when the node is killed. */
+    /**
+     * Loads BookKeeper's native library for checksums from this directory. By itself it would unpack into the temporary
+     * directory, and stay there when the node is killed.
+     */
     void loadNativeLibrary() throws IOException {
         Path directory = root.resolve("native");
         Files.createDirectories(directory);
@@ -100,7 +109,7 @@ final class StoreDirectory {
 
     private static synchronized void unpackAndLoad(String directory) throws IOException {
         System.setProperty(NativeUtils.TEMP_WORKDIR_PROPERTY_NAME, directory);
-        // The first checksum loads its library.
+        // Computing a checksum makes BookKeeper load its native library.
         Crc32cIntChecksum.computeChecksum(Unpooled.wrappedBuffer(new byte[1]));
     }
 }

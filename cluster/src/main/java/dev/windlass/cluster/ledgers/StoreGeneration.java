@@ -65,11 +65,12 @@ final class StoreGeneration {
         boolean hasHadMark = requireOwnStore();
         requireNotAheadOf(number);
         if (!mark.exists() && !hasHadMark && directory.hasEntries()) {
-            // An earlier release left it, when no store named its node and every generation was 0.
+            // This store is from an earlier release, in which no store named its node and every generation was 0.
             requireOwnLedgers(expected.ledgers(), config.known().lineup());
             setMark(0);
         }
-        // The operator deletes the mark to have a store taken as it is.
+        // Without a generation file, any store with entries counts as current. An operator deletes that file to have a
+        // store taken as it is.
         behind = mark.exists()
                 ? (mark.get() + 1) / 2 < number || Files.exists(listOfForgotten())
                 : !expected.ledgers().isEmpty() && !directory.hasEntries();
@@ -99,7 +100,10 @@ final class StoreGeneration {
         return wentBack || forgotten.contains(ledgerId);
     }
 
-    /** Takes a number that the catalog has had for this store. */
+    /**
+     * Compares with a generation that the catalog has had for this store. A higher one than it ever wrote shows that
+     * this process was put back from a snapshot.
+     */
     void compareWith(long inCatalog) {
         if (inCatalog > written.get()) {
             wentBack = true;
@@ -114,8 +118,8 @@ final class StoreGeneration {
     }
 
     /**
-     * Tells whether this store may take a ledger that it shares with some nodes. A ledger that lay only on stand-ins for disks
-     * that are away would be lost once those are back.
+     * Tells whether this store may take a ledger that it shares with some nodes. Not if all of them are being refilled:
+     * a ledger only on temporary disks would be lost once the real ones are put back.
      */
     CompletableFuture<Boolean> mayShareWith(List<Integer> nodes) {
         long current = number;
@@ -129,14 +133,14 @@ final class StoreGeneration {
         requireNotAheadOf(Futures.await(catalog.generationOf(node)));
     }
 
-    /** Makes every earlier copy of the store, and of the catalog, an old one. */
+    /** Raises the generation, so that every earlier copy of the store, or of the catalog, can be recognised as old. */
     synchronized void advance() throws IOException, InterruptedException {
         if (!behind) {
             raise();
         }
     }
 
-    /** Call it once the store holds all that it should. */
+    /** Makes a store that was behind current again. Call it once the store holds all that it should. */
     synchronized void noteRefilled() throws IOException, InterruptedException {
         if (behind) {
             raise();
@@ -164,7 +168,10 @@ final class StoreGeneration {
         DurableFiles.sync(store);
     }
 
-    /** Returns whether the store names its node. Another node's would deny this one's entries. */
+    /**
+     * Throws if the store is another node's, which would wrongly claim to lack this node's entries. Returns whether it
+     * names its node at all.
+     */
     private boolean requireOwnStore() throws IOException {
         List<String> owners = DurableFiles.list(store).stream()
                 .map(file -> file.getFileName().toString())
@@ -179,8 +186,9 @@ final class StoreGeneration {
     }
 
     /**
-     * Tells whose store it is by its ledgers. A node's own may lack some, and may have some from a move that failed. So it is
-     * refused only if it does both, and more of its ledgers are another node's than this one's.
+     * Throws if the store's ledgers show that it is another node's. A node's own store may lack some, and may have
+     * extra ones from a failed move. So it is refused only if both are true, and more of its ledgers are another node's
+     * than this one's.
      */
     private void requireOwnLedgers(Set<Long> expected, Lineup lineup) throws IOException, InterruptedException {
         Set<Long> stored = LedgerStore.ledgersIn(store);
@@ -237,7 +245,10 @@ final class StoreGeneration {
                                 .formatted(store, SoleCopies.REMEDY));
     }
 
-    /** The list is kept, since ledgers that come during the refill are not forgotten, however often the node starts. */
+    /**
+     * Returns the ledgers that the store lacked when it was found to be behind. The list is saved, so that ledgers
+     * which come during the refill are never added to it, however often the node starts.
+     */
     private Set<Long> readOrNoteForgotten(Set<Long> held) throws IOException {
         if (Files.notExists(listOfForgotten())) {
             ByteBuffer ids = ByteBuffer.allocate(held.size() * Long.BYTES);

@@ -100,8 +100,8 @@ final class StoreJournal {
     }
 
     /**
-     * Completes once an entry of receipts is durable. It belongs to no ledger's file, and the {@link KnownEnds} must already have
-     * recorded it.
+     * Completes once an entry of {@link Receipts} is durable. It belongs to no ledger's file, and the {@link KnownEnds}
+     * must already have recorded it.
      */
     CompletableFuture<Void> append(ByteBuf entry, Executor writer) {
         return add(null, entry, writer);

@@ -18,7 +18,10 @@ import org.apache.bookkeeper.client.api.LedgerMetadata;
 import org.apache.bookkeeper.versioning.Versioned;
 import org.slf4j.LoggerFactory;
 
-/** Takes a store's checkpoints on one thread. Another, which may wait for the voters, deletes the files of deleted ledgers and raises its generation. */
+/**
+ * Takes a store's checkpoints on one thread. Another, which may wait for the voters, deletes the files of deleted
+ * ledgers and raises the {@link StoreGeneration}.
+ */
 final class StoreUpkeep implements AutoCloseable {
     private static final Duration JOURNAL_POLL_INTERVAL = Duration.ofMillis(500);
     private static final Duration CHECKPOINT_INTERVAL = Duration.ofSeconds(5);
@@ -104,8 +107,8 @@ final class StoreUpkeep implements AutoCloseable {
     }
 
     /**
-     * Deletes the files of deleted ledgers. This node's index may be out of date, so it only picks the candidates, which are then
-     * checked with the voters.
+     * Deletes the files of deleted ledgers. This node's list of its ledgers may be out of date, so it only picks the
+     * candidates, which are then checked with the voters.
      */
     private void collect() throws IOException, InterruptedException {
         List<Long> unlisted = store.ledgerIds().stream()

@@ -16,8 +16,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * This node's copy of one ledger, which has a file to itself.
  *
- * <p>Sealing rests on one law: <em>once {@link #fence} has returned, every entry that the writer can still have confirmed can be
- * read</em>. Both an append and the fence therefore take effect under this object's lock, and only the sync comes later.
+ * <p>Sealing rests on one rule: <em>once {@link #fence} has returned, every entry that the writer can still have
+ * confirmed can be read</em>. Both an append and the fence therefore take effect under this object's lock, and only the
+ * sync comes later.
  */
 final class StoredLedger {
     private final long id;
@@ -62,7 +63,7 @@ final class StoredLedger {
         restore(entry);
     }
 
-    /** Adds an entry whether or not the ledger is fenced. If it has just been deleted, the entry has gone with it. */
+    /** Adds an entry whether or not the ledger is fenced. If the ledger has just been deleted, it does nothing. */
     synchronized void restore(ByteBuf entry) throws IOException {
         if (withdrawn) {
             throw new IllegalStateException("This copy of ledger " + id + " is being freed");
@@ -78,7 +79,7 @@ final class StoredLedger {
         }
     }
 
-    /** Refuses the writer from now on. The result says when that will outlast a crash. */
+    /** Refuses the writer from now on. The result completes once that will outlast a crash. */
     synchronized CompletableFuture<Void> fence() throws IOException {
         prepareToAppend();
         if (!fenced) {

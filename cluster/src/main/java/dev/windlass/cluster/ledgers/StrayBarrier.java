@@ -7,9 +7,9 @@ import java.util.Set;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
 
 /**
- * Keeps a ledger of an earlier release from being sealed until the nodes have returned its {@link Strays}. Until then the denials of
- * the nodes that it lists prove nothing. It goes on only without nodes that the operator retires, since all copies of an entry
- * may have gone to one node.
+ * Keeps a ledger of an earlier release from being sealed until the nodes have returned its {@link Strays}. Until then
+ * it proves nothing that the listed nodes lack an entry. It waits for every node but those that the operator retires,
+ * since all copies of an entry may have gone to one node.
  */
 final class StrayBarrier {
     private static final Duration READ_INTERVAL = Duration.ofMillis(200);

@@ -19,16 +19,18 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Returns the entries that this store has in place of other nodes. Before 0.5.0 a bookie took whatever reached its address, and a store
- * that named no node could be started by the wrong one. So the nodes that a ledger lists may lack confirmed entries, and deny them.
+ * Sends <em>strays</em>, entries that this store got by mistake, to the nodes that should have them. Before 0.5.0 a
+ * bookie took whatever reached its address, and a store that named no node could be started by the wrong one. So the
+ * nodes that a ledger lists may lack confirmed entries, and say that they were never written.
  *
- * <p>A store does this once. Open ledgers come first, since the {@link StrayBarrier} keeps those from being sealed meanwhile.
+ * <p>A store does this once. Open ledgers come first, since the {@link StrayBarrier} keeps those from being sealed
+ * meanwhile.
  */
 final class Strays {
     private static final Logger LOG = LoggerFactory.getLogger(Strays.class);
     private static final String DONE = "strays-returned";
 
-    /** Bounds the memory of the work on one ledger. */
+    /** How many entries of a ledger are handled at once, which bounds the memory. */
     private static final int ENTRIES_IN_FLIGHT = 4;
 
     private final Peers peers;
@@ -88,7 +90,10 @@ final class Strays {
         }
     }
 
-    /** One listed node may go without, as when it is down. It fetches the entries from the others in the check after its start. */
+    /**
+     * Sends a ledger's stray entries to the nodes that it lists. One of those may miss them, as when it is down, and
+     * fetches them from the others in the check after its start.
+     */
     private void returnEntries(LedgerMetadata ledger) throws IOException, InterruptedException {
         long ledgerId = ledger.getLedgerId();
         Set<Integer> failed = new HashSet<>();
@@ -148,7 +153,7 @@ final class Strays {
                         strays.add(entryId);
                     }
                 } catch (DamagedEntryException _) {
-                    // Any other copy of it is returned by the node that has that.
+                    // Skip an unreadable entry. Any other copy of it is sent by the node that has that.
                 }
             }
         }

@@ -17,7 +17,7 @@ final class SurplusAnswers extends ChannelInboundHandlerAdapter {
 
     private SurplusAnswers() {}
 
-    /** Call it once the client has put its own handlers in the pipeline. */
+    /** Adds this handler to a connection. Call it once the client has put its own handlers in the pipeline. */
     static void freeIn(ChannelPipeline pipeline) {
         pipeline.addAfter(DECODER, null, new SurplusAnswers());
     }

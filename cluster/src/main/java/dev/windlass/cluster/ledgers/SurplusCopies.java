@@ -18,14 +18,19 @@ import org.apache.bookkeeper.versioning.Versioned;
 final class SurplusCopies {
     private static final Duration REVIEW_INTERVAL = Duration.ofSeconds(5);
 
-    /** A file that nobody has spoken of may be a copy on its way here, which a slow line can hold up for minutes. */
+    /**
+     * A file that this node was never told about is left alone for this many times the wait for a lost node. It may be
+     * a copy on its way here, which a slow network can hold up for minutes.
+     */
     private static final int QUIET_FOR_ABSENCES = 10;
 
     private final Peers peers;
     private final Catalog catalog;
     private final DueLedgers due = new DueLedgers();
 
-    /** Those that cannot be freed yet. Nothing tells this node when they can. */
+    /**
+     * The ledgers whose files cannot be freed yet. They are checked again, since nothing tells this node when they can.
+     */
     private final Set<Long> kept = ConcurrentHashMap.newKeySet();
 
     private final Set<Long> noticed = ConcurrentHashMap.newKeySet();
@@ -39,14 +44,17 @@ final class SurplusCopies {
         this.catalog = catalog;
     }
 
-    /** Takes a ledger that this node held at its start, or of whose change it has been told. */
+    /**
+     * Queues a ledger for freeing if it lies wholly on other nodes. Call it for each that this node held at its start,
+     * or of whose change it is told.
+     */
     void consider(LedgerMetadata ledger) {
         if (liesElsewhere(ledger)) {
             due.add(ledger.getLedgerId());
         }
     }
 
-    /** Takes a ledger that this node has come across by chance. */
+    /** Like {@link #consider}, for a ledger that this node has come across by chance. */
     void notice(LedgerMetadata ledger) {
         if (liesElsewhere(ledger)) {
             noticed.add(ledger.getLedgerId());
@@ -105,7 +113,8 @@ final class SurplusCopies {
         if (!ledger.isClosed() || mayComeBack || (LedgerRecords.mayHaveStrays(ledger) && !straysAreReturned)) {
             kept.add(ledger.getLedgerId());
         } else {
-            // The new version fails every move that has counted on this file.
+            // Rewrite the record before deleting. Its new version fails any move under way that has counted on this
+            // file.
             bookie.free(ledger.getLedgerId(), () -> catalog.update(ledger, record.getVersion(), Set.of()));
         }
     }

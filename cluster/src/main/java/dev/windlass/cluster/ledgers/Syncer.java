@@ -10,8 +10,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 
 /**
- * Syncs the files of one run of a store, and ends that run at the first write or sync that fails. The system may drop the bytes of a
- * failed sync and still show them to readers, so nothing that is confirmed afterwards could be trusted.
+ * Syncs the files of one run of a store, and ends that run at the first write or sync that fails. The system may drop
+ * the bytes of a failed sync and still show them to readers, so nothing that is confirmed afterwards could be trusted.
  */
 final class Syncer implements AutoCloseable {
     /** How many syncs may run at once. Several help, since a file system commits together the syncs that wait at the same time. */

@@ -9,7 +9,10 @@ import io.netty.handler.codec.ByteToMessageDecoder;
  * again, and under TLS be on the heap, from where a file's write copies it once more.
  */
 final class WholeFrames implements ByteToMessageDecoder.Cumulator {
-    /** The last piece may hold the start of the next request. Under TLS it has at most this size. */
+    /**
+     * Extra room in the buffer, since the last piece may hold the start of the next request. Under TLS a piece has at
+     * most this size.
+     */
     private static final int SPARE_BYTES = 16 << 10;
 
     @Override
@@ -19,7 +22,8 @@ final class WholeFrames implements ByteToMessageDecoder.Cumulator {
             return piece;
         }
         try {
-            // Earlier requests may still be using the buffer, but not the room behind them.
+            // Append in place if there is room. Earlier requests may still be using the buffer, but not the room behind
+            // them.
             if (gathered.writableBytes() >= piece.readableBytes()) {
                 return gathered.writeBytes(piece);
             }

@@ -23,7 +23,7 @@ final class ZoneRegister {
 
     private ZoneRegister() {}
 
-    /** Replaces what an earlier process of this node has declared. */
+    /** Declares a node's zone, in place of what an earlier process of that node has declared. */
     static void declare(ZooKeeper zooKeeper, int node, KnownNodes known) throws KeeperException, InterruptedException {
         Optional<String> wanted = known.ownZone();
         Catalog.awaitQuorum(zooKeeper);

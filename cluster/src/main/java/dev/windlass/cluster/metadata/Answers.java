@@ -8,7 +8,8 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
- * What the other voters have said at the boot gate, before it is known which of them are of this cluster.
+ * What the other voters have told one that is starting (see {@link BootGate}), before it is known which of them are of
+ * this cluster.
  *
  * @param voters how many voters there are
  */
@@ -32,7 +33,10 @@ record Answers(int voters, List<Answer> all) {
                 && all.stream().anyMatch(answer -> answer.cluster().isPresent());
     }
 
-    /** A voter of another cluster counts as one that is down. */
+    /**
+     * Returns the answers of one cluster's voters, and of those without an identity. A voter of another cluster counts
+     * as down.
+     */
     List<Standing> standingsIn(Optional<UUID> cluster) {
         return all.stream()
                 .filter(answer -> answer.cluster().isEmpty() || answer.cluster().equals(cluster))

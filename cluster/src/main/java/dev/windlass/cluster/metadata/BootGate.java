@@ -26,8 +26,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Holds a voter back until its history has every write that it may ever have helped to confirm. Positions order only the
- * histories of one cluster, so a voter of another is neither counted nor copied.
+ * Keeps a voter from starting until its {@link History} has every write that it may ever have helped to confirm,
+ * copying a peer's if need be. Positions (ZooKeeper's transaction ids) order only the histories of one cluster, so a
+ * voter of another is neither counted nor copied.
  */
 final class BootGate {
     private static final Logger LOG = LoggerFactory.getLogger(BootGate.class);
@@ -60,7 +61,8 @@ final class BootGate {
             Answers answers = askOthers();
             Optional<UUID> cluster = config.identity().get().or(answers::prevailingCluster);
             if (IdentityRecord.isMissingFrom(own.tree(), cluster)) {
-                // It ends before the cluster began, or is that of a cluster which never stored anything.
+                // Treat this history as empty. It ends before the cluster began, or is that of a cluster which never
+                // stored anything.
                 history.disown();
             }
             Forks kin = withoutForks(answers.standingsIn(cluster));
@@ -91,7 +93,8 @@ final class BootGate {
                 if (history.position() > 0) {
                     throw new IOException(refusal);
                 }
-                // An empty voter that stopped would leave the other without the answers from which it learns the cause.
+                // Keep running and only warn. If an empty voter stopped, the other would lack the answers from which it
+                // learns the cause.
                 leftOver = OptionalInt.of(poll.newest().voter());
                 progress.warn(refusal);
             } else {
@@ -150,7 +153,10 @@ final class BootGate {
         return new Answers(electorate.voters().size(), answers);
     }
 
-    /** Returns the answers that count, this voter's among them, and fails if it is the one that is out of place. */
+    /**
+     * Returns the answers whose histories have not {@linkplain Forks forked} from this voter's, its own among them. It
+     * throws if most voters' have.
+     */
     private Forks withoutForks(List<Standing> others) throws IOException {
         Standing own = history.standing(config.id(), false);
         Forks all = new Forks(
@@ -172,7 +178,7 @@ final class BootGate {
 
     private Poll poll(List<Standing> counted, boolean afterBarrier) {
         List<Standing> answers = new ArrayList<>(counted);
-        // So that a voter whose files turn out to be damaged is not the one chosen every time.
+        // Shuffle them, so that a voter whose files turn out to be damaged is not chosen every time.
         Collections.shuffle(answers);
         boolean changed = electorate.number() > 0
                 && answers.stream().noneMatch(answer -> answer.showsWriteBy(electorate.number()));

@@ -32,7 +32,10 @@ import org.apache.zookeeper.server.RequestRecord;
  */
 @SuppressWarnings("try") // ZooKeeper declares its close() so.
 final class CombiningZooKeeper extends ZooKeeper {
-    /** Together these stay well within the megabyte that a voter takes in one request. */
+    /**
+     * Limits on the number and size of combined writes. Together they stay well within the megabyte that a voter takes
+     * in one request.
+     */
     private static final int MOST_WRITES = 32;
 
     private static final int LARGEST_WRITE_BYTES = 16 << 10;
@@ -71,7 +74,10 @@ final class CombiningZooKeeper extends ZooKeeper {
         }
     }
 
-    /** A lone check is a barrier, behind which reads are sent without waiting for it. */
+    /**
+     * Tells whether a transaction may wait to be combined with others. One that ends in a check may not: it is a
+     * barrier, and reads are sent right behind it.
+     */
     private static boolean mayWait(Iterable<Op> ops) {
         Op last = Iterables.getLast(ops, null);
         return last != null
@@ -93,7 +99,10 @@ final class CombiningZooKeeper extends ZooKeeper {
         sendNext();
     }
 
-    /** It sends outside the lock, since a closed client calls back at once, and under a lock of its own. */
+    /**
+     * Sends the waiting transactions as one. It does so outside the lock, since a closed client calls back at once, and
+     * under a lock of its own.
+     */
     private void sendNext() {
         List<Write> writes = new ArrayList<>();
         synchronized (waiting) {

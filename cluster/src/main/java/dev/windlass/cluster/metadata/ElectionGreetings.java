@@ -17,7 +17,10 @@ import org.apache.zookeeper.server.quorum.auth.QuorumAuthServer;
  * serve a client. {@link Replica} and {@link Session} check the cluster.
  */
 record ElectionGreetings(NodeConfig config) implements QuorumAuthLearner, QuorumAuthServer {
-    /** ZooKeeper passes on no more of the voter that it calls than its "host name", for which it has no other use. */
+    /**
+     * Returns the "host name" to give ZooKeeper for a voter, which is its number. That name is all that ZooKeeper
+     * passes on about the voter that it calls, and it has no other use for it.
+     */
     static String nameOf(int voter) {
         return Integer.toString(voter);
     }

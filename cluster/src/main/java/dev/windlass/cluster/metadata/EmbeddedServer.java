@@ -30,15 +30,15 @@ import org.apache.zookeeper.server.quorum.flexible.QuorumMaj;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One run of a ZooKeeper server, on a {@link History} that has passed the boot gate. */
+/** One run of a ZooKeeper server, on a {@link History} that has passed the {@link BootGate}. */
 final class EmbeddedServer extends QuorumPeer {
     private static final Logger LOG = LoggerFactory.getLogger(EmbeddedServer.class);
     private static final Duration ABSTENTION = Duration.ofMillis(1_500);
     private static final Duration USUAL_ELECTION = Duration.ofSeconds(2);
     private static final Duration CONNECT_INTERVAL = Duration.ofMillis(200);
     /**
-     * Each electorate has server ids of its own. ZooKeeper counts no vote or acknowledgement from an id that it was not
-     * started with, so a voter that has missed a change cannot be taken for its successor.
+     * Each new set of voters gets this many server ids of its own. ZooKeeper counts no vote or acknowledgement from an
+     * id that it was not started with, so a voter that has missed a change cannot be taken for its successor.
      */
     private static final int IDS_PER_ELECTORATE = 8;
 
@@ -55,7 +55,7 @@ final class EmbeddedServer extends QuorumPeer {
     private final Replica database;
     private boolean abstaining;
 
-    /** Until its first bid, the election knows of no voter to connect to. */
+    /** Whether this server has cast a vote for a leader. Until it has, the election knows of no voter to connect to. */
     private boolean hasBid;
 
     private Set<Integer> knownDown = Set.of();
@@ -98,7 +98,7 @@ final class EmbeddedServer extends QuorumPeer {
         return writer;
     }
 
-    /** Returns the state in memory. It outlasts the server, which only lets go of it. */
+    /** Returns the state in memory. It stays valid after the server has stopped. */
     Image image() {
         return new Image(database.getDataTree(), database.getSessionWithTimeOuts());
     }
@@ -108,7 +108,10 @@ final class EmbeddedServer extends QuorumPeer {
         return getPeerState() != ServerState.LOOKING;
     }
 
-    /** Drops the election's connections, which are then made again. After a long cut they sit in TCP back-off. */
+    /**
+     * Drops the election's connections, which are then made again. After a long network outage they are stuck in TCP's
+     * back-off.
+     */
     void reconnectElection() {
         getQuorumCnxManager().softHalt();
     }
@@ -119,22 +122,26 @@ final class EmbeddedServer extends QuorumPeer {
         if (silenceMillis != getSyncLimit() * getTickTime()) {
             ZooKeeperSettings.applyLimits(this, patience, database.getNodeCount());
         }
-        // Until then, the sockets have the longer limit for joining.
+        // Change the sockets' time-outs only once the server is serving. Until then they need the longer limit for
+        // joining.
         if (getZabState() == ZabState.BROADCAST) {
             for (Socket socket : quorumSockets()) {
                 try {
-                    // A leader cannot tell here which followers are still joining. It also counts ticks, and those
-                    // follow a shorter limit.
+                    // A leader never lowers a time-out, since it cannot tell here which followers are still joining. A
+                    // shorter limit still applies to it through its count of ticks.
                     socket.setSoTimeout(
                             leader == null ? silenceMillis : Math.max(silenceMillis, socket.getSoTimeout()));
                 } catch (SocketException _) {
-                    // It is closed, and the next one gets the new limit.
+                    // The socket is closed, and the next one gets the new limit.
                 }
             }
         }
     }
 
-    /** Gives way if this server leads slowly, or the coordinator has found its node slow, and the others can form a quorum without it. Call it every 100 ms or so. */
+    /**
+     * Steps down as leader if this server leads slowly, or the coordinator has found its node slow, and the others can
+     * form a quorum without it. Call it every 100 ms or so.
+     */
     void checkPace(boolean nodeIsSlow) {
         Leader leading = leader;
         if (leading == null
@@ -152,8 +159,8 @@ final class EmbeddedServer extends QuorumPeer {
     }
 
     /**
-     * Spares the rest of the wait for a silent leader, once the coordinator has given its node up. Only news counts, so a wrong or
-     * old word costs one election at most. Call it every 100 ms or so.
+     * Leaves a silent leader at once when the coordinator counts its node as down, without waiting for the time-out.
+     * Only a change counts, so a wrong or old report costs one election at most. Call it every 100 ms or so.
      */
     void leaveLeaderIfDown(Set<Integer> down) {
         int leading = (int) (getLeaderId() % IDS_PER_ELECTORATE);
@@ -216,8 +223,8 @@ final class EmbeddedServer extends QuorumPeer {
     }
 
     /**
-     * A leader that has stopped leading is the likely cause, so it sits out the next election. It could win again, even if it
-     * can only send and not hear.
+     * Starts an election. A server that has just stopped leading is the likely cause, so it pauses first and lets the
+     * others elect. It could otherwise win again, even if it can only send and not hear.
      */
     @Override
     protected Election makeLEStrategy() {
@@ -234,12 +241,13 @@ final class EmbeddedServer extends QuorumPeer {
     }
 
     /**
-     * A voter that has promised a later epoch, in an election that came to nothing, can never follow this leader. So the
-     * leader makes the same promise and steps down, and the next epoch is late enough for all.
+     * Creates the leader's side. A voter that has promised a later epoch, in an election that came to nothing, can
+     * never follow this leader. So the leader then makes the same promise and steps down, and the next epoch is late
+     * enough for all.
      */
     @Override
     protected Leader makeLeader(FileTxnSnapLog files) throws IOException {
-        // With fewer than three voters, no election can end without this one.
+        // Sit out the next election only with three or more voters. With fewer, none can end without this one.
         abstaining = getView().size() >= 3;
         return new Leader(this, new LeaderZooKeeperServer(files, this, database)) {
             @Override
@@ -254,10 +262,13 @@ final class EmbeddedServer extends QuorumPeer {
         };
     }
 
-    /** A vote must cover all that this voter has acknowledged, and a leader's state may have replaced some of that. */
+    /**
+     * Returns the position that this voter's vote claims. That must cover all that it has acknowledged, so it reloads
+     * from disk if a leader's state has replaced some of that in memory.
+     */
     @Override
     public long getLastLoggedZxid() {
-        // The election calls this before it bids, and before it weighs another's bid.
+        // The election calls this before it casts a vote, and before it weighs another's.
         if (Thread.currentThread() == this) {
             awaitMajorityInReach();
             hasBid = true;
@@ -275,8 +286,9 @@ final class EmbeddedServer extends QuorumPeer {
     }
 
     /**
-     * Voters pass the best bid on, also to those that cannot reach its voter. So one that reaches only a few would win every round
-     * and never lead. To stand still is safe, since any slow process may.
+     * Holds this voter's vote back while it cannot reach a majority. Voters pass the best candidate on, also to those
+     * that cannot reach it, so one that reaches only a few would win every round and never lead. Waiting is safe, since
+     * any slow process may do the same.
      */
     private void awaitMajorityInReach() {
         while (hasBid
@@ -314,7 +326,7 @@ final class EmbeddedServer extends QuorumPeer {
                 .toList();
     }
 
-    /** The leader's main loop notices that its server has stopped, and returns to the election. */
+    /** Stops leading. The leader's main loop notices that its server has stopped, and returns to the election. */
     private void stepDown() {
         if (getActiveServer() instanceof LeaderZooKeeperServer serving) {
             serving.shutdown();

@@ -3,12 +3,13 @@ package dev.windlass.cluster.metadata;
 import java.util.List;
 
 /**
- * Which of the voters that have answered at the boot gate have histories that have {@linkplain Lineage parted}.
+ * Finds, among the voters that have answered at the {@link BootGate}, those whose histories have
+ * {@linkplain Lineage forked} from each other.
  *
  * @param voters how many voters there are
  */
 record Forks(int voters, List<Standing> answers) {
-    /** Returns the voters whose histories have parted from one. */
+    /** Returns the voters whose histories have forked from that of {@code one}. */
     List<Integer> rivalsOf(Standing one) {
         return answers.stream()
                 .filter(one::hasPartedFrom)
@@ -21,7 +22,10 @@ record Forks(int voters, List<Standing> answers) {
         return rivalsOf(one).size() > voters / 2;
     }
 
-    /** Leaves out those that count as down for a voter: its rivals, and any that most voters have parted from. */
+    /**
+     * Returns the answers that count for a voter. It leaves out those that have forked from its own history, or from
+     * most voters'.
+     */
     Forks around(Standing own) {
         return new Forks(
                 voters,
@@ -30,7 +34,10 @@ record Forks(int voters, List<Standing> answers) {
                         .toList());
     }
 
-    /** Returns the voters that have a rival. A voter that is empty, or older than the fork, cannot choose among them. */
+    /**
+     * Returns the voters whose history has forked from another's. A voter that is empty, or older than the fork, cannot
+     * choose among them.
+     */
     List<Integer> divided() {
         return answers.stream()
                 .filter(answer -> !rivalsOf(answer).isEmpty())

@@ -9,7 +9,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.net.ProtocolException;
 
-/** Writes and reads one kind of message on the gate's port, each after its length. */
+/** Writes and reads one kind of message on the {@link GateServer}'s port, each after its length. */
 final class GateMessage<T> {
     private final Binding<T> binding;
 

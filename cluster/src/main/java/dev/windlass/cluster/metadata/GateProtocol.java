@@ -10,7 +10,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 
-/** Both ends of the conversations between voters. One is answered only if both sides are of the same electorate. */
+/**
+ * Both ends of the conversations between voters at the {@link BootGate}. A question is answered only if both sides
+ * belong to the same set of voters.
+ */
 final class GateProtocol {
     private static final int STANDING_TIMEOUT_MILLIS = 1_000;
     private static final int TRANSFER_TIMEOUT_MILLIS = 5_000;

@@ -16,7 +16,7 @@ sealed interface GateQuestion {
 
     record Restart() implements GateQuestion {}
 
-    /** Says which voters the caller is one of. */
+    /** Says which set of voters the caller belongs to. */
     record Voter(long cluster, int electorate) {
         static Voter of(Electorate electorate) {
             return new Voter(electorate.cluster(), electorate.number());

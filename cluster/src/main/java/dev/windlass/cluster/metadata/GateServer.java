@@ -63,7 +63,7 @@ final class GateServer implements Closeable {
     public void close() throws IOException {
         listener.close();
         try {
-            // The port stays taken until the thread that waits on it has woken.
+            // Wait for the accepting thread, since the port stays taken until it has woken.
             acceptor.join();
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
@@ -97,7 +97,8 @@ final class GateServer implements Closeable {
         out.flush();
         caller.requireSameCluster(config);
         if (config.tls().isPresent() && !mayAsk(config.tls().get(), NodeTls.callerOn(socket), caller, question)) {
-            // The list shows it that it has left. Among silent peers it would wait for good, or found another cluster.
+            // Send the caller the list, which shows it that it has left. If all peers were silent it would wait for
+            // good, or found another cluster.
             if (question instanceof GateQuestion.ExchangeLists(NodeList offered, boolean _)) {
                 if (offered != null && config.known().isListed(offered)) {
                     config.known().noteUnprovenOffer();
@@ -129,7 +130,10 @@ final class GateServer implements Closeable {
         out.flush();
     }
 
-    /** A node with an old list must be able to get the new one from voters that it has never heard of. */
+    /**
+     * Tells whether a caller may ask. Besides members, a new voter may offer a list whose signed changes prove its
+     * place, since a node with an old list has never heard of it.
+     */
     private boolean mayAsk(NodeTls tls, X509Certificate certificate, Greeting caller, GateQuestion question) {
         return tls.trust().isMember(certificate)
                 || (question instanceof GateQuestion.ExchangeLists(NodeList offered, boolean _)

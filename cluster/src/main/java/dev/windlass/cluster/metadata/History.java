@@ -41,18 +41,24 @@ final class History {
     private volatile long snapshotPosition;
     private volatile long position;
 
-    /** Of the whole file of the snapshot that this process wrote last. */
+    /** The checksum of the snapshot file that this process wrote last. */
     private volatile long snapshotChecksum;
 
     /** Whether a file could not be read at all, so that it may hold writes beyond the position. */
     private volatile boolean unreadable;
 
-    /** The highest position since this process first made the history ready to vote on. */
+    /**
+     * The highest position since this process first made the history ready to vote on. A disk that later shows less has
+     * gone back.
+     */
     private volatile long remembered = Long.MAX_VALUE;
 
     private volatile Lineage.@Nullable Seen lineage;
 
-    /** Present on a lone voter, which has nobody else to tell it that its log has lost writes, or that all of it is old. */
+    /**
+     * A second record of the position, kept outside the history. Only a lone voter has one, since nobody else could
+     * tell it that its log has lost writes, or that all of it is old.
+     */
     private final Optional<Mark> witness;
 
     /** The disk did not take a write, which says nothing of what it holds. */
@@ -138,7 +144,7 @@ final class History {
                 .flatMap(Mark::file);
     }
 
-    /** Notes the lineage of a tree that holds this history, or a recent part of it. */
+    /** Notes the {@link Lineage} of a tree that holds this history, or a recent part of it. */
     void noteLineage(DataTree tree) {
         lineage = tree.lastProcessedZxid > 0 ? Lineage.Seen.in(tree) : null;
     }
@@ -199,7 +205,8 @@ final class History {
         noteLineage(image.tree());
         unreadable = false;
         reached.set(position);
-        // A starting ZooKeeper would write these itself, and not survive a failure. Nothing relies on what they hold.
+        // Write the epoch files here, since a starting ZooKeeper would write them itself, and not survive a failure.
+        // Nothing relies on what they hold.
         for (String name : List.of(QuorumPeer.CURRENT_EPOCH_FILENAME, QuorumPeer.ACCEPTED_EPOCH_FILENAME)) {
             Files.writeString(directory.resolve(name), Long.toString(epoch()));
         }
@@ -257,7 +264,7 @@ final class History {
         if (synced > position) {
             position = synced;
             remembered = Math.max(remembered, synced);
-            // Left unsynced: a mark that falls behind in a power cut only claims less.
+            // Do not sync this record of the position. If it falls behind in a power cut, it only claims less.
             reached.set(synced);
             if (witness.isPresent()) {
                 witness.get().set(synced);
@@ -266,7 +273,10 @@ final class History {
         }
     }
 
-    /** It reads no further than {@code wanted}, since a later write may be under way. */
+    /**
+     * Tells whether the log goes on without a gap from the snapshot to {@code wanted}. It reads no further, since a
+     * later write may be under way.
+     */
     private boolean logReaches(long wanted) throws IOException {
         long next = snapshotPosition + 1;
         if (next > wanted) {
@@ -286,7 +296,10 @@ final class History {
         return MoreFiles.asByteSource(file).hash(Hashing.crc32c()).padToLong();
     }
 
-    /** ZooKeeper's readers take an error of the disk for the end of a log. */
+    /**
+     * Tells whether all files can be read. That is checked apart, since ZooKeeper's readers take an error of the disk
+     * for the end of a log.
+     */
     private boolean isReadable() throws IOException {
         for (Path part : parts()) {
             try (InputStream file = Files.newInputStream(part)) {

@@ -13,13 +13,16 @@ import org.apache.zookeeper.server.Request;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 
 /**
- * Takes all that one run of a ZooKeeper server writes, and keeps the {@link History} to its laws: every epoch begins
+ * Takes all that one run of a ZooKeeper server writes, and keeps the {@link History} to its rules: every epoch begins
  * with a snapshot, positions in the log only rise, and nothing is written after a write has failed.
  */
 final class HistoryWriter extends FileTxnSnapLog {
     private final History history;
     private final CompletableFuture<Exception> failure = new CompletableFuture<>();
-    /** Writers share it, and {@link #close} takes it alone, so that no stray thread writes into the next run. */
+    /**
+     * Writers share this lock, and {@link #close} takes it alone, so that no leftover thread writes into the next
+     * server's files.
+     */
     private final ReadWriteLock open = new ReentrantReadWriteLock();
 
     private volatile boolean closed;
@@ -37,7 +40,10 @@ final class HistoryWriter extends FileTxnSnapLog {
         return failure;
     }
 
-    /** Notes a state that the leader has sent, or that a committed write has led to. The caller holds the tree still. */
+    /**
+     * Notes a state that the leader has sent, or that a committed write has led to. The caller holds the tree's
+     * monitor.
+     */
     void noteState(DataTree tree) {
         if (!closed) {
             history.noteLineage(tree);
@@ -87,7 +93,10 @@ final class HistoryWriter extends FileTxnSnapLog {
         snapshotDue = true;
     }
 
-    /** ZooKeeper also asks for a snapshot just before {@link #joinEpoch}, and that one would be wasted. */
+    /**
+     * Saves a snapshot if the log has grown long. ZooKeeper also asks for one just before {@link #joinEpoch}, which is
+     * skipped as wasted.
+     */
     @Override
     public File save(DataTree tree, ConcurrentHashMap<Long, Integer> sessions, boolean sync) {
         if (snapshotDue && !sync && tree.lastProcessedZxid >= history.snapshotPosition()) {
@@ -96,14 +105,18 @@ final class HistoryWriter extends FileTxnSnapLog {
                 Snapshot state = Snapshot.of(tree, sessions);
                 guarded(() -> history.saveSnapshot(state));
             } catch (IOException e) {
-                // ZooKeeper would answer the checked exception by ending the process, even for a full disk.
+                // Throw it unchecked, since ZooKeeper would answer the checked exception by ending the process, even
+                // for a full disk.
                 throw new UncheckedIOException(e);
             }
         }
         return getSnapDir();
     }
 
-    /** Brings the state in memory up to the disk's. Refusing makes ZooKeeper drop that state and load it anew. */
+    /**
+     * Brings the state in memory up to the disk's. If that fails, the exception makes ZooKeeper drop that state and
+     * load it anew.
+     */
     @Override
     public long fastForwardFromEdits(DataTree tree, Map<Long, Integer> sessions, PlayBackListener listener)
             throws IOException {
@@ -116,7 +129,10 @@ final class HistoryWriter extends FileTxnSnapLog {
         return tree.lastProcessedZxid;
     }
 
-    /** A disk that no longer holds what was written to it has failed, and only the boot gate can mend it. */
+    /**
+     * Loads the state from the disk. One that no longer holds what was written to it has failed, and only the
+     * {@link BootGate} can mend it.
+     */
     @Override
     public long restore(DataTree tree, Map<Long, Integer> sessions, PlayBackListener listener) throws IOException {
         guarded(() -> {

@@ -15,14 +15,15 @@ public final class IdentityRecord {
     public static final String PATH = "/ledgers";
     public static final String LEDGERS_PATH = PATH + "/records";
 
-    /** The second and third group of an id. The 8 is its version. */
+    /** The fixed second and third groups of a new cluster's UUID. The 8 is the UUID's version. */
     private static final int MARK = 0x0006_8000;
 
     private IdentityRecord() {}
 
     /**
-     * Returns a random UUID that tells which releases' Kafka sources cannot have fed the cluster. Those before 0.5.0 drew version 4,
-     * and 0.5.0 drew version 8 without the mark.
+     * Returns a new cluster's id: a random UUID with the {@link #MARK}. That shows that the cluster is newer than
+     * 0.5.0, so no Kafka source of those releases can have fed it. Releases before 0.5.0 drew version 4, and 0.5.0 drew
+     * version 8 without the mark.
      */
     public static UUID draw() {
         UUID random = UUID.randomUUID();
@@ -41,7 +42,10 @@ public final class IdentityRecord {
         return parse(new String(record, US_ASCII));
     }
 
-    /** A tree that was read from a log may hold an identity that was proposed, and never committed. */
+    /**
+     * Returns the cluster's identity in a tree. If that was read from a log, the identity may have been proposed and
+     * never committed.
+     */
     static Optional<UUID> in(DataTree tree) {
         return Optional.ofNullable(tree.getNode(PATH)).map(record -> parse(record.getData()));
     }

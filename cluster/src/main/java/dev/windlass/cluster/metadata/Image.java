@@ -62,7 +62,8 @@ record Image(DataTree tree, Map<Long, Integer> sessions) {
                     log.next();
                 }
             } catch (IOException | KeeperException e) {
-                // A power cut, or a copy of a log that is being written, leaves such an end without any loss.
+                // Log it only for debugging. A power cut, or copying a log that is being written, leaves an unreadable
+                // end without any loss.
                 LOG.debug("The metadata log is unreadable after 0x{}", Long.toHexString(position()), e);
             }
         }

@@ -9,15 +9,18 @@ import java.time.Duration;
  * <p>It times one proposal after another, from when it is first seen until it is seen committed. A pause of the process
  * lengthens that time too, with or without proposals.
  *
- * <p>If all voters are slow, each successor would find the same, and elections only make it worse. So a leader does not time itself in
- * its first minute, nor after that for as long as it has been starved without a break. The coordinator, which compares the nodes, can
- * find it slow at any time.
+ * <p>If all voters are slow, each successor would find the same, and elections only make it worse. So a leader does not
+ * time itself in its first minute, nor after that for as long as its process has been short of CPU without a break. The
+ * coordinator, which compares the nodes, can find it slow at any time.
  */
 final class LeaderPace {
     private static final Duration SLOW = Duration.ofMillis(400);
-    /** Slow time counts against a leader, and other time for it. It takes more than one pause to reach this. */
+    /**
+     * A leader steps down once its slow time exceeds its other time by this much. It takes more than one pause to reach
+     * that.
+     */
     private static final Duration MAX_DEBT = Duration.ofMillis(2_500);
-    /** A voter does not often give way. */
+    /** The least time between two step-downs of one voter. */
     private static final Duration REST = Duration.ofMinutes(1);
 
     private final Patience patience;

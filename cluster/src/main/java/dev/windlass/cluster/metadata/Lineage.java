@@ -8,12 +8,13 @@ import org.apache.zookeeper.server.DataNode;
 import org.apache.zookeeper.server.DataTree;
 
 /**
- * What tells a cluster's metadata from that of a copy which has run on by itself. Both have the same identity, and positions do not
- * show that they have parted. So each start of a voter adds a link with a random name, and the voters beat on the last link for as
- * long as they run. A true successor of a history has all of its links and beats.
+ * Tells a cluster's metadata from that of a clone which has run on by itself. Both have the same identity, and
+ * positions do not show that they have forked. So each start of a voter adds a <em>link</em> with a random name to a
+ * stored chain, and while the voters run they keep raising the last link's count of <em>beats</em>. A true successor of
+ * a history has all of its links and beats.
  *
  * @param dropped how many links came before those that are kept
- * @param electorate the latest set of voters that has beaten
+ * @param electorate the latest set of voters that has added a beat
  */
 record Lineage(long dropped, List<Link> links, int electorate) {
     static final String KEY = "lineage";
@@ -26,7 +27,7 @@ record Lineage(long dropped, List<Link> links, int electorate) {
     /** The lineage that a history had at one position. It is decoded only when it is compared. */
     @SuppressWarnings("ArrayRecordComponent") // It is never compared as a record, or changed.
     record Seen(long position, byte[] stored) {
-        /** The caller holds the tree still. */
+        /** Returns the lineage in a tree, whose monitor the caller holds. */
         static Seen in(DataTree tree) {
             DataNode node = tree.getNode(ZooKeeperMetadata.PREFIX + KEY);
             return new Seen(tree.lastProcessedZxid, node == null ? new byte[0] : node.getData());
@@ -61,7 +62,10 @@ record Lineage(long dropped, List<Link> links, int electorate) {
         return new Lineage(dropped, List.copyOf(beaten), Math.max(electorate, byElectorate));
     }
 
-    /** A log may end in a change that was never committed. But each change was made from a committed value, so that one counts. */
+    /**
+     * Tells whether this lineage continues an earlier one. The earlier one's last change is left out, since a log may
+     * end in one that was never committed, but each was made from a committed value.
+     */
     private boolean succeeds(Lineage earlier) {
         List<Link> proven = new ArrayList<>(earlier.links);
         if (!proven.isEmpty()) {

@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import org.slf4j.LoggerFactory;
 
-/** Adds a voter's link and beats to the {@link Lineage}. */
+/** Records in the {@link Lineage} that this voter has started, and then regularly that it is still running. */
 public final class LineageKeeper implements AutoCloseable {
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(200);
     private static final Duration BEAT_INTERVAL = Duration.ofSeconds(10);
@@ -26,7 +26,7 @@ public final class LineageKeeper implements AutoCloseable {
         this.metadata = metadata;
     }
 
-    /** Does nothing on a node that does not vote. */
+    /** Starts the keeper, which does nothing on a node that does not vote. */
     public static LineageKeeper start(NodeConfig config, Metadata metadata) {
         LineageKeeper keeper = new LineageKeeper(config, metadata);
         if (config.isVoter()) {

@@ -16,7 +16,10 @@ import java.util.stream.IntStream;
 record OperatorsWord(Path root) {
     private static final String PREFIX = "start-without-node-";
 
-    /** Returns the command that gives the word, from within a data directory. Callers without a token see it, so it names no more. */
+    /**
+     * Returns the command that creates these files, from within a data directory. Callers without a token see it, so it
+     * names no full path.
+     */
     String commandFor(List<Integer> absent) {
         return absent.stream()
                 .map(voter -> root.getFileName() + "/" + PREFIX + voter)
@@ -30,7 +33,7 @@ record OperatorsWord(Path root) {
                 .toList();
     }
 
-    /** The word holds for one start. */
+    /** Deletes the files, since the operator's permission holds for one start. */
     void spend() throws IOException {
         for (int voter : excused()) {
             Files.deleteIfExists(root.resolve(PREFIX + voter));

@@ -5,7 +5,7 @@ import java.time.Duration;
 import java.util.function.IntSupplier;
 
 /**
- * How much longer than a small cluster this one bears with a silent or slow leader. An election makes every node
+ * How many times longer than a small cluster this one tolerates a silent or slow leader. An election makes every node
  * connect again, and moves a state that grows with the cluster, so a large one gains less from a hasty election.
  *
  * @param starvation the factor that this voter's own {@link Starvation} calls for just now
@@ -23,7 +23,7 @@ record Patience(int factor, IntSupplier starvation) {
         return factor * inSmallCluster.toMillis();
     }
 
-    /** Like {@link #millis}, for a wait on other voters, which may be as starved as this one. */
+    /** Like {@link #millis}, for a wait on other voters, which may be as short of CPU as this one. */
     long millisForOthers(Duration inSmallCluster) {
         return Math.max(factor, starvation.getAsInt()) * inSmallCluster.toMillis();
     }

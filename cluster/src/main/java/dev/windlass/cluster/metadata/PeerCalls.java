@@ -15,7 +15,7 @@ import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Both ends of the conversations on the gate's port that any two nodes may have. They need no quorum. */
+/** Both ends of the conversations on the {@link GateServer}'s port that any two nodes may have. They need no quorum. */
 public final class PeerCalls {
     private static final int TIMEOUT_MILLIS = 1_000;
     private static final GateMessage<Reply> INTRODUCTION = new GateMessage<>(Reply.class, "Introduction");
@@ -73,8 +73,9 @@ public final class PeerCalls {
     }
 
     /**
-     * Fails unless a peer was started with the same list as this node. A greeting covers only the voters and the size, so a node
-     * whose disk has never served must also be where the peer has it. Otherwise it may be the twin of a running node.
+     * Fails unless a peer was started with the same list as this node. A greeting covers only the voters and the size,
+     * so a node whose disk is new must also be at the address that the peer lists for it. Otherwise it may be a second
+     * process with a running node's id.
      */
     public static void requireSameFirstList(NodeConfig config, int peer) throws IOException {
         NodeAddress address = config.known().list().addressOf(peer);
@@ -130,8 +131,11 @@ public final class PeerCalls {
         }
     }
 
-    /** A caller may have the wrong address, so only a list of this node's own cluster is taken from it. A node that has joined by a
-     * step, and has lost its list since, knows that cluster only by its own place in it. */
+    /**
+     * Answers an exchange of lists. A caller may have the wrong address, so its list is taken only if it is of this
+     * node's own cluster. A node that was added later, and has lost its list since, recognises that cluster only by
+     * being listed in it.
+     */
     static void answerLists(
             GateQuestion.ExchangeLists question, Greeting caller, DataOutputStream out, KnownNodes known)
             throws IOException {

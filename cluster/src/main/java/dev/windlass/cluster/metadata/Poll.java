@@ -5,10 +5,12 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * One round of answers at the boot gate, the asker's own among them, and what may be concluded from it.
+ * One round of the voters' answers at the {@link BootGate}, the asker's own among them, and what may be concluded from
+ * it.
  *
  * @param voters how many voters there are
- * @param changed whether these voters have just taken over from others, and are not known to have written anything
+ * @param changed whether these voters have just taken over from others, and are not known to have written
+ *     anything
  * @param afterBarrier whether the other voters had committed a write of the asker's before they were asked
  */
 record Poll(int voters, boolean changed, List<Standing> answers, boolean afterBarrier) {
@@ -16,7 +18,7 @@ record Poll(int voters, boolean changed, List<Standing> answers, boolean afterBa
 
     /**
      * Tells whether an acknowledgement from before the asker's crash may yet commit a write that no answer shows. A
-     * barrier rules that out, as it commits after all such writes.
+     * <em>barrier</em>, an empty write that the others commit, rules that out, as it comes after all such writes.
      */
     boolean needsBarrier() {
         return !afterBarrier && answers.stream().anyMatch(Standing::active);
@@ -30,7 +32,8 @@ record Poll(int voters, boolean changed, List<Standing> answers, boolean afterBa
         if (mayHaveJustGrownFromThree()) {
             return voters;
         }
-        // Empty disks are no sign of loss in a new cluster, and none of them took part in a barrier.
+        // Count the disks that look bad, except in a new cluster, where empty ones are normal, and after a committed
+        // barrier write, in which they took no part.
         boolean countSuspects = !afterBarrier && !isOfNewCluster();
         int mayHaveLost = countSuspects ? Math.max(1, suspects()) : 1;
         return Math.min(voters, mayHaveMissed() + mayHaveLost + 1);
@@ -41,9 +44,13 @@ record Poll(int voters, boolean changed, List<Standing> answers, boolean afterBa
         return (answers.size() >= answersNeeded() && rulesOutSeveralOldDisks()) || (mayBeExcused() && isExcused());
     }
 
-    /** Tells whether the answers have every confirmed write unless a disk has gone back unseen, which only the operator can know. */
+    /**
+     * Tells whether the operator could allow a start on these answers. That is so if they have every confirmed write
+     * unless a disk was put back to an older copy, which only the operator can know.
+     */
     boolean mayBeExcused() {
-        // After a change, fewer answers could leave the earlier voters a quorum.
+        // After a change of voters, all usual answers are needed. With fewer, the earlier voters could still have a
+        // quorum.
         return answers.size() - suspects() > mayHaveMissed()
                 && answers.size() >= (changed ? answersNeeded() : voters / 2 + 1);
     }
@@ -88,12 +95,18 @@ record Poll(int voters, boolean changed, List<Standing> answers, boolean afterBa
                 .toList();
     }
 
-    /** A write of three voters may be on only two. Five allow for that with their two empty disks, but four do not. */
+    /**
+     * Tells whether four voters may just have grown from three. A write of three may be on only two disks. Five voters
+     * allow for that by counting their two empty disks as bad, but four do not.
+     */
     private boolean mayHaveJustGrownFromThree() {
         return voters == 4 && changed && !afterBarrier && answers.stream().anyMatch(answer -> answer.position() == 0);
     }
 
-    /** An old disk looks like that of a voter which lagged. So no count of disks shows that a silent voter has nothing newer. */
+    /**
+     * Tells whether no silent voter can have anything newer, even if several disks were put back to older copies. Such
+     * a disk looks like that of a voter which lagged, so counting disks cannot show that.
+     */
     private boolean rulesOutSeveralOldDisks() {
         return answers.size() == voters
                 || afterBarrier

@@ -26,14 +26,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class Replica extends ZKDatabase {
     static {
-        // By default a tree keeps counters for every top-level name that it has ever had, and each page of history has
-        // its own.
+        // Turn the metrics off. By default a tree keeps counters for every top-level name that it has ever had, and
+        // each page of history has its own.
         ServerMetrics.metricsProviderInitialized(new NullMetricsProvider());
     }
 
     private final HistoryWriter writer;
     private final ClusterIdentity identity;
-    /** Serves a whole election, and is dropped at the next write. */
+    /** The last encoded snapshot, which is reused throughout an election, and dropped at the next write. */
     private @Nullable Snapshot lastSnapshot;
 
     Replica(HistoryWriter writer, ClusterIdentity identity) {
@@ -47,7 +47,8 @@ final class Replica extends ZKDatabase {
         DataTree tree = getDataTree();
         synchronized (tree) {
             if (!isInitialized() || header.getZxid() <= tree.lastProcessedZxid) {
-                // It came with the leader's copy, or a thread of a server that has stopped is late with it.
+                // Skip a write that the tree already has. It came with the leader's copy, or a thread of a server that
+                // has stopped is late with it.
                 ProcessTxnResult unknown = new ProcessTxnResult();
                 unknown.err = Code.CONNECTIONLOSS.intValue();
                 return unknown;
@@ -68,7 +69,7 @@ final class Replica extends ZKDatabase {
         snapshot().send(out);
     }
 
-    /** After an election most followers have the leader's state already, and need not decode it. */
+    /** Takes the leader's state. After an election most followers have it already, and need not decode it. */
     @Override
     public void deserializeSnapshot(InputArchive in) throws IOException {
         Snapshot received = Snapshot.receive(in);
@@ -76,7 +77,8 @@ final class Replica extends ZKDatabase {
             if (!isInitialized() || getDataTreeLastProcessedZxid() != received.changedAt()) {
                 super.deserializeSnapshot(received.open());
             }
-            // Elections know only addresses, so a voter of an earlier cluster that was never stopped can win one.
+            // Check that the state is this cluster's. Elections know only addresses, so a voter of an earlier cluster
+            // that was never stopped can win one.
             if (IdentityRecord.isMissingFrom(getDataTree(), identity.get())) {
                 throw fail("Its leader's metadata is not this cluster's");
             }
@@ -95,14 +97,17 @@ final class Replica extends ZKDatabase {
         return lastSnapshot;
     }
 
-    /** Replacing the tree waits for whoever is using the old one. */
+    /** Drops the tree. It is synchronized, so that it waits for whoever is using the old one. */
     @Override
     public synchronized void clear() {
         lastSnapshot = null;
         super.clear();
     }
 
-    /** The position that a leader announces ahead of its copy may be earlier than the copy's own. */
+    /**
+     * Moves the position forward only, since the one that a leader announces before sending its copy may be earlier
+     * than the copy's own.
+     */
     @Override
     public void setlastProcessedZxid(long position) {
         DataTree tree = getDataTree();
@@ -134,7 +139,10 @@ final class Replica extends ZKDatabase {
         }
     }
 
-    /** Failing the writer keeps a wrong tree off the disk, and the exception keeps it from answering a write. */
+    /**
+     * Stops this voter. Failing the writer keeps a wrong tree off the disk, and the returned exception keeps it from
+     * answering a write.
+     */
     private IllegalStateException fail(String reason) {
         IllegalStateException failure = new IllegalStateException(reason);
         writer.failure().complete(failure);

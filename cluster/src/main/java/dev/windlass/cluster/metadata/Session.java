@@ -22,10 +22,13 @@ import org.slf4j.LoggerFactory;
 final class Session {
     private static final RareLog REFUSALS = new RareLog(LoggerFactory.getLogger(Session.class));
 
-    /** Long, so that an idle session costs few pings. Failures are noticed from requests that get no answer. */
+    /**
+     * The session's time-out. It is long, so that an idle session costs few pings. Failures are noticed from requests
+     * that get no answer.
+     */
     private static final int TIMEOUT_MILLIS = 30_000;
 
-    /** Holds the names of half a million children. */
+    /** The largest reply, which holds the names of half a million children. */
     private static final int MAX_REPLY_BYTES = 16 << 20;
 
     private static final int CLOSE_TIMEOUT_MILLIS = 500;
@@ -44,7 +47,8 @@ final class Session {
         config.setProperty(ZKClientConfig.JUTE_MAXBUFFER, Integer.toString(MAX_REPLY_BYTES));
         this.client = new CombiningZooKeeper(
                 address.hostAndPort(Port.ZOOKEEPER_CLIENT), TIMEOUT_MILLIS, this::onEvent, config);
-        // The client reports a refused connection to waiting requests, but not to its watcher.
+        // Send a first request, since the client reports a refused connection to waiting requests, but not to its
+        // watcher.
         client.getData(
                 IdentityRecord.PATH,
                 false,
@@ -75,7 +79,7 @@ final class Session {
         return retired;
     }
 
-    /** Tells whether it was in use until now. */
+    /** Stops new requests on this session, and tells whether it was in use until now. */
     boolean retire() {
         return retired.complete(null);
     }
@@ -88,7 +92,10 @@ final class Session {
         return lastAnswerNanos - nanos < 0;
     }
 
-    /** Returns at once. The client waits for the voter to confirm, and an interrupt makes it hang up instead. */
+    /**
+     * Closes the session on another thread, and returns at once. The client waits for the voter to confirm, so it is
+     * interrupted after a while, which makes it hang up.
+     */
     void close() {
         Thread closer = Thread.ofPlatform().name("metadata-close").daemon().start(() -> {
             try {

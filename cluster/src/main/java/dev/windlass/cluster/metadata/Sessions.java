@@ -25,8 +25,9 @@ import org.slf4j.LoggerFactory;
  * Finds a working session whenever a request needs one. It tries the voters in turn without waiting for an earlier try
  * to fail, so a paused voter costs one step and not a time-out. All its state belongs to one thread.
  *
- * <p>A voter returns to its own server as soon as that works again. It may be the coordinator, whose lease would otherwise
- * run out when the other voter falls silent. A voter that the coordinator has found slow, or has given up, is used only if no other answers.
+ * <p>A voter returns to its own server as soon as that works again. It may be the coordinator, whose lease would
+ * otherwise run out when the other voter falls silent. A voter that the coordinator has found slow, or counts as down,
+ * is used only if no other answers.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Callbacks and timers only hand tasks to that thread.
 final class Sessions implements AutoCloseable {
@@ -46,10 +47,10 @@ final class Sessions implements AutoCloseable {
             1, Thread.ofPlatform().name("metadata").daemon().factory(), new ThreadPoolExecutor.DiscardPolicy());
     private final NodeConfig config;
     private final Strain strain;
-    /** This node's own voter, if it has one. The other nodes are spread evenly. */
+    /** The voter to try first: this node's own, if it has one. The other nodes are spread evenly over the voters. */
     private final int home;
 
-    /** Replaces {@link #STEP} once every voter has been tried. */
+    /** The longer pause between tries that replaces {@link #STEP} once every voter has been tried. */
     private final Duration slowStep;
 
     private final Backoff homing = new Backoff(

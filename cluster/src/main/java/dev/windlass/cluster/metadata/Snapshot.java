@@ -25,13 +25,13 @@ import org.apache.zookeeper.server.util.SerializeUtils;
  */
 @SuppressWarnings("ArrayRecordComponent") // It is never compared or changed.
 record Snapshot(long position, long changedAt, long digest, byte[] bytes) {
-    /** ZooKeeper reads no buffer of over a megabyte. */
+    /** A snapshot is sent in pieces of this size, since ZooKeeper reads no buffer of over a megabyte. */
     private static final int PIECE_BYTES = 512 << 10;
 
     private static final int BYTES_PER_NODE_BESIDE_PATH_AND_DATA = 80;
     private static final FileHeader FILE_HEADER = new FileHeader(FileSnap.SNAP_MAGIC, 2, -1);
 
-    /** Writes to the tree wait meanwhile. */
+    /** Encodes a tree. Writes to it wait meanwhile. */
     static Snapshot of(DataTree tree, Map<Long, Integer> sessions) throws IOException {
         synchronized (tree) {
             ByteArrayOutputStream bytes = new ByteArrayOutputStream(Math.toIntExact(tree.cachedApproximateDataSize()

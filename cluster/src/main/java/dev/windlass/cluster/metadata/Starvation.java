@@ -9,12 +9,16 @@ import java.util.List;
 /**
  * Tells how many times longer than usual this process should wait for the voters, from how late its {@link Pulse} is.
  *
- * <p>A process that is held up again and again cannot tell a failed peer from one that is as short of CPU, and every election or new
- * session adds to the load. Peers that run promptly keep their usual times, so a starved leader among them is still replaced.
+ * <p>A process that is held up again and again cannot tell a failed peer from one that is as short of CPU, and every
+ * election or new session adds to the load. Peers that run promptly keep their usual times, so an overloaded leader
+ * among them is still replaced.
  */
 final class Starvation {
 
-    /** A message between voters passes through several threads, and each may be as late. */
+    /**
+     * Waits grow by one more factor for each this much delay of the process's threads. A message between voters passes
+     * through several threads, and each may be as late.
+     */
     private static final long DELAY_PER_FACTOR_MILLIS = 200;
 
     private static final int MAX_FACTOR = 16;

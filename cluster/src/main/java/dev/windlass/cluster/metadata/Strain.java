@@ -13,7 +13,10 @@ import java.util.function.IntSupplier;
  * <p>An answer that is late shows the same in a cluster of any size. Leaving such a voter would only waste what it has done.
  */
 final class Strain {
-    /** So many nodes cannot overload the voters, however impatient they are. */
+    /**
+     * Waits are stretched by at most one factor for each this many nodes, since so many cannot overload the voters,
+     * however impatient they are.
+     */
     private static final int HARMLESS_NODES = 50;
 
     private static final Duration PROMPT = Duration.ofMillis(250);

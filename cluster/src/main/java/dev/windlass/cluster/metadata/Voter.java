@@ -19,11 +19,11 @@ import org.slf4j.LoggerFactory;
  * Keeps this node's ZooKeeper server running, for as long as the node is a voter.
  *
  * <p>A server whose disk fails a write is stopped at once, so that it cannot win elections that it cannot lead. So is
- * one whose state differs from its leader's. It starts again, through the boot gate, when there is room. If it cannot
- * be started, the process ends.
+ * one whose state differs from its leader's. It starts again, through the {@link BootGate}, when there is room. If it
+ * cannot be started, the process ends.
  *
- * <p>When the voters change, each stops its server, and only then answers the new electorate at the boot gate. The gate
- * waits for so many of them that the old electorate has no quorum left, and that they have all of its writes.
+ * <p>When the voters change, each stops its server, and only then answers the new set of voters at the gate. That waits
+ * for so many of them that the old set has no quorum left, and that they have all of its writes.
  */
 public final class Voter implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Voter.class);
@@ -32,7 +32,10 @@ public final class Voter implements AutoCloseable {
     private static final Duration READ_BACK_INTERVAL = Duration.ofSeconds(10);
     private static final Duration TIME_TO_BE_TOLD = Duration.ofSeconds(2);
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
-    /** Elections take well under a second, unless their connections are stuck. */
+    /**
+     * The election's connections are made anew after so many checks without a leader. Elections take well under a
+     * second, unless their connections are stuck.
+     */
     private static final int CHECKS_BEFORE_RECONNECTING = 20;
     /** How often to try starting the server. A start may fail although the disk had room, since others may have taken that meanwhile. */
     private static final int START_ATTEMPTS = 5;
@@ -76,7 +79,8 @@ public final class Voter implements AutoCloseable {
         }
         Voter voter = new Voter(config);
         try {
-            // A word from before this process was about other disks.
+            // Delete any permission to start without some voters that an operator gave before this process began. It
+            // was about other disks.
             voter.spendWord();
             voter.gateServer.start();
             awaitOwnAddress(config);
@@ -175,7 +179,8 @@ public final class Voter implements AutoCloseable {
                     running.reconnectElection();
                     checksWithoutLeader = 0;
                 }
-                // Until there is a quorum, the others may still need the word.
+                // Delete the operator's permission to start without some voters only once there is a quorum, since the
+                // others may need it until then.
                 if (running.isActive()) {
                     spendWord();
                 }
@@ -221,8 +226,8 @@ public final class Voter implements AutoCloseable {
     }
 
     /**
-     * Stops a server whose files are damaged, and writes its history again from memory if that has all of it. A lone voter has no
-     * other source. Otherwise the boot gate treats the disk as a bad one.
+     * Stops a server whose files are damaged, and writes its history again from memory if that has all of it. A lone
+     * voter has no other source. Otherwise the {@link BootGate} treats the disk as a bad one.
      */
     private void mendFromMemory(EmbeddedServer running) throws InterruptedException {
         Image memory = running.image();
@@ -241,8 +246,9 @@ public final class Voter implements AutoCloseable {
     }
 
     /**
-     * Peers take a caller's word for its id, so a second machine with a node's options would vote and write in its name. Only one
-     * process can be at the node's address. Comparing addresses would not do, since a node may listen on all, or behind a proxy.
+     * Waits until this process can reach itself at its node's address. Peers trust a caller's claimed id, so a second
+     * machine with a node's options would vote and write in its name, but only one process can be at the address.
+     * Comparing addresses would not do, since a node may listen on all, or behind a proxy.
      */
     private static void awaitOwnAddress(NodeConfig config) throws InterruptedException {
         RareLog progress = RareLog.afterAWhile(LOG);
@@ -288,7 +294,8 @@ public final class Voter implements AutoCloseable {
                     return;
                 }
             } catch (History.WriteFailed e) {
-                // Others may take the room again and again, just after it was found.
+                // Try again without limit, since other processes may keep taking the disk's room just after it was
+                // found.
                 failedWrites.warn("Node %d could not write %s, and tries again: %s"
                         .formatted(config.id(), history.root(), e.getMessage()));
                 Thread.sleep(RETRY_INTERVAL);
@@ -305,9 +312,11 @@ public final class Voter implements AutoCloseable {
     }
 
     /**
-     * An empty voter may belong to a cluster whose other voters have moved, while their old machines, emptied too, answer at the
-     * addresses that it knows. The true voters tell it their list twice a second, so it waits for that before it is counted. It goes on
-     * waiting while it is told by hosts that it cannot believe, since no earlier release signed a change of the voters.
+     * Waits briefly, and tells whether this voter has learned that the voters have changed. An empty voter may belong
+     * to a cluster whose other voters have moved, while their old machines, emptied too, answer at the addresses that
+     * it knows. The true voters tell it their list twice a second, so it waits for that before it is counted. It goes
+     * on waiting while it is told by hosts that it cannot believe, since no earlier release signed a change of the
+     * voters.
      */
     private boolean isToldOfOtherVoters(Electorate known) throws InterruptedException {
         long deadline = System.nanoTime() + TIME_TO_BE_TOLD.toNanos();
@@ -372,7 +381,10 @@ public final class Voter implements AutoCloseable {
         }
     }
 
-    /** Skips the shutdown hooks, which would wait for the very threads that have failed. Nothing needs flushing. */
+    /**
+     * Ends the process. It skips the shutdown hooks, which would wait for the very threads that have failed. Nothing
+     * needs flushing.
+     */
     private static void halt(Exception cause) {
         LOG.error("The embedded ZooKeeper server has failed for good, so this node stops. Start it again", cause);
         Runtime.getRuntime().halt(EXIT_STATUS);

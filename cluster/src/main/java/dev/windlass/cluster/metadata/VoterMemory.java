@@ -15,10 +15,10 @@ public final class VoterMemory implements AutoCloseable {
     /** A znode's objects take 330 bytes beside its path and data, and each encoded copy 80. */
     private static final int BYTES_PER_ZNODE = 330 + 2 * 80;
 
-    /** The tree itself, and two encoded copies while a {@link Snapshot} is made. */
+    /** The data is in memory three times: the tree itself, and two encoded copies while a {@link Snapshot} is made. */
     private static final int COPIES_OF_DATA = 3;
 
-    /** This much is part of what every node sets aside for its own objects. */
+    /** This much is not counted, since it is part of what every node sets aside for its own objects. */
     private static final int UNCOUNTED_BYTES = 2 << 20;
 
     private final Thread thread;
@@ -36,7 +36,8 @@ public final class VoterMemory implements AutoCloseable {
         try (Reservation counted = account.openGauge(Use.METADATA)) {
             while (true) {
                 EmbeddedServer server = voter.server();
-                // A server that stops, or takes its leader's state, will soon have as much again.
+                // Measure only a running server. One that stops, or takes its leader's state, will soon have as much
+                // again.
                 if (server != null && server.getZabState() == QuorumPeer.ZabState.BROADCAST) {
                     counted.resize(Math.max(0, neededBytes(server.image().tree()) - UNCOUNTED_BYTES));
                 }

@@ -24,12 +24,13 @@ public final class ZooKeeperClient implements AutoCloseable {
     }
 
     public ZooKeeperClient(NodeConfig config) {
-        // The few voters stay impatient with silence, since one of them must keep the coordinator's lease.
+        // A voter never stretches its waits for the cluster's size. Voters are few, and one of them must keep the
+        // coordinator's lease.
         this.strain = new Strain(config.isVoter() ? 1 : config.nodes().size(), Starvation::factorOfProcess);
         this.sessions = new Sessions(config, strain);
     }
 
-    /** Sends a request at most once, so that its answer is never the echo of an earlier try. */
+    /** Sends a request at most once, so that its answer cannot be the result of an earlier try having succeeded. */
     public <T> CompletableFuture<T> sendOnce(Duration deadline, Request<T> request) {
         return new Call<>(request, false).start(deadline);
     }

@@ -33,9 +33,12 @@ public final class ZooKeeperMetadata implements Metadata, AutoCloseable {
     private final ZooKeeperClient voters;
     private volatile @Nullable Write lastWrite;
 
-    /** Once a write is confirmed, its session sees all that were confirmed before it was sent. */
+    /** A confirmed write. Its session has seen all writes that were confirmed before it was sent. */
     private record Write(ZooKeeper session, long sentNanos, long sentMillis) {
-        /** The monotonic clock stands still while a machine is suspended. */
+        /**
+         * Tells whether the write was sent within {@code age}. It checks the wall clock too, since the monotonic one
+         * stands still while a machine is suspended.
+         */
         boolean isWithin(Duration age) {
             return System.nanoTime() - sentNanos < age.toNanos()
                     && System.currentTimeMillis() - sentMillis < age.toMillis();
@@ -67,7 +70,8 @@ public final class ZooKeeperMetadata implements Metadata, AutoCloseable {
     @Override
     public CompletableFuture<Optional<Versioned>> read(String key) {
         String path = pathOf(key);
-        // A session's requests take effect in order. ZooKeeper's sync() would not do: a deposed leader can answer it.
+        // Send an empty write before the read, since a session's requests take effect in order. ZooKeeper's sync()
+        // would not do: a deposed leader can answer it.
         return voters.sendUntilAnswered(
                 DEADLINE, client -> barrier(client).thenCombine(get(client, path), (_, value) -> value));
     }
@@ -121,7 +125,7 @@ public final class ZooKeeperMetadata implements Metadata, AutoCloseable {
         return voters.sendOnce(DEADLINE, client -> commit(client, delete)).thenAccept(_ -> {});
     }
 
-    /** This node's voter, and the ledgers' own client of the voters, go by the same hint. */
+    /** Records the slow nodes where this node's voter, and the ledgers' own client of the voters, see them too. */
     @Override
     public void avoidSlow(Set<Integer> nodes) {
         config.known().noteSlow(nodes);

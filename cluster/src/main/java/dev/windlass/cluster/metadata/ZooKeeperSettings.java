@@ -12,7 +12,10 @@ final class ZooKeeperSettings {
     private static final Duration SILENCE = Duration.ofMillis(1_250);
     /** How long a new leader and its followers may take to exchange and save the state. */
     private static final Duration JOIN = Duration.ofSeconds(5);
-    /** A large state is given longer, or no election could ever end. This is a tenth of one core's pace. */
+    /**
+     * Joining gets one more tick for each this many znodes, or with a large state no election could ever end. That is a
+     * tenth of one core's pace.
+     */
     private static final int ZNODES_PER_JOIN_TICK = 2_500;
 
     private static final Duration CONNECT = Duration.ofSeconds(1);
@@ -44,16 +47,21 @@ final class ZooKeeperSettings {
         applyLimits(peer, patience, 0);
         peer.setMinSessionTimeout(2 * TICK_MILLIS);
         peer.setMaxSessionTimeout(MAX_SESSION_MILLIS);
-        // Otherwise opening and closing a session are writes, and an election is followed by thousands of them.
+        // Keep sessions local to each voter. Otherwise opening and closing one are writes, and an election is followed
+        // by thousands of them.
         peer.enableLocalSessions(true);
     }
 
-    /** ZooKeeper reads these whenever it needs them, apart from the time-outs of sockets that are open. */
+    /**
+     * Sets the time limits. ZooKeeper reads them whenever it needs them, except that sockets which are open keep their
+     * time-outs.
+     */
     static void applyLimits(QuorumPeer peer, Patience patience, int znodes) {
         peer.setSyncLimit(silenceMillis(patience) / TICK_MILLIS);
         peer.setInitLimit((int) (patience.millisForOthers(JOIN) / TICK_MILLIS) + znodes / ZNODES_PER_JOIN_TICK);
         peer.setConnectToLearnerMasterLimit((int) (patience.millisForOthers(CONNECT) / TICK_MILLIS));
-        // A voter that has failed to connect is back in the election, which cannot end while the leader waits for it.
+        // Limit the leader's wait for its followers. One that has failed to connect is back in the election, which
+        // cannot end while the leader waits for it.
         Leader.setMaxTimeToWaitForEpoch((int) patience.millisForOthers(CONNECT));
     }
 

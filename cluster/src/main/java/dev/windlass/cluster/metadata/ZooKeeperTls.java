@@ -21,7 +21,10 @@ import org.apache.zookeeper.server.quorum.QuorumPeer;
 
 /** Mutual TLS on ZooKeeper's client, quorum and election ports. */
 public final class ZooKeeperTls {
-    /** ZooKeeper makes the two classes below by their names, so they can be given nothing. */
+    /**
+     * This process's TLS settings. They are static, since ZooKeeper creates the two classes below by name, without
+     * arguments.
+     */
     private static final AtomicReference<NodeTls> OF_PROCESS = new AtomicReference<>();
 
     /** Says who may call the client port. */
@@ -60,7 +63,10 @@ public final class ZooKeeperTls {
         return Objects.requireNonNull(OF_PROCESS.get());
     }
 
-    /** ZooKeeper takes all this from system properties, so it holds for every server and client in the process. */
+    /**
+     * Sets up TLS for ZooKeeper. It takes all this from system properties, so it holds for every server and client in
+     * the process.
+     */
     public static void applyToProcess(NodeTls tls) {
         OF_PROCESS.set(tls);
         System.setProperty("zookeeper.ssl.quorum.context.supplier.class", Peers.class.getName());
@@ -73,7 +79,7 @@ public final class ZooKeeperTls {
             System.setProperty(prefix + "enabledProtocols", NodeTls.PROTOCOL);
             System.setProperty(prefix + "ciphersuites", NodeTls.CIPHER_SUITE);
             System.setProperty(prefix + "clientAuth", "need");
-            // Checking a caller's name would take a reverse look-up.
+            // Do not check a caller's host name, which would take a reverse look-up.
             System.setProperty(prefix + "clientHostnameVerification", "false");
         }
         // Only the Netty transports speak TLS.
@@ -84,10 +90,11 @@ public final class ZooKeeperTls {
         System.setProperty(ProviderRegistry.AUTHPROVIDER_PROPERTY_PREFIX + "x509", Clients.class.getName());
         System.setProperty("zookeeper.ssl.authProvider", "x509");
 
-        // During an election all nodes keep knocking, and the voters have no time for their handshakes.
+        // Drop connections before the handshake while there is no leader. All nodes keep calling during an election,
+        // and the voters have no time for that.
         System.setProperty(NettyServerCnxnFactory.EARLY_DROP_SECURE_CONNECTION_HANDSHAKES, "true");
 
-        // Closing a TLS socket waits for a blocked write, as to a paused peer.
+        // Close sockets on another thread, since closing a TLS socket waits for a blocked write, as to a paused peer.
         System.setProperty("zookeeper.leader.closeSocketAsync", "true");
         System.setProperty("zookeeper.learner.closeSocketAsync", "true");
     }

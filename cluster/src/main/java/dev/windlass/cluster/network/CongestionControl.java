@@ -15,15 +15,18 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps connections between nodes off BBR. That spaces packets by the rate which it has lately seen, so a connection that has been
- * through a congestion stays slow when that is over. All nodes then wait for its next large frame, while every node looks well. See
- * journal/bugs/cluster/slow-after-a-narrow-link.md.
+ * Keeps connections between nodes from using the congestion control BBR. That spaces packets by the rate which it has
+ * lately seen, so a connection that has been through a congestion stays slow when that is over. All nodes then wait for
+ * its next large frame, while every node looks well. See journal/bugs/cluster/slow-after-a-narrow-link.md.
  */
 final class CongestionControl {
     private static final int IPPROTO_TCP = 6;
     private static final int TCP_CONGESTION = 13;
 
-    /** Kernels let any user choose it, unless they are told otherwise. At short round trips Cubic does the same. */
+    /**
+     * The congestion control that replaces BBR. Kernels let any user choose it by default, and at short round trips it
+     * behaves like Cubic.
+     */
     private static final String PLAIN = "reno";
 
     private static final RawUnixChannelOption OPTION =
@@ -36,7 +39,9 @@ final class CongestionControl {
 
     private CongestionControl() {}
 
-    /** Any other choice of the machine's stays, and so does BBR if the kernel insists. It needs epoll. */
+    /**
+     * Switches a connection away from BBR, if that is the machine's default and the kernel allows it. It needs epoll.
+     */
     static void avoidPacing(Channel connection) {
         if (IS_BBR_USUAL) {
             tryPlain(connection.config());

@@ -88,7 +88,10 @@ final class FrameQueue {
 
     /** The memory that all queues of a lane share. One queue may take half of it. */
     static final class Budget {
-        /** Small frames come and go without taking the account's lock. */
+        /**
+         * The reservation is updated in steps of this size, so that small frames come and go without taking the
+         * account's lock.
+         */
         private static final int COUNTED_STEP_BYTES = 64 << 10;
 
         private final long limitBytes;

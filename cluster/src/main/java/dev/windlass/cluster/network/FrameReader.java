@@ -136,12 +136,13 @@ final class FrameReader extends ByteToMessageDecoder {
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         if (cause.getCause() instanceof SSLException refusal) {
-            // That exception's message is a dump of what was sent, which may be an HTTP request with its token.
+            // Do not log a NotSslRecordException's message. It is a dump of what was sent, which may be an HTTP request
+            // with its token.
             String reason = refusal instanceof NotSslRecordException ? "it sent plain text" : refusal.getMessage();
             log.warn("Node %d closed a connection from %s, which failed at TLS: %s"
                     .formatted(config.id(), context.channel().remoteAddress(), reason));
         } else if (!(cause instanceof IOException)) {
-            // A broken connection is only the usual sign of a node that has died.
+            // An IOException is not logged, since a broken connection is only the usual sign of a node that has died.
             log.warn("Node " + config.id() + " failed on a frame from "
                     + context.channel().remoteAddress() + ": " + cause);
         }

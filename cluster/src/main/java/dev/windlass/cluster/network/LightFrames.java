@@ -28,7 +28,7 @@ final class LightFrames {
         LightFrames round = OF_THREAD.get();
         if (round.count++ == 0) {
             round.firstAtNanos = System.nanoTime();
-            // Tasks run once all connections have been read.
+            // Reset the count in a task, since tasks run once all connections have been read.
             thread.execute(() -> round.count = 0);
         }
         return round.count <= ALWAYS_TAKEN || System.nanoTime() - round.firstAtNanos < ROUND_NANOS;

@@ -39,7 +39,7 @@ final class Link {
     private static final long ACCEPTED_AFTER_NANOS = TimeUnit.SECONDS.toNanos(1);
     /** Frames are copied off the heap piece by piece, as the socket takes them, so direct memory stays small. */
     private static final int MAX_WRITE_BYTES = 256 << 10;
-    /** After this many writes, the other connections on the same thread get a turn. */
+    /** After this many writes, the other connections on the same thread get to write. */
     private static final int WRITES_PER_TURN = 4;
 
     private final AtomicBoolean pumpScheduled = new AtomicBoolean();

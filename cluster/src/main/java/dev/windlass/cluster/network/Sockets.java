@@ -46,8 +46,8 @@ final class Sockets implements AutoCloseable {
     /** The time-out for connecting. A fresh try beats waiting, since TCP repeats a lost SYN after 1 s and then ever more rarely. */
     private static final int CONNECT_TIMEOUT_MILLIS = 1_000;
     /**
-     * The kernel ends a connection whose bytes go unacknowledged for this long. Until then it has repeated them at gaps of
-     * at most 1.6 s, whereas after a long cut it would wait for up to two minutes.
+     * The kernel ends a connection whose bytes go unacknowledged for this long. Until then it has repeated them at gaps
+     * of at most 1.6 s, whereas after a long network outage it would wait for up to two minutes.
      */
     private static final int UNACKNOWLEDGED_TIMEOUT_MILLIS = 3_000;
     /** Keeps firewalls from forgetting an idle connection, and ends one whose other side has lost power. */
@@ -59,8 +59,8 @@ final class Sockets implements AutoCloseable {
     private final EventLoopGroup ofLightFrames = newThreads("network-reads", 1);
 
     /**
-     * All open channels, so that they can be closed first. An event loop that is told to end in the middle of a turn would leave
-     * them open.
+     * All open channels, so that they can be closed first. An event loop that is told to end in the middle of an
+     * iteration would leave them open.
      */
     private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, /* stayClosed= */ true);
 

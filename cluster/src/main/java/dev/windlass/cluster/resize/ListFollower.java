@@ -78,7 +78,10 @@ public final class ListFollower implements AutoCloseable {
         }
     }
 
-    /** Stops following. No list is saved after this returns, since another process may then take over the data directory. */
+    /**
+     * Stops keeping the list current. No list is saved after this returns, since another process may then take over the
+     * data directory.
+     */
     @Override
     public synchronized void close() {
         closed = true;
@@ -86,8 +89,8 @@ public final class ListFollower implements AutoCloseable {
     }
 
     /**
-     * Checks that this node was started with the same first list of nodes as the others, which the metadata does not hold. Voters
-     * compare theirs at the boot gate, and any other node asks one of them.
+     * Checks that this node was started with the same first list of nodes as the others, which the metadata does not
+     * hold. Voters compare theirs when they start, and any other node asks one of them.
      */
     private void requireSameFirstList() throws IOException {
         int voter = ThreadLocalRandom.current().nextInt(config.voters().size());

@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
 record ListWriter(NodeConfig config, NodeRegister register) {
     private static final Logger LOG = LoggerFactory.getLogger(ListWriter.class);
 
-    /** Tells whether {@code next} is known to have followed {@code before}. */
+    /** Stores {@code next} in place of {@code before}, and tells whether that is known to have succeeded. */
     boolean write(NodeList before, NodeList next) throws IOException, InterruptedException {
         NodeList after = config.tls().isPresent()
                 ? new Successions(config.tls().get(), config.identity().get().orElseThrow()).sign(before, next)

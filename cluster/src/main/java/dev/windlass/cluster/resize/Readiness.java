@@ -25,10 +25,12 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Judges whether the cluster is fit for its announced step.
+ * Judges whether the cluster is fit for the announced change of its nodes, called a step.
  *
- * @param takesWrites asks a node whose disk counts as full, since the status does not tell that from one that has failed
- * @param hasCurrentStore asks a node that is checking its copies, since the status does not tell that from a refill
+ * @param takesWrites asks a node whose disk counts as full, since the status does not tell that from one that has
+ *     failed
+ * @param hasCurrentStore asks a node that is checking its copies, since the status does not tell that from a
+ *     refill
  * @param pageBytesOf asks a newcomer for its memory for state, which is 0 if it does not tell
  */
 record Readiness(
@@ -38,7 +40,9 @@ record Readiness(
         IntPredicate takesWrites,
         IntPredicate hasCurrentStore,
         ToLongFunction<Newcomer> pageBytesOf) {
-    /** So few nodes cannot write while one is down, so the others cannot be up until it is replaced. */
+    /**
+     * A cluster of so few nodes cannot write while one is down, so the others cannot count as up until it is replaced.
+     */
     private static final int NODES_WITHOUT_SPARE = 3;
 
     Readiness(NodeList list, ClusterStatus status, IntPredicate takesWrites) {
@@ -88,7 +92,10 @@ record Readiness(
         return obstacle().or(() -> Optional.of(newcomers.isEmpty() ? "the retirement to begin" : newcomers));
     }
 
-    /** A restart takes no copy away, and may be the remedy for full disks, so those do not hold it up. */
+    /**
+     * Returns what a node's restart must wait for, in words. Full disks do not hold it up, since a restart takes no
+     * copy away, and may be their remedy.
+     */
     Optional<String> obstacleToRestart() {
         if (list.isChanging()) {
             return waitingFor();
@@ -116,10 +123,11 @@ record Readiness(
     }
 
     /**
-     * A step needs every node to be up and checked, apart from those that it takes away. Adding takes no copy away, and is the
-     * remedy for nodes that lack disk or memory, so it needs them only to answer. A full disk keeps its copies, so it holds nothing up, unless
-     * two of them might be all that a running node leaves when it is replaced. One that takes no writes has stopped its bookie and its
-     * voter, so no running node may go. A dead one still may, or the two would block each other's replacement.
+     * Returns what the announced change must wait for, in words. It needs every node to be up and checked, apart from
+     * those that it takes away. Adding takes no copy away, and is the remedy for nodes that lack disk or memory, so it
+     * needs them only to answer. A full disk keeps its copies, so it holds nothing up, unless two of them might be all
+     * that a running node leaves when it is replaced. One that takes no writes has stopped its bookie and its voter, so
+     * no running node may go. A dead one still may, or the two would block each other's replacement.
      */
     Optional<String> obstacle() {
         if (status.coordinator() == null) {
@@ -127,7 +135,8 @@ record Readiness(
         }
         List<Integer> leavers = list.step().leavers();
         if (!leavers.isEmpty() && leavers.stream().allMatch(this::isDown)) {
-            // This only makes their copies again, and two dead nodes must not block each other's removal.
+            // Retiring dead nodes needs nothing more. It only makes their copies again, and two dead nodes must not
+            // block each other's removal.
             return Optional.empty();
         }
         List<Integer> going = leavers.isEmpty()
@@ -138,7 +147,7 @@ record Readiness(
         Predicate<NodeStatus> stays = node -> !going.contains(node.id());
         boolean takingRunning = !adding && !going.stream().allMatch(this::isDown);
         boolean replacingRunning = takingRunning && leavers.isEmpty();
-        // Growing from three sends the voters through the boot gate, where all must answer.
+        // Growing from three nodes restarts the voters, and all of them must then answer.
         boolean needsAllToWrite = takingRunning || (adding && list.size() == NODES_WITHOUT_SPARE);
         boolean canStore = canStore();
         List<NodeStatus> unfit = status.nodes().stream()
@@ -165,7 +174,10 @@ record Readiness(
                         replacingRunning ? lackOfMemory(list.step().newcomers().getFirst()) : Optional.empty());
     }
 
-    /** The smallest node sets the limit for all, so such a one would stop the cluster's writes. */
+    /**
+     * Says in words if a replacement has too little memory. The smallest node sets the limit for all, so it would stop
+     * the cluster's writes.
+     */
     private Optional<String> lackOfMemory(Newcomer newcomer) {
         long bytes = pageBytesOf.applyAsLong(newcomer);
         long before = statusOf(newcomer.id()).map(NodeStatus::pageCapacityBytes).orElse(0L);
@@ -179,8 +191,9 @@ record Readiness(
     }
 
     /**
-     * Their checks may be waiting for a seal, which waits for the dead node. A ledger has three copies, so the dead node has no last one
-     * while all others answer, and at most one of them has an empty or old disk.
+     * Tells whether a dead node can be replaced although some nodes have not finished checking their copies, which may
+     * be waiting for the dead one. A ledger has three copies, so the dead node has no last one while all others answer,
+     * and at most one of them has an empty or old disk.
      */
     private boolean leaveACopyOfEachLedger(List<NodeStatus> unchecked) {
         return unchecked.stream().noneMatch(node -> node.state() == NodeState.DOWN)
@@ -229,7 +242,10 @@ record Readiness(
         return statusOf(id).filter(node -> node.state() == NodeState.DOWN).isPresent();
     }
 
-    /** While too few nodes can store, none can be up, so it is enough that a node's copies are whole. */
+    /**
+     * Tells whether a node is fit for a change. While too few nodes can store, none can be up, so it is then enough
+     * that its copies are whole.
+     */
     private static boolean isFit(NodeStatus node, boolean canStore) {
         return node.state() == NodeState.UP
                 || node.copies() == Copies.DISK_FULL

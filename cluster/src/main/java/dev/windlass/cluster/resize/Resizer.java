@@ -20,11 +20,15 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
 /**
- * What an operator can do to the cluster's nodes, through any one of them. A call stores a step and returns, and is safe
- * to repeat. It throws {@link RefusedStep}, or {@link EngineException} when it has no answer now.
+ * What an operator can do to the cluster's nodes, through any one of them. A call stores the change as a <em>step</em>
+ * to be carried out, and returns at once, and is safe to repeat. It throws {@link RefusedStep}, or
+ * {@link EngineException} when it has no answer now.
  */
 public final class Resizer {
-    /** Long enough for a node to get the order to restart, and for the status to show it. */
+    /**
+     * The least time between two restarts. It is long enough for a node to get the order, and for the status to show
+     * it.
+     */
     private static final Duration RESTART_TURN = Duration.ofSeconds(10);
 
     private final NodeConfig config;
@@ -50,7 +54,9 @@ public final class Resizer {
         this.status = status;
     }
 
-    /** From now on this node also carries steps out, whenever it is the coordinator. */
+    /**
+     * Creates the resizer. From now on this node also carries out announced changes, whenever it is the coordinator.
+     */
     public static Resizer start(NodeConfig config, NodeRegister register, Node node) {
         Resizer resizer = new Resizer(config, register, node::status);
         if (config.id() < EngineSettings.MAX_VOTERS) {
@@ -109,7 +115,7 @@ public final class Resizer {
         } catch (IOException e) {
             throw votersSilent(e);
         }
-        // The last turn's node may have begun to stop since the first look.
+        // Check again, since the node of the previous restart may have begun to stop meanwhile.
         Outlook before = outlook();
         if (isDone.test(before)) {
             return before;
@@ -138,7 +144,10 @@ public final class Resizer {
         requireQuorumWithout(id, outlook);
     }
 
-    /** A voter whose disk merely counts as full still votes, so each is asked. */
+    /**
+     * Throws if restarting a node would leave too few voters. One whose disk merely counts as full still votes, so each
+     * such voter is asked.
+     */
     private void requireQuorumWithout(int id, Outlook outlook) {
         Readiness readiness = Readiness.of(config, outlook.list(), outlook.status());
         List<Integer> mute = readiness.votersWithFullDisks().stream()

@@ -15,8 +15,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Carries out the announced step, while this node is the coordinator. All that it knows is in the list, and each of its
- * writes depends on the list's version, so any voter can take over at any point.
+ * Carries out the announced change of nodes, while this node is the coordinator. All that it knows is in the list, and
+ * each of its writes depends on the list's version, so any voter can take over at any point.
  */
 final class StepRunner {
     private static final Logger LOG = LoggerFactory.getLogger(StepRunner.class);
@@ -51,7 +51,10 @@ final class StepRunner {
         }
     }
 
-    /** Each status may make every node report, so a cluster at rest is not asked for one. */
+    /**
+     * Tells whether to ask for the cluster's status. That may make every node report, so a cluster at rest is not
+     * asked.
+     */
     private boolean mayHaveWork(NodeList list) {
         return engine.seemsToCoordinate() && (list.isChanging() || !engine.seemsToHaveAllNodes());
     }
@@ -81,11 +84,11 @@ final class StepRunner {
                 return;
             }
         }
-        // This comes last, since only a newcomer that answers tells its memory.
+        // Check for obstacles last, since only a newcomer that answers tells its memory.
         if (readiness.obstacle().isPresent()) {
             return;
         }
-        // A newcomer may take the place of a node that is running.
+        // Announce a planned stop first, since a newcomer may take the place of a node that is running.
         list.step().newcomers().forEach(newcomer -> engine.announceStop(newcomer.id(), LONGEST_ANNOUNCEMENT));
         if (writer.write(list, Steps.begin(list))) {
             list.step().newcomers().forEach(node -> LOG.info("Node {} is now at {}", node.id(), node.address()));
@@ -105,8 +108,10 @@ final class StepRunner {
         }
     }
 
-    /** A node with an empty disk may know only addresses that have all been given up, and then cannot ask anybody. A
-     * voter is told in every round, since it would soon begin a new cluster with whatever else is empty at those addresses.
+    /**
+     * Sends the list to nodes that are down. One with an empty disk may know only addresses that are no longer in use,
+     * and then cannot ask anybody. A voter is told in every round, since it would soon begin a new cluster with any
+     * other empty nodes at those addresses.
      */
     private void remindSilentNodes(Readiness readiness, boolean all) {
         readiness.status().nodes().stream()

@@ -16,8 +16,8 @@ import java.util.stream.Stream;
 /** How one list of nodes follows from another. Asking for what is announced or done already returns the same list. */
 final class Steps {
     /**
-     * A lone node with an empty disk and its first configuration would found a new cluster under the name of the grown
-     * one. And the ledgers of one or two nodes have too few copies.
+     * The smallest cluster that can change its nodes. A lone node with an empty disk and its first configuration would
+     * found a new cluster under the name of the grown one. And the ledgers of one or two nodes have too few copies.
      */
     private static final int MIN_NODES = 3;
 
@@ -60,7 +60,10 @@ final class Steps {
                 : announce(list, new Step(List.of(new Newcomer(id, address)), List.of()));
     }
 
-    /** A retiring node stays, with the copies that it has left. That is the way out if the others have no room. */
+    /**
+     * Cancels the change. A retiring node stays, with the copies that it has left, which is the way out if the others
+     * have no room.
+     */
     static NodeList cancel(NodeList list) {
         List<Entry> entries = list.entries().stream()
                 .map(entry -> entry.state() == State.RETIRING ? new Entry(entry.address(), State.MEMBER) : entry)
@@ -130,7 +133,10 @@ final class Steps {
                 list.successions());
     }
 
-    /** The oldest are forgotten, so that the list stays within the size of a value in the metadata. */
+    /**
+     * Returns the hosts that nodes have left. The oldest are forgotten, so that the list stays within the size of a
+     * value in the metadata.
+     */
     private static List<String> formerHosts(NodeList list, List<Entry> entries) {
         LinkedHashSet<String> hosts = new LinkedHashSet<>(list.formerHosts());
         for (int id = 0; id < list.size(); id++) {

@@ -28,7 +28,10 @@ public final class BackupCalls {
     /** Answered by the coordinator once the cluster is known to be empty, and is set aside for that backup. */
     public record BeginRestore(long backup, long window) implements Request<Request.Done> {}
 
-    /** Asks a partition's owner which page it needs, after handing it one, if any. It ignores one that is out of turn. */
+    /**
+     * Asks a partition's owner which page it needs, after handing it one, if any. The owner ignores any page but the
+     * one that it needs.
+     */
     public record LoadPage(
             long backup, int partition, @Nullable Page page) implements Request<Wanted> {
         @Override

@@ -14,8 +14,9 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * Has all nodes keep what a backup needs of a window whose input expires meanwhile. Each call of the backup renews the hold. A
- * node that starts reads the holds from the metadata, and the voters repeat them for those that were cut off.
+ * Makes all nodes keep what a running backup needs of its window, even if the window expires meanwhile. That is called
+ * a hold here, and each call of the backup renews it. A node that starts reads the holds from the metadata, and the
+ * voters repeat them for nodes that were cut off.
  */
 final class BackupHolds {
     private static final long RENEWAL_MILLIS = 2_000;
@@ -47,7 +48,7 @@ final class BackupHolds {
         }
     }
 
-    /** Does nothing if some node has just done so. */
+    /** Extends the hold on a window, unless some node has just done so. */
     void renew(long window) {
         if (hasSets() && millisLeft(window) < TimeLimits.BACKUP_HOLD_MILLIS - RENEWAL_MILLIS) {
             var hold = new BackupCalls.HoldWindow(window, TimeLimits.BACKUP_HOLD_MILLIS);
@@ -91,7 +92,10 @@ final class BackupHolds {
         return node.fibers().await(node.platform().metadata().read(KEY));
     }
 
-    /** Leaves out those that have ended, and those from a clock so far ahead that they would hardly ever end. */
+    /**
+     * Returns the stored holds, without those that have ended or were dated by a clock so far ahead that they would
+     * hardly ever end.
+     */
     private List<Held> current(Optional<Metadata.Versioned> stored) {
         long now = wallMillis();
         return stored.stream()

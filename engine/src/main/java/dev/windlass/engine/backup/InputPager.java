@@ -16,7 +16,10 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 
-/** Reads the {@link Page}s of {@link BackedUpInput}, which end the ordered partition's. A position counts the rows before it. */
+/**
+ * Reads the {@link Page}s of {@link BackedUpInput}, which are the last in the backup of the partition that takes
+ * ordered submissions. A page's position counts the rows before it.
+ */
 record InputPager(NodeContext node, Reads reads, BackedUpInput input, long window, AtomicReference<Bookmark> bookmark) {
     static final long FIRST = 1L << 60;
     private static final int PAGES_PER_SEGMENT = 8;
@@ -28,7 +31,7 @@ record InputPager(NodeContext node, Reads reads, BackedUpInput input, long windo
         }
     }
 
-    /** Returns a commit's totals, with the wish for a pass in the next window. */
+    /** Returns a commit's totals, changed so that they ask for the job to run in the next window even without input. */
     static List<Commit.Total> waking(List<Commit.Total> totals, long window) {
         return Stream.concat(
                         totals.stream().filter(total -> !total.name().equals(Finish.WAKE.name())),

@@ -27,7 +27,10 @@ public final class Pager {
     /** The partition's loop waits while a page is read, which with segments of 16 MiB takes a few milliseconds. */
     private static final int PAGES_PER_SEGMENT = 8;
 
-    /** Each read of sets unpacks a block of every run, so it takes more at once. */
+    /**
+     * Each read of sets unpacks a block of every sorted run on disk, so it takes this many entries for each row that a
+     * table's read would take.
+     */
     private static final int SET_ENTRIES_PER_ROW = 16;
 
     private static final int FIRST_ROWS = 16;

@@ -4,8 +4,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How much input one process may let in. Like TCP's window it is counted from the start, so an allowance that is late or
- * repeated never lets in more.
+ * How much input one process may let in. The limit is a total since the process started, so an allowance that arrives
+ * late or twice never lets in more.
  *
  * @param untilBytes the limit for its {@link Usage#admittedBytes}
  * @param clusterBytes how much more input the whole cluster has room for
@@ -13,10 +13,13 @@ import org.jspecify.annotations.Nullable;
  * @param diskIsScarce whether freeing deleted ledgers is worth copying much that is still needed
  * @param nextUntilBytes like {@code untilBytes}, for the next window to close, which may have more
  * @param nextClusterBytes like {@code clusterBytes}, for that window
- * @param warnings what was nearly full when all nodes were last up, for a node that becomes the coordinator while one is down
- * @param ownUntilBytes like {@code nextUntilBytes}, leaving out the memory of later input. It is for batches without which that window cannot close.
+ * @param warnings what was nearly full when all nodes were last up, for a node that becomes the coordinator while
+ *     one is down
+ * @param ownUntilBytes like {@code nextUntilBytes}, leaving out the memory of later input. It is for batches
+ *     without which that window cannot close.
  * @param ownClusterBytes like {@code clusterBytes}, for those
- * @param afterCloseBytes the room that the cluster would have without its waiting input, if only a close can make that run, or 0
+ * @param afterCloseBytes the room that the cluster would have without its waiting input, if only a close can make
+ *     that run, or 0
  */
 public record Allowance(
         long incarnation,

@@ -14,13 +14,22 @@ import java.util.Map;
 public final class DiskForecast {
     private static final int COPIES = 3;
 
-    /** The rest is for forecasts that were too low, for uneven placement, and for deleted ledgers until they are freed. */
+    /**
+     * The share of the disks that may be planned for. The rest is for forecasts that were too low, for uneven
+     * placement, and for deleted ledgers until they are freed.
+     */
     private static final double LIMIT_SHARE = 0.9;
 
-    /** For each copy: the input itself, the changes to the state, and a third of what the owner spills. */
+    /**
+     * The disk space that each byte of input is expected to need, for each copy: the input itself, the changes to the
+     * state, and a third of what the owner spills.
+     */
     private static final int DISK_BYTES_PER_INPUT_BYTE = 7;
 
-    /** The same for a job with sets. A link of 24 bytes takes as many there, and for a while half as many again. */
+    /**
+     * Like {@link #DISK_BYTES_PER_INPUT_BYTE}, for a job with stored sets. A link of 24 bytes takes as many again in
+     * the sets, and for a while half as many more.
+     */
     private static final int WITH_SETS_PER_INPUT_BYTE = 9;
 
     /** {@code roomBytes} is what is left for new ledgers. */
@@ -28,7 +37,10 @@ public final class DiskForecast {
 
     private DiskForecast() {}
 
-    /** {@code allUp} is false while a node is missing, whose copies the reserve is then being used for. */
+    /**
+     * Forecasts the disks' room. {@code allUp} is false while a node is missing, since the reserve for a lost node is
+     * then being used for its copies.
+     */
     public static Forecast of(Layout layout, Map<Integer, Usage> live, boolean allUp, long pendingBytes) {
         return of(layout, live, allUp, pendingBytes, /* withoutRoomiest= */ false);
     }
@@ -96,7 +108,7 @@ public final class DiskForecast {
     private static List<NodeDisk> roomiestFirst(Layout layout, Map<Integer, Usage> live, int copies) {
         Map<Integer, Long> spilled = layout.owned(Footprint::spilledBytes);
         Map<Integer, Long> spillToCome = layout.toCome(Footprint::spilledBytes);
-        // Every node may be writing one partition's checkpoint or sets, before it can delete the last.
+        // Every node may be writing one partition's checkpoint or sets, before it can delete the previous one.
         long checkpointBytes =
                 copies * Math.max(layout.largest(Footprint::pageBytes), layout.largest(Footprint::setsBytes));
         Map<Long, Integer> sharers = new HashMap<>();

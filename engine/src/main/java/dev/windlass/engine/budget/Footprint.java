@@ -18,7 +18,7 @@ public record Footprint(
         this(partition, pageBytes, spilledBytes, rows, rowLimit, 0, 0);
     }
 
-    /** Returns the bytes of its pages that are in use, that is, not free for new keys. */
+    /** Returns the bytes of the partition's pages that are in use, that is, not free for new keys. */
     public long takenBytes() {
         return Math.max(0, pageBytes - freeBytes);
     }

@@ -56,12 +56,14 @@ public final class Footprints {
         leastCapacityBytes = bytes;
     }
 
-    /** Returns what was last noted, or 0 if that is not known. */
+    /**
+     * Returns the smallest node's capacity as last {@linkplain #noteLeastCapacity noted}, or 0 if that is not known.
+     */
     public long leastCapacityBytes() {
         return leastCapacityBytes;
     }
 
-    /** Says by how much a stored size may be wrong. */
+    /** Sets how far a stored size may differ from the real one before it is stored again. */
     public void setToleranceBytes(long bytes) {
         toleranceBytes = bytes;
     }
@@ -75,7 +77,7 @@ public final class Footprints {
                 .toList();
     }
 
-    /** Runs until it is cancelled. */
+    /** Keeps the sizes in the metadata up to date, until it is cancelled. */
     public void keepStored() {
         while (true) {
             fibers.awaitHousekeeping();
@@ -97,7 +99,7 @@ public final class Footprints {
             read().update(_ -> new Stored(sizes, leastCapacityBytes));
             stored = sizes;
         } catch (EngineException _) {
-            // The metadata is out of reach, or an earlier coordinator has written last. The next turn tries again.
+            // The metadata is out of reach, or an earlier coordinator has written last. The next iteration tries again.
         }
     }
 

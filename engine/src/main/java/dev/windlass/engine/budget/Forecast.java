@@ -6,12 +6,15 @@ package dev.windlass.engine.budget;
  * @param inputBytes how much more input the cluster can take
  */
 public record Forecast(Room room, long inputBytes) {
-    /** Less room than this share counts as none, so that a cluster is plainly full or not, whatever the size of a batch. */
+    /**
+     * Room of less than 1/50 of the limit counts as none, so that a cluster is plainly full or not, whatever the size
+     * of a batch.
+     */
     private static final int LIMIT_PER_NEGLIGIBLE_BYTE = 50;
 
     /**
-     * Forecasts how much more input fits. {@code settled} is the need without the pending input, and {@code bytesPerInputByte} how
-     * fast input may raise it. A negligible rest counts as no room.
+     * Forecasts how much more input fits. {@code settled} is the need without the pending input, and
+     * {@code bytesPerInputByte} how fast input may raise it. A negligible remainder counts as no room.
      */
     static Forecast of(Room settled, long pendingBytes, double bytesPerInputByte) {
         Forecast exact = exact(settled, pendingBytes, bytesPerInputByte);
@@ -19,7 +22,7 @@ public record Forecast(Room room, long inputBytes) {
         return left <= settled.limitBytes() / LIMIT_PER_NEGLIGIBLE_BYTE ? new Forecast(exact.room, 0) : exact;
     }
 
-    /** Like {@link #of}, but even a negligible rest counts as room. */
+    /** Like {@link #of}, but even a negligible remainder counts as room. */
     static Forecast exact(Room settled, long pendingBytes, double bytesPerInputByte) {
         long needed = settled.neededBytes() + (long) (pendingBytes * bytesPerInputByte);
         return new Forecast(new Room(settled.resource(), settled.node(), needed, settled.limitBytes()), (long)

@@ -55,7 +55,7 @@ public final class Layout {
                 .reduce(1, Math::max);
         int even = Math.ceilDiv(partitions, workers.size());
         int inherited = workers.size() < MIN_NODES_TO_LOSE_ONE ? 0 : Math.ceilDiv(even * lost, workers.size() - lost);
-        // After so rare a loss it is enough that they fit somewhere, if not at their standbys.
+        // Losing two nodes is rare, so it is enough that their partitions fit somewhere, even if not at their standbys.
         int withoutTwo = workers.size() < MIN_NODES_TO_LOSE_TWO ? 0 : Math.ceilDiv(partitions, workers.size() - 2);
         return Math.min(partitions, Math.max(even + inherited, withoutTwo));
     }
@@ -100,8 +100,9 @@ public final class Layout {
     }
 
     /**
-     * Returns what the partitions that each worker may yet be given take. A lost node's may be the largest. Those that a new or
-     * returning node lacks for its even share count as average ones, or its return would raise the need.
+     * Returns, for each worker, the size of the partitions that it may yet be given. Those of a lost node are assumed
+     * to be the largest. Those that a new or returning node lacks for its even share count as average ones, or its
+     * return would raise the need.
      */
     Map<Integer, Long> toCome(ToLongFunction<Footprint> bytes) {
         long[] ascending = footprints.stream().mapToLong(bytes).sorted().toArray();

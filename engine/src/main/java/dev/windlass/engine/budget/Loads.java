@@ -15,12 +15,15 @@ import java.util.Map;
 public record Loads(List<Footprint> footprints, Map<Integer, Long> capacities, Map<Integer, Integer> carried) {
     public static final Loads UNKNOWN = new Loads(List.of(), Map.of(), Map.of());
 
-    /** Above the share at which writes are refused, so that a cluster that is as full as it gets can still lose a node. */
+    /**
+     * The share of a node's memory that its partitions may fill. It is above the share at which writes are refused, so
+     * that a full cluster can still lose a node.
+     */
     private static final double LIMIT_SHARE = 0.96;
 
     /**
-     * State can outgrow the pages, and then goes on in scratch files. A restart must not stop such a cluster, so its nodes may
-     * have as many partitions again, unless their memory has been lowered.
+     * Returns what fits where. State can outgrow the pages, and then goes on in scratch files. A restart must not stop
+     * such a cluster, so its nodes may have as many partitions again, unless their memory has been lowered.
      *
      * @param owners of each partition so far
      * @param leastCapacityBytes of the nodes when they last ran those, or 0 if that is not known

@@ -5,13 +5,22 @@ import java.util.Optional;
 
 /** Forecasts the heap that the voters need for the metadata. All grow alike, and one that has outgrown its heap cannot even start. */
 public final class MetadataForecast {
-    /** A voter that catches up as it starts holds two copies, which is up to 1.7 times its usual need. */
+    /**
+     * The share of a voter's heap that metadata may fill. A voter that catches up as it starts holds two copies, which
+     * is up to 1.7 times its usual need.
+     */
     private static final double LIMIT_SHARE = 0.5;
 
-    /** The rest is for passes, input and calls. */
+    /**
+     * The share of its heap that metadata may fill on a voter that also owns partitions. The rest is for passes, input
+     * and calls.
+     */
     private static final double WORKERS_LIMIT_SHARE = 0.25;
 
-    /** A ledger costs 3 KB for megabytes of input. This also allows for windows that have little input each. */
+    /**
+     * The metadata that each byte of input is expected to add. A ledger costs 3 KB for megabytes of input, and this
+     * also allows for windows that have little input each.
+     */
     private static final double BYTES_PER_INPUT_BYTE = 0.01;
 
     private static final double NOTABLE_SHARE = 0.5;

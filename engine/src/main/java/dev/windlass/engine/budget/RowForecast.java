@@ -4,13 +4,18 @@ import java.util.Optional;
 
 /** Forecasts the rows of the fullest table or archive. A window that passed their limit could never be published. */
 public final class RowForecast {
-    /** The rest is for forecasts that were too low, and for sizes that have not been reported yet. */
+    /**
+     * The share of the row limit that may be planned for. The rest is for forecasts that were too low, and for sizes
+     * that have not been reported yet.
+     */
     private static final double LIMIT_SHARE = 0.9;
 
     /** A link of 24 bytes adds at most two rows to any one table or archive. */
     private static final double ROWS_PER_INPUT_BYTE = 2.0 / 24;
 
-    /** Rows are spread by their hashes, but one partition is allowed for getting this many times its share. */
+    /**
+     * Rows are spread by their hashes, but the forecast assumes that one partition may get this many times its share.
+     */
     private static final double SKEW = 2;
 
     /** Below this share of its limit a partition's rows are no reason to hold input back. Memory runs out sooner. */

@@ -43,20 +43,26 @@ public interface Engine {
      */
     Verdict submit(Submission submission);
 
-    /** Like {@link #submit}, for an ordered submission without a turn. It never takes effect after what its {@link Requester} sends once it has given up. */
+    /**
+     * Like {@link #submit}, for an ordered submission without a {@link Turn}. If its client ({@link Requester}) gives
+     * up, it never takes effect after that client's later requests.
+     */
     default Verdict submitWhileAwaited(Submission ordered) {
         Requester.requireCurrentWaiting();
         return submit(ordered);
     }
 
-    /** Does the part of {@link #submit} that finds a covering submission's window, and may refuse it for that. It uses up no key. */
+    /**
+     * Finds the window for a {@linkplain Submission#covering covering} submission, as {@link #submit} would, and may
+     * refuse it because of that window. It stores nothing under the key.
+     */
     default Submission dated(Submission submission) {
         return submission;
     }
 
     KeyState stateOf(String key);
 
-    /** Returns the turn whose verdict a key holds, or {@link Turn#NONE}. */
+    /** Returns the {@link Turn} of the submission whose verdict an idempotency key holds, or {@link Turn#NONE}. */
     default Turn turnOf(String key) {
         return stateOf(key).turn();
     }
@@ -81,7 +87,10 @@ public interface Engine {
     /** Like {@link #notePushBack}, for a batch without a key or from an unknown sender. Windows wait only briefly for those. */
     default void noteTurnedAway() {}
 
-    /** Keeps a writer from lapsing while the caller holds up or refuses a call of its, until the result is run. Neither blocks. */
+    /**
+     * Keeps a named writer from lapsing while the caller delays or refuses one of its calls. Running the result ends
+     * that. Neither step blocks.
+     */
     default Runnable beginCallOf(String writer) {
         return () -> {};
     }
@@ -151,7 +160,10 @@ public interface Engine {
     /** Returns what has not expired, as far as this node has heard. That covers all that {@link #nextWithInput} has passed over. */
     Kept kept();
 
-    /** Returns a window before which all were published without input, whether or not they have expired. */
+    /**
+     * Returns a window number such that all earlier windows were published without input, whether or not they have
+     * expired.
+     */
     default long emptyBefore() {
         return 0;
     }
@@ -203,7 +215,7 @@ public interface Engine {
     /** Waits up to {@code limit} for a moment at which no loop runs, so that bulk work can give way to windows. */
     default void awaitIdle(Duration limit) {}
 
-    /** Returns how long this node has spent on its own turns in supersteps. The node with the most sets the pace. */
+    /** Returns how long this node has been busy with its own work in supersteps. The busiest node sets the pace. */
     long loopBusyMillis();
 
     /** Tells whether clients do well to call this node. It asks no coordinator, so the loss of one does not make all nodes say no. */
@@ -211,7 +223,7 @@ public interface Engine {
         return true;
     }
 
-    /** Completes once the engine's control code has had a turn, which shows that it does not hang. */
+    /** Completes once the engine's control code has run a task, which shows that it does not hang. */
     default CompletableFuture<?> takeTurn() {
         return CompletableFuture.completedFuture(null);
     }

@@ -7,14 +7,17 @@ import static dev.windlass.engine.protocol.Retries.TIMEOUT_MILLIS;
 import dev.windlass.engine.protocol.TimeLimits;
 
 /**
- * A stretch of time in which a node could not report, or its client port took no connection, so that it may have delayed any
- * request that was sent to it. However long it lasts, a client may meet the node for the first time.
+ * A stretch of time in which a node could not report, or its client port took no connection, so that it may have
+ * delayed any request that was sent to it. However long it has lasted, some client may not know of it yet, and try the
+ * node.
  *
  * @param lastSign when it last reported before that
  * @param refusedAt since when its client port is known to refuse connections, or {@link #NEVER}
- * @param settledAt when all that it delayed has come to light after its return, or {@link #NEVER} while it is away
+ * @param settledAt when all that it delayed has come to light after its return, or {@link #NEVER} while it is
+ *     away
  * @param hasKeptRequests whether it was only paused, and so has found every request that was sent to it
- * @param isOfPort whether only its client port was out of reach. The node may have an absence of its own meanwhile.
+ * @param isOfPort whether only its client port was out of reach. The node may have an absence of its own
+ *     meanwhile.
  */
 record Absence(int node, long lastSign, long refusedAt, long settledAt, boolean hasKeptRequests, boolean isOfPort) {
     static final long NEVER = Long.MAX_VALUE;
@@ -43,17 +46,23 @@ record Absence(int node, long lastSign, long refusedAt, long settledAt, boolean 
         return refusedAt != NEVER;
     }
 
-    /** Returns how much later a request that has met the node may reach another. */
+    /** Returns how much later a request reaches another node if it was first sent to this absent one. */
     long detourMillis() {
         return refusesConnections() ? RETRY_MILLIS : DETOUR_MILLIS;
     }
 
-    /** Tells whether a client may have left the node for another. One that was back within the time-out has kept its clients. */
+    /**
+     * Tells whether a client may have left the node for another. A node that was back within the clients' time-out has
+     * kept them.
+     */
     boolean sendsClientsOn() {
         return refusesConnections() || settledAt >= lastSign + detourMillis();
     }
 
-    /** Tells whether it is more than a stutter, which may go on for hours and merely slows a node's clients. */
+    /**
+     * Tells whether the absence is long enough to stop the node's clients. Brief ones may recur for hours, and merely
+     * slow them.
+     */
     boolean stopsClients(long now) {
         return sendsClientsOn() && (refusesConnections() || now >= lastSign + RETRY_MILLIS);
     }
@@ -67,7 +76,8 @@ record Absence(int node, long lastSign, long refusedAt, long settledAt, boolean 
     }
 
     /**
-     * TCP doubles its pauses, so a request that a broken network has held up for some time may take as long again.
+     * Returns this absence as ending at {@code time}, plus the time for delayed requests to arrive. TCP doubles its
+     * pauses, so a request that a broken network has held up for some time may take as long again.
      *
      * @param cutOffMillis for how long the node may have been out of reach
      */
@@ -76,7 +86,10 @@ record Absence(int node, long lastSign, long refusedAt, long settledAt, boolean 
         return settlingAt(time + Math.min(settleMillis, detourMillis()));
     }
 
-    /** Clients need some time to learn that a node has left for good. */
+    /**
+     * Returns this absence as ending some time after the node's retirement, since clients need time to learn that it
+     * has left.
+     */
     Absence retiredAt(long time) {
         return settlingAt(time + TimeLimits.RECENTLY_LEFT_MILLIS + detourMillis());
     }
@@ -86,8 +99,9 @@ record Absence(int node, long lastSign, long refusedAt, long settledAt, boolean 
     }
 
     /**
-     * Returns when the last request for a window is back, if it was sent by {@code sentBy} and met this node. A client that
-     * sent it before the window's end may also sit out a silence that is still recent.
+     * Returns by when a request for a window has reached a working node, if it was sent to this absent one by
+     * {@code sentBy}. If the node fell silent only recently, a client that sent it before the window's end is given
+     * longer.
      */
     long lastReturn(long sentBy, long windowEnd) {
         if (lastSign > sentBy) {

@@ -16,14 +16,20 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
-/** Notes each {@link Absence} in the {@link Delays}. A node is absent once it has crashed or missed a round, and its client port while another node finds it closed. */
+/**
+ * Notes each {@link Absence} in the {@link Delays}. A node is absent once it has crashed or missed a round of reports,
+ * and its client port while another node finds it closed.
+ */
 final class AbsenceRecorder {
-    /** Less than this is a clock being tuned, or a report being delayed. */
+    /**
+     * The least difference between the cluster's clock and {@link #now} that counts as lost time. Less is a clock being
+     * tuned, or a report being delayed.
+     */
     private static final long LEAST_UNWATCHED_MILLIS = 1_000;
 
     /**
-     * A process whose port has taken connections all along has every request that is still open, and reports it. Only retries are left to wait
-     * for. The rest is slack for a process that is slow to read its sockets.
+     * How long to wait after the return of a node whose port took connections all along. It has every request that is
+     * still open, so only retries are left to wait for, plus slack for reading its sockets.
      */
     private static final long IN_REACH_SETTLE_MILLIS = Retries.RETRY_MILLIS + 1_500;
 
@@ -37,15 +43,21 @@ final class AbsenceRecorder {
     private final Delays delays;
     private final Map<Integer, Sign> lastSigns = new HashMap<>();
 
-    /** The returns of nodes whose ports took connections all along. A node may notice its pause only after its first report. */
+    /**
+     * By node, the absences that have ended and may yet turn out to have been pauses of the process. A node may notice
+     * its pause only after its first report.
+     */
     private final Map<Integer, Return> unexplained = new HashMap<>();
 
-    /** How far the cluster's time was ahead of the line of the delays when they were saved. */
+    /** How far the cluster's clock was ahead of the monotonic time of the {@link Delays} when they were saved. */
     private final long clusterOffset;
 
     private long offset;
 
-    /** When this node last found itself present. It ran until then, though its last report may be a round older. */
+    /**
+     * When this node last found that it was not absent itself. It was running until then, though its last report may be
+     * a round older.
+     */
     private long selfPresentAt = Long.MIN_VALUE;
 
     /**
@@ -58,7 +70,7 @@ final class AbsenceRecorder {
 
     private record Return(Absence ended, long time) {}
 
-    /** Every node that was not absent when the delays were saved had just shown a sign of life. */
+    /** Goes on from saved delays. Every node that was not absent in them counts as last heard when they were saved. */
     AbsenceRecorder(NodeContext self, Observer observer, ClientPorts ports, Delays delays, Delays.Saved saved) {
         this.self = self;
         this.fibers = self.fibers();
@@ -73,7 +85,10 @@ final class AbsenceRecorder {
                         lastSigns.put(absence.node(), new Sign(absence.lastSign(), Integer.MIN_VALUE, NONE)));
     }
 
-    /** Notes the last directive that this node heard from the previous coordinator, whose pending calls nobody knows. */
+    /**
+     * Takes the last directive heard from the previous coordinator as that node's last sign of life. Nobody knows which
+     * client calls it had pending, so any window may be affected.
+     */
     void notePredecessor(int node, long heardAt) {
         if (node >= 0 && delays.absenceOf(node).isEmpty()) {
             long time = Math.max(lastSignOf(node).time(), heardAt + offset);
@@ -82,8 +97,8 @@ final class AbsenceRecorder {
     }
 
     /**
-     * Moves the line on if the cluster's time shows that more has passed, as when a slow clock is outvoted again. Nobody has reported
-     * in that time, so it counts as an outage.
+     * Moves {@link #now} forward if the cluster's clock shows that more time has passed, as when a slow voter's clock
+     * is outvoted. No node has reported in that time, so it counts as an outage.
      */
     void keepUpWith(long clusterTime) {
         long unwatchedMillis = clusterTime - clusterOffset - now();
@@ -92,7 +107,7 @@ final class AbsenceRecorder {
         }
     }
 
-    /** Returns the time on the line of the delays. */
+    /** Returns the present in the monotonic time that the {@link Delays} use. */
     long now() {
         return fibers.now() + offset;
     }
@@ -110,7 +125,10 @@ final class AbsenceRecorder {
         }
     }
 
-    /** Tells whether the node's own clock shows a pause for all of its absence. The rounds blur both ends of that. */
+    /**
+     * Tells whether the node's own clock shows that its process was paused for all of its absence. Both ends of an
+     * absence are known only to within a few rounds of reports.
+     */
     private boolean hasKeptRequests(Return last, Report report) {
         Timings.Stall pause = report.timings().lastStall();
         if (pause == null || self.platform().network().clientsShakeHands()) {
@@ -179,8 +197,8 @@ final class AbsenceRecorder {
     }
 
     /**
-     * Begins and ends the absences of client ports. None ends while ingest is down, since the node that watches it may not have
-     * been heard yet, or not been replaced.
+     * Begins and ends the absences of nodes whose client ports other nodes find closed. None ends while ingest is down,
+     * since the node that watches the port may not have been heard yet, or not been replaced.
      */
     void reviewClosedPorts(BitSet present, boolean ingestIsUp) {
         long now = now();
@@ -204,7 +222,7 @@ final class AbsenceRecorder {
                 delays.noteAbsence(Absence.ofPort(node, lastSign, refuses ? lastSign : Absence.NEVER)));
     }
 
-    /** A node that has left the cluster may have taken requests with it, whether it was well until then or not. */
+    /** Records an absence for each node that has left the cluster, since it may have taken requests with it. */
     private void noteLeavers(long firstOpen, long now) {
         List<Integer> leavers = lastSigns.keySet().stream()
                 .filter(node -> !self.lineup().contains(node))
@@ -216,7 +234,10 @@ final class AbsenceRecorder {
         }
     }
 
-    /** Only a refusal proves that no request hangs there. A new process may accept one long before it reads any. */
+    /**
+     * Notes whether an absent node's client port refuses connections. Only a refusal proves that no request hangs
+     * there, since a new process may accept one long before it reads any.
+     */
     private void reviewClientPort(Absence absence) {
         ports.watch(absence.node());
         ports.of(absence.node())
@@ -228,7 +249,7 @@ final class AbsenceRecorder {
                 .ifPresent(refusedAt -> delays.noteAbsence(absence.withRefusedAt(refusedAt)));
     }
 
-    /** The batches that were waiting in the node count as sent at its last sign of life. */
+    /** Returns a new absence of a node. The batches that were waiting in it count as sent at its last sign of life. */
     private Absence begin(int node, Sign last, long firstOpen) {
         if (last.pendingWindow() != NONE) {
             delays.noteSighting(Math.max(last.pendingWindow(), firstOpen), last.time());
@@ -236,7 +257,10 @@ final class AbsenceRecorder {
         return new Absence(node, last.time(), Absence.NEVER, Absence.NEVER);
     }
 
-    /** A node that has just been added may have refused requests before. */
+    /**
+     * Returns a node's last sign of life. A newly added node gets one a little in the past, since it may have refused
+     * requests before it joined.
+     */
     private Sign lastSignOf(int node) {
         return lastSigns.computeIfAbsent(node, _ -> new Sign(now() - Retries.DETOUR_MILLIS, observer.round(), NONE));
     }

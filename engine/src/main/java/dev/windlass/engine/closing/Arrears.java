@@ -3,11 +3,12 @@ package dev.windlass.engine.closing;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The time in which the cluster could not take input, as far as its clients may not have made up for it. Unlike the rest of their {@linkplain
- * Queues setback}, no sender can begin it by itself, and so it needs no limit.
+ * The time that clients have lost to outages and shortages, and may not have made up yet. Windows wait that much longer
+ * for a client with a backlog. Unlike the other delays that {@link Queues} counts, no sender can cause these by itself,
+ * so they need no limit.
  */
 final class Arrears {
-    /** The fields of this class. */
+    /** The stored form of the arrears. */
     record Saved(
             long catchUpMillis,
             long neededAt,
@@ -16,13 +17,13 @@ final class Arrears {
         static final Saved NONE = new Saved(0, 0, Long.MIN_VALUE, null);
     }
 
-    /** How long clients may still need to make up for it. */
+    /** How long clients may still need to make up the lost time. */
     private long catchUpMillis;
 
     /** When a client was last kept waiting, or seen to be behind. */
     private long neededAt;
 
-    /** Until when a queue may go on whose batches do not show how far it has come. */
+    /** Until when to expect more of a client's backlog whose batches do not show how far behind it is. */
     private long agelessUntil;
 
     /** When a failure or a shortage last kept batches out, unless the cluster has recovered since. */
@@ -53,7 +54,10 @@ final class Arrears {
         troubledAt = now;
     }
 
-    /** Notes that windows are published as they close, and have been up to that moment. */
+    /**
+     * Notes that windows are being published promptly, up to the time {@code publishedUntil}. That ends a recovery if
+     * no client still needs to catch up.
+     */
     void noteKeepingUp(long publishedUntil) {
         if (troubledAt != null && troubledAt < publishedUntil && catchUpMillis == 0) {
             troubledAt = null;
@@ -66,7 +70,10 @@ final class Arrears {
         neededAt = now;
     }
 
-    /** Lets clients catch up. All have if none was behind since the given moment. */
+    /**
+     * Reduces the time that clients need to catch up by {@code millis}, or to 0 if none has been behind since
+     * {@code unneededSince}.
+     */
     void runDown(long millis, long unneededSince) {
         catchUpMillis = neededAt < unneededSince ? 0 : Math.max(0, catchUpMillis - millis);
     }
@@ -84,7 +91,10 @@ final class Arrears {
         agelessUntil = Math.max(agelessUntil, until);
     }
 
-    /** Returns when such a queue has sent all that it would have sent by a window's due time. */
+    /**
+     * Returns by when a client with a backlog of unknown age has sent all that it would have sent by a window's due
+     * time.
+     */
     long lastSent(long due) {
         return Math.min(agelessUntil, due + millis());
     }

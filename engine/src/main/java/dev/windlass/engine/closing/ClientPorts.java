@@ -14,7 +14,10 @@ import java.util.Optional;
  * voter does so from the moment of a crash, so the next coordinator knows of it too.
  */
 public final class ClientPorts {
-    /** What a port has done since a monotonic time. {@code isFirst} tells that it has not been seen to do anything else. */
+    /**
+     * The state in which a port has been since a monotonic time. {@code isFirst} tells that it was never seen in
+     * another.
+     */
     record Finding(PortState state, long since, boolean isFirst) {
         Finding followedBy(Finding next) {
             return state == next.state ? this : new Finding(next.state, next.since, /* isFirst= */ false);

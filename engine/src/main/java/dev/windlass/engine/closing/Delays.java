@@ -13,8 +13,8 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * What has lately kept clients' requests from being logged. It is saved with the coordinator's lease, so a successor goes on
- * from it. All times are on one monotonic line that runs through the coordinators' terms.
+ * What has lately kept clients' requests from being logged. It is saved with the coordinator's lease, so a successor
+ * goes on from it. All times are on one monotonic clock, which each coordinator continues from the last.
  */
 public final class Delays {
     /** Before any window, and far from overflowing. */
@@ -23,25 +23,39 @@ public final class Delays {
     private static final int MAX_OUTAGES = 64;
     private static final int MAX_SIGHTINGS = 256;
 
-    /** A hold or an outage may keep a window open for any time, and the absences are stored with every lease. */
+    /**
+     * The most ended absences that are remembered. A window may stay open for any time, and the absences are stored
+     * with every renewal of the lease.
+     */
     private static final int MAX_PAST_ABSENCES = 256;
 
-    /** However many nodes have long been silent, a request is taken to meet this many of them. */
+    /**
+     * However many nodes have long been silent, a request is assumed to try only this many of them before a working
+     * one.
+     */
     private static final int LONG_SILENT_NODES = 1;
 
-    /** By then a request is back that has met a node while its absence was recent, and one that has long been silent. */
+    /**
+     * For this long after a node falls silent, it adds to the wait by itself. That lets a request try it and one
+     * long-silent node. Later it counts among {@link #LONG_SILENT_NODES}.
+     */
     private static final long COUNTS_ALONE_MILLIS = TimeLimits.RECENTLY_LEFT_MILLIS + 2 * DETOUR_MILLIS;
 
     /** A stretch of time in which ingest was down. */
     record Outage(long from, long to) {}
 
-    /** Until that time, a delayed request may have been sent with records for this window or a later one. */
+    /**
+     * Evidence that a delayed request may have been sent as late as {@code until}, with records for {@code window} or a
+     * later one.
+     */
     record Sighting(long window, long until) {}
 
     /**
-     * The fields of this class, as of a moment that is given both on its own line and by the cluster's clock.
+     * The stored form of the delays, as of a moment that is given both in their monotonic time and by the cluster's
+     * clock.
      *
-     * @param lastedTime the same moment without any gap or jump of the clock that has not lasted, or 0 from an earlier release
+     * @param lastedTime the same moment without any gap or jump of the clock that has not lasted, or 0 from an
+     *     earlier release
      */
     public record Saved(
             long now,
@@ -51,7 +65,10 @@ public final class Delays {
             List<Absence> absences,
             List<Sighting> sightings,
             Queues.Saved queues) {
-        /** Nothing is known of the time before, so none of it counts against the grace. */
+        /**
+         * Returns the delays of a cluster with no history. All earlier time counts as an outage, so it uses up no
+         * grace.
+         */
         public static Saved beginningAt(long clusterTime) {
             return beginningAt(clusterTime, Queues.Saved.NONE);
         }
@@ -97,7 +114,7 @@ public final class Delays {
         }
         outages.add(new Outage(start, now));
         if (outages.size() > MAX_OUTAGES) {
-            // Its time now counts against the grace and the bound, so the shortest is the one to forget.
+            // Forget the shortest outage, since a forgotten one counts as time in which windows could take input.
             outages.remove(Collections.min(
                     outages.subList(0, MAX_OUTAGES), Comparator.comparingLong(outage -> outage.to() - outage.from())));
         }
@@ -164,7 +181,7 @@ public final class Delays {
         return absences.stream().filter(absence -> !absence.isOver() && absence.isOfPort());
     }
 
-    /** Tells whether a client may meet a node that is away or a port that is closed. */
+    /** Tells whether any node is still away, or any client port still closed. */
     boolean hasLastingAbsence() {
         return absences.stream().anyMatch(absence -> !absence.isOver());
     }
@@ -173,7 +190,7 @@ public final class Delays {
         return away().filter(absence -> absence.node() == node).findAny();
     }
 
-    /** Tells whether a node has just gone or come back, and that was more than a stutter. */
+    /** Tells whether a node has just gone or come back, and was away for long enough to stop its clients. */
     boolean hasRecentFailure(long now) {
         long recentFrom = now - TimeLimits.RECENTLY_LEFT_MILLIS;
         return absences.stream()
@@ -194,7 +211,10 @@ public final class Delays {
         return Math.min(stopped, now) - from;
     }
 
-    /** Returns the time since a moment in outages that had outlasted one node's failure. Their queues get that long to drain. */
+    /**
+     * Returns the outage time since a moment, less the first seconds of each outage, which any failover takes. Clients'
+     * backlogs get that long to drain.
+     */
     long longOutageMillis(long since) {
         return outages.stream()
                 .mapToLong(outage -> Math.max(0, outage.to() - Math.max(since, outage.from() + DETOUR_MILLIS)))
@@ -202,22 +222,27 @@ public final class Delays {
     }
 
     /**
-     * Returns when the last request that is owed a window has reached a node that reports it. That is never earlier for a later
-     * window. A request may meet every absent node in turn, but those that have long been silent count as one. So do
-     * the ports that have long been silent, and those that have long refused count up to one more detour, since a firewall may
-     * keep the nodes from all of them and let clients through.
+     * Returns by when the last request that a window must wait for has reached a working node. That is never earlier
+     * for a later window. A request may try every absent node, one after another, but the nodes that have long been
+     * silent count as one. So do the client ports that have long been silent. Ports that have long refused connections
+     * add about one time-out and retry in all, since a firewall may block the nodes from all of them and let clients
+     * through.
      */
     long lastArrival(long window, long end, long due) {
         return lastArrival(window, end, due, /* pausesEndChains= */ false);
     }
 
-    /** If {@code pausesEndChains}, no request is taken to have gone on unseen from a node that has kept it. */
+    /**
+     * Like the method above. If {@code pausesEndChains}, a request is assumed not to move on from a node that was only
+     * paused, since that node finds it on waking.
+     */
     long lastArrival(long window, long end, long due, boolean pausesEndChains) {
         long queuedBy = Math.max(
                 queues.lastSent(window, due + longOutageMillis(end)),
                 queues.arrears().lastSent(due));
         long sentBy = Math.max(Math.max(due, lastSighting(window)), queuedBy);
-        // A node that has come back can have been met only until then, so a request may also have met those first.
+        // A request can have tried a node that is back only before its return, so also work out the order in which
+        // those nodes come first.
         List<Absence> overFirst = absences.stream()
                 .sorted(Comparator.comparing(absence -> !absence.isOver()))
                 .toList();
@@ -226,7 +251,10 @@ public final class Delays {
                 lastArrivalPast(overFirst, sentBy, end, pausesEndChains));
     }
 
-    /** Returns when a request has arrived that meets every absent node in turn, however long each has been away. */
+    /**
+     * Returns by when a request has arrived if it tries every absent node, one after another, however long each has
+     * been away.
+     */
     long lastArrivalPastAll(long sentBy) {
         long movedOnBy = sentBy;
         for (Absence absence : absences) {
@@ -268,8 +296,8 @@ public final class Delays {
     }
 
     /**
-     * Drops what can no longer delay the first open window, which ends at the given time. However long ago a delay ended, the
-     * request that it held may have met one absent node after another since.
+     * Drops what can no longer delay the first open window, which ends at the given time. However long ago a delay
+     * ended, the request that it held may have tried one absent node after another since.
      */
     void forget(long firstOpen, long end, long now) {
         outages.removeIf(outage -> outage.to() < Math.min(end, now) - COUNTS_ALONE_MILLIS);
@@ -280,17 +308,20 @@ public final class Delays {
         List<Absence> needed = absences.stream()
                 .filter(absence -> absence.settledAt() < recentFrom && absence.settledAt() >= end && mayChain(absence))
                 .toList();
-        // The earliest go first, since the windows that need them are the nearest to the bound.
+        // Forget the earliest first, since the windows that need them are the nearest to their limit on waiting.
         Set<Absence> kept = Set.copyOf(needed.subList(Math.max(0, needed.size() - MAX_PAST_ABSENCES), needed.size()));
         absences.removeIf(absence -> absence.settledAt() < recentFrom && !kept.contains(absence));
     }
 
-    /** Tells whether a request that has left this node may have met another that was absent. */
+    /** Tells whether a request that gave up on this absent node may have gone on to another absent one. */
     private boolean mayChain(Absence absence) {
         return absence.sendsClientsOn() && absences.stream().anyMatch(absence::overlapsAtAnotherNode);
     }
 
-    /** Nobody may have asked for reports in an outage, so a node that went missing in one may have been well until its end. */
+    /**
+     * Returns the last moment at which an absent node may still have been well. If it went missing in an outage, that
+     * is the outage's end, since nobody may have asked it for reports.
+     */
     private long lastChanceToReport(Absence absence) {
         return outages.stream()
                 .filter(outage -> outage.from() <= absence.lastSign() + RETRY_MILLIS)

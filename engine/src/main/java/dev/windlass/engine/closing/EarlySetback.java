@@ -3,16 +3,16 @@ package dev.windlass.engine.closing;
 import dev.windlass.engine.protocol.TimeLimits;
 
 /**
- * How far a cluster has {@linkplain Queues set clients back} before its first {@link WindowCloser} runs: while it waited for its
- * nodes, or was down on the manual clock.
+ * Counts how long a cluster has delayed its clients before its first {@link WindowCloser} runs: while it waited for its
+ * nodes, or was down on the manual clock. {@link Queues} calls that time the setback.
  */
 public final class EarlySetback {
     private final Queues queues = new Queues(Queues.Saved.NONE);
 
-    /** The time up to which the setback is known. */
+    /** The time up to which the clients' delay has been counted. */
     private long knownUntil;
 
-    /** Ingest is taken to have been down since that time. */
+    /** Starts counting, with ingest taken to have been down since {@code downSince}. */
     public EarlySetback(long downSince) {
         this.knownUntil = downSince;
     }
@@ -28,10 +28,10 @@ public final class EarlySetback {
         }
     }
 
-    /** Returns the delays with which the first closer begins. */
+    /** Returns the delays with which the first {@link WindowCloser} begins. */
     public Delays.Saved handOver(long clusterTime) {
-        // Every cluster takes some seconds to start. Only a queue that could reach the bound needs more than the
-        // setback.
+        // Every cluster takes some seconds to start. Only a long delay counts as arrears too, which let windows wait
+        // beyond their usual limit.
         if (queues.setbackMillis() > TimeLimits.BOUND_MILLIS / 2) {
             queues.arrears().add(queues.setbackMillis(), 0);
             queues.arrears().noteTrouble(0);

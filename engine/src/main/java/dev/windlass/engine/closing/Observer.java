@@ -9,7 +9,7 @@ import java.util.Optional;
 public interface Observer {
     long clusterTime();
 
-    /** Counts the rounds in which every node is asked for a report. They stand still while nobody asks. */
+    /** Counts the rounds in which every node is asked for a report. The count does not advance while nobody asks. */
     long round();
 
     long roundMillis();
@@ -19,7 +19,7 @@ public interface Observer {
     /** Returns the last report of a node that is not down. */
     Optional<Report> live(int node);
 
-    /** Returns all members' reports about a plan, if all have sent one. */
+    /** Returns every member's report under a plan, or nothing if one is missing. */
     Optional<List<Report>> allCurrent(Plan plan);
 
     /** Has every node report at once, and returns the sequence that their reports will echo. */

@@ -10,18 +10,26 @@ import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The queues that the cluster may have caused in its clients. Nobody can tell those from senders that are behind by their own
- * fault, so a queue is waited for only as long as the cluster has delayed anybody: its <em>setback</em>.
+ * Tracks the backlogs, or <em>queues</em>, of batches that the cluster may have caused in its clients. Nobody can tell
+ * those from senders that are behind by their own fault. So windows wait for a queue only as long as the cluster has
+ * lately delayed any client. That time is the <em>setback</em>.
  */
 final class Queues {
-    /** A queue is taken to gain at least a tenth on the clock. A sender that gains less is behind by its own fault. */
+    /**
+     * A client with a backlog is assumed to make up at least 1 ms in every 10. A sender that gains less is behind by
+     * its own fault.
+     */
     static final int MILLIS_PER_MILLI_REGAINED = 10;
 
-    /** A hold may keep any number of windows open, and the heads are stored with every lease. */
+    /**
+     * The most {@link Head}s that are kept. Any number of windows may be open, and the heads are stored with every
+     * renewal of the lease.
+     */
     private static final int MAX_HEADS = 256;
 
     /**
-     * A batch for this window came late. Its sender may go on until then, and was at most that far behind through our fault.
+     * The front of a client's backlog, seen as a delayed batch for {@code window}. Its sender may send more up to the
+     * time {@code until}, and the cluster has put it at most {@code setbackMillis} behind.
      *
      * @param newUntil like {@code until}, for the batches that are known to be no repeats
      */
@@ -35,7 +43,7 @@ final class Queues {
         }
     }
 
-    /** The fields of this class. */
+    /** The stored form of the queues. */
     record Saved(List<Head> heads, long catchUpMillis, long neededAt, Arrears.@Nullable Saved arrears) {
         static final Saved NONE = new Saved(List.of(), 0, 0, null);
     }
@@ -43,10 +51,10 @@ final class Queues {
     private final List<Head> heads;
     private final Arrears arrears;
 
-    /** How long clients may still need to make up the setback. */
+    /** How long clients may still need to make up the time by which the cluster has delayed them. */
     private long catchUpMillis;
 
-    /** When clients were last delayed, or one was so far behind that it needed the setback. */
+    /** When clients were last delayed, or one was last seen to be still catching up. */
     private long neededAt;
 
     /** Like {@link #neededAt}, but without the times at which a node merely sent its clients elsewhere. */
@@ -54,7 +62,7 @@ final class Queues {
 
     Queues(Saved saved) {
         this.heads = new ArrayList<>(saved.heads());
-        // A coordinator of 0.5.0 stores a batch without an age like any other.
+        // Drop the entries without a window, which release 0.5.0 stored for batches of unknown age.
         heads.removeIf(head -> head.window() == Report.Delayed.NONE);
         this.arrears = new Arrears(Objects.requireNonNullElse(saved.arrears(), Arrears.Saved.NONE));
         this.catchUpMillis = saved.catchUpMillis();
@@ -81,8 +89,9 @@ final class Queues {
     }
 
     /**
-     * Adds time in which a node was away or sent its clients elsewhere. A client that takes the nodes in turn may lose all of it,
-     * and then shows by being overdue. While none is, hours of it count for one detour.
+     * Adds time in which a node was away or sent its clients elsewhere. A client that uses the nodes in rotation may
+     * lose all of that time, and its batches then arrive overdue. While none does, even hours count only as one
+     * time-out and retry.
      */
     void noteDiverted(long millis, long now, long limitMillis, long gapMillis) {
         boolean isAnyBehind = now - behindAt <= 2 * gapMillis + DETOUR_MILLIS;
@@ -98,7 +107,10 @@ final class Queues {
         neededAt = now;
     }
 
-    /** Lets clients catch up. Once none has been overdue for two of the longest gaps between batches, all have. */
+    /**
+     * Counts a time without delays, in which clients catch up. All are taken to have done so once no batch has been
+     * overdue for twice {@code gapMillis}, the longest pause between a client's batches.
+     */
     void noteCalm(long millis, long now, long gapMillis) {
         runDown(now - neededAt > 2 * gapMillis ? catchUpMillis : millis);
     }
@@ -112,7 +124,7 @@ final class Queues {
     }
 
     /**
-     * Notes batches that have just come, each of which may be followed by another after a gap.
+     * Notes delayed batches that have just come. The sender of each may send another within {@code gapMillis}.
      *
      * @param leastSetbackMillis what their senders may have lost even if the setback does not show it yet
      */
@@ -137,7 +149,7 @@ final class Queues {
     }
 
     private void noteHead(long window, long until, long knownSetbackMillis, boolean isRepeat) {
-        // Batches without an age keep only the arrears up.
+        // Use the arrears if they are larger, since batches of unknown age keep only those from running down.
         long setbackMillis = Math.max(knownSetbackMillis, arrears.millis());
         if (setbackMillis > 0) {
             Head all = heads.stream()
@@ -151,7 +163,10 @@ final class Queues {
         }
     }
 
-    /** Returns when the last batch of a known queue is sent that would have been on time for a window, had nothing failed. */
+    /**
+     * Returns by when the known backlogs have sent their last batch that would have been on time for a window, had
+     * nothing failed.
+     */
     long lastSent(long window, long due) {
         return heads.stream()
                 .filter(head -> head.window() <= window)
@@ -159,7 +174,10 @@ final class Queues {
                 .reduce(Long.MIN_VALUE, Math::max);
     }
 
-    /** Returns the first window for which a queue of new batches could still go on at the moment that is given for it. */
+    /**
+     * Returns the first window for which a client's backlog may still bring new batches at the time that
+     * {@code momentOfWindow} gives for that window.
+     */
     long firstReachedAfter(LongUnaryOperator momentOfWindow) {
         return heads.stream()
                 .filter(head -> head.newUntil() >= momentOfWindow.applyAsLong(head.window()))
@@ -167,7 +185,10 @@ final class Queues {
                 .reduce(Report.Delayed.NONE, Math::min);
     }
 
-    /** A queue goes on to the next window when its own has closed. */
+    /**
+     * Forgets the backlogs of closed windows that ended before {@code time}. More recent ones stay, since they go on
+     * into the next window.
+     */
     void forgetBefore(long firstOpen, long time) {
         heads.removeIf(head -> head.window() < firstOpen && head.until() < time);
     }

@@ -20,7 +20,10 @@ public record Relief(long byExpiry, long byJob) {
                 wake);
     }
 
-    /** Expiry frees no memory. */
+    /**
+     * Returns the first window whose publishing may end the shortage. Expiry counts only if storage is short, since it
+     * frees no memory.
+     */
     long firstWindow(boolean lacksStorage) {
         return lacksStorage ? Math.min(byExpiry, byJob) : byJob;
     }

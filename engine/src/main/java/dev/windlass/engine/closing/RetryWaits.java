@@ -6,9 +6,12 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
-/** For how long each due window has waited for nothing but clients' retries. It has no share in a wait from before it was due. */
+/**
+ * For how long each due window has waited for nothing but clients' retries. Waiting from before a window was due does
+ * not count for it.
+ */
 final class RetryWaits {
-    /** Each entry is time that counts for all open windows before its key. */
+    /** Each value is a waiting time that counts for all open windows whose number is below its key. */
     private final NavigableMap<Long, Long> millisByDueBelow = new TreeMap<>();
 
     void add(long dueBelow, long millis) {

@@ -24,23 +24,27 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
- * Closes windows on the wall clock. A request is <em>owed</em> a window if it was sent, or queued behind one that was sent,
- * before that window was due.
+ * Closes windows on the wall clock. A request is <em>owed</em> a window if it was sent, or queued behind one that was
+ * sent, before that window was due.
  *
  * <ol>
  *   <li>A window's age is the time since its end in which ingest was up. It is due once its age reaches the grace.
- *   <li>A due window stays open until the {@linkplain Delays#lastArrival last request} that may be owed it has arrived, and
- *       every node that is present has then confirmed that it has dealt with all that had begun to arrive. Any request may
- *       have met a node that is not present, however long that has been away.
- *   <li>A queue may pause between its batches for as long as the grace, since a slower sender is late without any failure. It
- *       is waited for only as long as the cluster may have {@linkplain Queues set it back}.
- *   <li>The waiting ends at the bound, which outages put off. A failover that is over within one detour is no outage for that purpose, or one
- *       after another would take a window past any bound for clients that may not exist.
- *   <li>Each pause of a node holds the loop up, so among many, publishing needs more time than the bound leaves. But a paused node finds what was sent to
- *       it. From half the bound on, no window therefore waits for a request that would have had to pass one unseen.
- *   <li>For a queue that is seen to be nearly that far behind, the bound is also put off by the {@link Arrears}. Repeats do not show one, since a sender may repeat
- *       its batches for as long as their window is open.
- *   <li>The waiting also ends once ingest has been up for the {@linkplain EngineSettings#maxRetryWait operator's limit} since the grace.
+ *   <li>A due window stays open until the {@linkplain Delays#lastArrival last request} that may be owed it has
+ *       arrived, and every node that is present has then confirmed that it has dealt with all that had begun to arrive.
+ *       Any request may have gone to a node that is not present, however long that has been away.
+ *   <li>A client's queue of batches may pause between its batches for as long as the grace, since a slower sender
+ *       is late without any failure. It is waited for only as long as the cluster may have
+ *       {@linkplain Queues set it back}.
+ *   <li>The waiting ends at the <em>bound</em>, {@link TimeLimits#BOUND_MILLIS} after the window's end, which
+ *       outages put off. A failover that is over within a client's time-out and retry is no outage for that purpose, or
+ *       one after another would take a window past any bound for clients that may not exist.
+ *   <li>Each pause of a node holds the loop up, so with many pauses, publishing needs more time than the bound
+ *       leaves. But a paused node finds what was sent to it when it wakes. So from half the bound on, a window assumes
+ *       that no request has moved on from a paused node without being seen there.
+ *   <li>For a queue that is seen to be nearly that far behind, the bound is also put off by the {@link Arrears}.
+ *       Repeats do not show one, since a sender may repeat its batches for as long as their window is open.
+ *   <li>The waiting also ends once ingest has been up for the
+ *       {@linkplain EngineSettings#maxRetryWait operator's limit} since the grace.
  *   <li>Whatever these say, no window closes that a named writer or a hold keeps open.
  * </ol>
  */
@@ -48,25 +52,34 @@ public final class WindowCloser {
 
     private static final long LEAST_GAP_MILLIS = 500;
 
-    /** A queue is moving for this long after each of its new batches. */
+    /** A client's backlog counts as still being sent for this long after each of its new batches. */
     private static final long MOVING_QUEUE_MILLIS = 2 * DETOUR_MILLIS;
 
-    /** The windows before {@code below} close at that time, after they have waited so long for nothing but clients. */
+    /**
+     * A decision to close the windows before {@code below} at {@code clusterTime}. They have waited
+     * {@code retryWaitMillis} for nothing but clients' retries.
+     */
     public record Close(long below, long clusterTime, long retryWaitMillis) {}
 
     /** What the first open window waits for. */
     private sealed interface State {}
 
-    /** Its grace, or a writer's mark. */
+    /** The window waits for its grace to pass, or for a writer's mark. */
     private record NotDue() implements State {}
 
-    /** Ingest to come back. If nobody was watching, it may turn out to have been up for some of the time since then. */
+    /**
+     * The window waits for ingest to come back. No coordinator has watched since {@code unwatchedSince}, so ingest may
+     * turn out to have been up for some of that time.
+     */
     private record IngestDown(long unwatchedSince) implements State {}
 
-    /** Requests that have been delayed. */
+    /** The window waits for requests that have been delayed. */
     private record AwaitingRetries() implements State {}
 
-    /** The nodes to answer its {@linkplain #questions question}. */
+    /**
+     * The window waits for the nodes to {@linkplain #questions confirm} that they have dealt with all batches that had
+     * begun to arrive.
+     */
     private record Confirming() implements State {}
 
     private final NodeContext node;
@@ -80,8 +93,9 @@ public final class WindowCloser {
     private final Map<Integer, List<Report.Queued>> lastQueued = new HashMap<>();
 
     /**
-     * The sequences of the directives that have asked the nodes to confirm. The windows before each key have awaited no retry
-     * since. A window is asked for as soon as it is ready, or it would wait for all that arrives until the earlier ones close.
+     * The requests to the nodes to confirm that they have dealt with all batches that had begun to arrive. Each value
+     * is the sequence number of the directive that asked, for the windows below its key. A window's request goes out as
+     * soon as it awaits no retry, or it would wait for all that arrives until the earlier ones close.
      */
     private final NavigableMap<Long, Long> questions = new TreeMap<>();
 
@@ -89,7 +103,9 @@ public final class WindowCloser {
     private long now;
     private long clusterTime;
 
-    /** By then the retry of a slow call can have been found slow too. */
+    /**
+     * Until when slow calls count as holding up a backlog. It allows time for a slow call's retry to be found slow too.
+     */
     private long queueSlowedUntil = Long.MIN_VALUE;
 
     /** Read once for each {@link #advance}, since another thread may change the setting. */
@@ -108,7 +124,7 @@ public final class WindowCloser {
         delays.noteOutage(now, attendance.now());
     }
 
-    /** Notes when this node last heard the previous coordinator. It comes before any report. */
+    /** Notes when this node last heard the previous coordinator. It must be called before any report is noted. */
     public void notePredecessor(int predecessor, long heardAt) {
         attendance.notePredecessor(predecessor, heardAt);
     }
@@ -123,7 +139,10 @@ public final class WindowCloser {
         attendance.noteReport(sender, report, firstOpen, state instanceof IngestDown);
     }
 
-    /** A batch stays in its node's reports for a while, and counts only once. */
+    /**
+     * Collects the delayed batches in a node's report that are new. A batch stays in the reports for a while, and
+     * counts only once.
+     */
     private void noteQueued(int sender, Report report) {
         Report.Delayed delayed = report.input().delayed();
         List<Report.Queued> known = Objects.requireNonNullElse(lastQueued.put(sender, delayed.queued()), List.of());
@@ -184,7 +203,10 @@ public final class WindowCloser {
         return timeOf(window + 1) + boundMillis() - DETOUR_MILLIS;
     }
 
-    /** Any node may have been started with the wrong setting, this one too, so the one that waits longest decides. */
+    /**
+     * Returns the longest {@code maxRetryWait} of the present nodes, since any node, this one too, may have been
+     * started with the wrong setting.
+     */
     private long maxRetryWaitMillis(BitSet present) {
         return present.stream()
                 .mapToLong(other -> observer.live(other)
@@ -193,7 +215,10 @@ public final class WindowCloser {
                 .reduce(settings.maxRetryWait().toMillis(), Math::max);
     }
 
-    /** Leaves a question for each of these windows, and none for any other. */
+    /**
+     * Makes sure that the nodes have been asked to confirm these windows, and drops the {@link #questions} about any
+     * others.
+     */
     private void askFor(long from, long below) {
         Map.Entry<Long, Long> covering = questions.ceilingEntry(below);
         questions.keySet().removeIf(askedBelow -> askedBelow <= from || askedBelow >= below);
@@ -202,10 +227,10 @@ public final class WindowCloser {
         }
     }
 
-    /** Tells whether a request that was sent by that time of the cluster may still be on its way past absent nodes. */
+    /** Tells whether a request that was sent by the cluster time {@code sentBy} may still be trying absent nodes. */
     public boolean mayStillDetour(long sentBy) {
         long ageMillis = observer.clusterTime() - sentBy;
-        // A clock that has been set back would keep it young for as long.
+        // A time in the future means that the clock was set back. Do not wait until the clock reaches it again.
         return ageMillis > 0 && delays.lastArrivalPastAll(attendance.now() - ageMillis) > attendance.now();
     }
 
@@ -249,8 +274,8 @@ public final class WindowCloser {
 
     /** Brings the delays up to the present, by what the nodes see of their clients. */
     private void observeClients(BitSet present, long firstOpen, long before, Relief relief) {
-        // A report that nobody asked for is no sign of life, but it can end the wait for a call. So its queues count
-        // too.
+        // Also take delayed batches from reports that nodes sent unasked. Those are no sign of life, but they can end
+        // the wait for a call.
         present.stream().forEach(other -> observer.live(other).ifPresent(report -> noteQueued(other, report)));
         List<Report.Delayed> seen = present.stream()
                 .mapToObj(observer::live)
@@ -270,8 +295,8 @@ public final class WindowCloser {
         long leastSetbackMillis = seen.stream().anyMatch(Report.Delayed::holdsUp) ? TIMEOUT_MILLIS + DELAY_MILLIS : 0;
         queues.noteHeads(newlyQueued, now, isFull ? gapWhenFullMillis() : gapMillis(), leastSetbackMillis);
         newlyQueued.clear();
-        // A node may send clients elsewhere for hours, so that holds a window only while an owed request can be among
-        // them.
+        // A node may send clients elsewhere for hours. That keeps a window open only while those clients may include
+        // one whose request was in time for it.
         long behindMillis = queues.setbackMillis() + delays.longOutageMillis(timeOf(firstOpen + 1));
         long firstOwed = settings.windowOf(clusterTime - graceMillis - behindMillis - RETRY_MILLIS);
         for (Report.Delayed delayed : seen) {
@@ -284,8 +309,9 @@ public final class WindowCloser {
     }
 
     /**
-     * Returns the first window for whose batches the cluster has no room, while it is short of a resource or recovers from an outage. At other
-     * times that may be their sender's own doing. Nor does a batch gain by waiting for room that the wait itself keeps back.
+     * Returns the first window for whose batches the cluster has no room, while it is short of a resource or recovers
+     * from an outage. At other times the sender itself may have filled the room. It returns none if the shortage needs
+     * an overdue window to close, since waiting would then only prolong it.
      */
     private long firstKeptOut(List<Report.Delayed> seen, long firstOpen, Relief relief) {
         long atBound = endedBy(now - boundMillis());
@@ -309,7 +335,8 @@ public final class WindowCloser {
         }
         boolean isShort = keepsOut && seen.stream().anyMatch(Report.Delayed::knowsShortage);
         long lostMillis = isShort ? now - before : delays.outageMillisSince(before);
-        // A handover is an outage too, but a brief one that a sender's own load can cause.
+        // Note trouble only for failures, shortages and long outages. A handover is an outage too, but a brief one that
+        // a sender's own load can cause.
         if (isShort
                 || (delaysClients && arrears.isRecovering())
                 || delays.hasRecentFailure(now)
@@ -323,11 +350,14 @@ public final class WindowCloser {
         } else {
             arrears.runDown(now - before, now - 2 * gapMillis() - DETOUR_MILLIS);
         }
-        // No queue that can still be helped is further behind.
+        // A client that is further behind than the first open window's start is late anyway.
         arrears.limitTo(now - timeOf(firstOpen));
     }
 
-    /** Until a queue is that far behind, the setback covers its slow calls and their retries. */
+    /**
+     * Tells whether slow calls are holding up a client whose backlog is for a window that has nearly waited its limit.
+     * For later windows, {@link Queues} already allows for slow calls.
+     */
     private boolean slowsQueueNearBound(List<Report.Delayed> seen) {
         long reached =
                 delays.queues().firstReachedAfter(window -> Math.max(nearBoundOf(window), now - MOVING_QUEUE_MILLIS));
@@ -357,19 +387,26 @@ public final class WindowCloser {
                 || diverted.stream().anyMatch(window -> window != ANY_WINDOW)) {
             queues.noteDiverted(now - before, now, longestSetbackMillis(), gapMillis());
         } else if (!diverted.isEmpty()) {
-            // Whoever is turned away unseen need not be a client, and may go on for ever.
+            // A caller that was turned away before its batch was read need not be a client, and may go on for ever. So
+            // it counts for one time-out and retry at most.
             queues.noteDiverted(now - before, now, DETOUR_MILLIS, gapMillis());
         } else {
             queues.noteCalm(now - before, now, gapMillis());
         }
     }
 
-    /** Nodes that wait to be let in are absent too, but have no number to report by, and so no {@link Absence}. */
+    /**
+     * Returns the extra wait for clients that try a node which is still waiting to join. Such a node has no number to
+     * report by, and so no {@link Absence}.
+     */
     private long unrecordedDetourMillis() {
         return node.lineup().awaitsNewcomers() ? DETOUR_MILLIS : 0;
     }
 
-    /** Searches by bisection, since a long outage leaves any number of windows due. */
+    /**
+     * Returns the first window in a range that must still wait for retries. It bisects, since a long outage leaves any
+     * number of windows due.
+     */
     private long firstAwaitingRetries(long from, long below, long furtherMillis) {
         long firstYoung = endedBy(delays.upSince(now, boundMillis() / 2, DETOUR_MILLIS));
         long low = from;
@@ -386,7 +423,10 @@ public final class WindowCloser {
         return low;
     }
 
-    /** Waiting also for what arrives after the question would close no window for as long as any node is busy. */
+    /**
+     * Returns the first window for which some node still has a batch that began to arrive before the directive
+     * {@code sequence}. Later batches do not count, or no window would close while any node is busy.
+     */
     private long confirmedBelow(BitSet present, long sequence) {
         return present.stream()
                 .mapToLong(other -> observer.live(other)
@@ -409,12 +449,12 @@ public final class WindowCloser {
         return retryWaits.closes(firstOpen, below, clusterTime);
     }
 
-    /** Returns the first window that had not ended by a moment on the line of the delays. */
+    /** Returns the first window that had not ended by a moment in the monotonic time of the {@link Delays}. */
     private long endedBy(long moment) {
         return settings.windowOf(clusterTime - (now - moment));
     }
 
-    /** Returns a window's start on the line of the delays. */
+    /** Returns a window's start in the monotonic time of the {@link Delays}. */
     private long timeOf(long window) {
         return now - (clusterTime - settings.startOf(window));
     }
@@ -423,7 +463,10 @@ public final class WindowCloser {
         return Math.max(graceMillis, RETRY_MILLIS);
     }
 
-    /** A full cluster gets room only by closing a window, and must be able to do so twice as often as one opens. */
+    /**
+     * Returns how long to wait for a client's next batch while the cluster is full. That is about half a window at
+     * most, since a full cluster gets room only by closing windows faster than they open.
+     */
     private long gapWhenFullMillis() {
         return Math.clamp(settings.window().toMillis() / 2, LEAST_GAP_MILLIS, gapMillis());
     }

@@ -41,7 +41,10 @@ import org.jspecify.annotations.Nullable;
  * death of one would cost an election and then a restore.
  */
 final class Assignment {
-    /** Voters that have been spared stay so while the cluster is a few nodes short. */
+    /**
+     * In a large cluster the voters own no partitions. That stays so while it is up to this many nodes short of being
+     * large.
+     */
     private static final int MISSING_NODES_BORNE = 10;
 
     private static final Comparator<Share> BY_SIZE = Comparator.comparingInt(Share::size);
@@ -51,10 +54,10 @@ final class Assignment {
     private final Copies copies;
     private final Loads loads;
 
-    /** Those of the members that are to own partitions. */
+    /** By node, the partitions of the members that are to own some. */
     private final Map<Integer, Share> shares = new TreeMap<>();
 
-    /** Those of the members that own some, and are to own none. */
+    /** By node, the partitions of the members that still own some, and are to own none. */
     private final Map<Integer, Share> leaving = new TreeMap<>();
 
     private final List<Integer> orphans = new ArrayList<>();
@@ -122,12 +125,15 @@ final class Assignment {
         slowness = byNode;
     }
 
-    /** Has the {@link #handovers} make no new copy just to even out a little, since that would be undone when the missing nodes are back. */
+    /**
+     * Tells the {@link #handovers} whether missing nodes are expected back. If so, they make no new copy just to even
+     * out a little, since that would be undone on the return.
+     */
     void noteAwaitsReturn(boolean awaits) {
         awaitsReturn = awaits;
     }
 
-    /** Has the {@link #handovers} that even out give a node no more than one partition. */
+    /** Notes a node whose process has not warmed up yet, so that evening out gives it no more than one partition. */
     void noteCold(int node) {
         cold.add(node);
     }
@@ -160,7 +166,7 @@ final class Assignment {
                         });
             }
         }
-        // The budget has reserved no more on any node.
+        // No node gets more partitions than this, since the budget has reserved memory for no more.
         int most = Layout.mostAfterLoss(old.shape().partitions(), workers(), List.of());
         handovers.addAll(handOverToHolders(after, most));
         while (true) {
@@ -232,7 +238,7 @@ final class Assignment {
         return moves;
     }
 
-    /** Returns the time of the busiest node under the best spread, if all had room. */
+    /** Returns the load of the busiest node, weighted by its slowness, under the best spread if all nodes had room. */
     private double longestOnceEven() {
         Queue<Share> byNextTime = new PriorityQueue<>(Comparator.comparingDouble(share -> timeOf(share, 1)));
         shares.keySet().forEach(node -> byNextTime.add(new Share(node)));
@@ -283,7 +289,10 @@ final class Assignment {
                 .findFirst();
     }
 
-    /** Those with a copy go first, so that the others even out what the copies have not. */
+    /**
+     * Finds new owners for the partitions that have lost theirs. Those with a copy somewhere go first, so that the rest
+     * can even out the spread.
+     */
     private List<Handover> placeOrphans() {
         Comparator<Share> leastToRestore =
                 Comparator.<Share>comparingInt(share -> share.received().size()).thenComparing(BY_SIZE);
@@ -310,7 +319,10 @@ final class Assignment {
         return moves;
     }
 
-    /** A partition goes to a standby that has caught up. Without one it is replayed: by its owner, unless that is to own nothing. */
+    /**
+     * Places the partitions whose owner's copy is damaged. Each goes to a standby that has caught up. Without one it is
+     * replayed from its journal, by its owner unless that is to own nothing.
+     */
     private List<Handover> placeDamaged() {
         List<Handover> moves = new ArrayList<>();
         for (int partition : damaged) {
@@ -328,7 +340,10 @@ final class Assignment {
         return moves;
     }
 
-    /** Asking every node for room takes seconds when a thousand get their first partitions, and the first in order mostly has some. */
+    /**
+     * Returns the first node in the given order that has room for a partition, or else the very first. It tries the
+     * very first alone before the rest, since checking every node takes seconds in a cluster of a thousand.
+     */
     private Share firstWithRoom(int partition, Comparator<Share> order) {
         Share first = Collections.min(shares.values(), order);
         return hasRoom(first, partition)
@@ -352,7 +367,10 @@ final class Assignment {
                 .toList();
     }
 
-    /** By the reports alone, a load that has been called off would look further on than the one that replaced it, in every round. */
+    /**
+     * Orders handovers by how far their new owners have come with loading. It does not go by the reports alone, in
+     * which a load that was called off would look further on than the one that replaced it.
+     */
     private Comparator<Handover> byProgress() {
         return Comparator.comparing(this::expectedWarmth).thenComparing(begun::contains);
     }

@@ -60,7 +60,7 @@ final class Budget {
     private static final long REMINDER_MILLIS = 3_600_000;
     private static final long AT_REST_MILLIS = 2_000;
 
-    /** The stored sizes of one node's partitions may be wrong by this share of its memory. */
+    /** The stored sizes of one node's partitions may be wrong by 1/32 of its memory. */
     private static final int CAPACITY_PER_TOLERATED_BYTE = 32;
 
     private final NodeContext node;
@@ -166,9 +166,9 @@ final class Budget {
                 : MemoryForecast.forNextWindow(layout, live, pendingBytes, laterBytes, this::settle)
                         .map(besideMemory::orTighter)
                         .orElse(besideMemory);
-        // What later input needs is a guess until it runs, and the next window's sender may be what keeps it from
-        // running.
-        // So once nothing else moves, that window is judged alone. If the guess was right, the pages overflow.
+        // The memory that later windows' input needs is a guess until it runs, and it cannot run until the next
+        // window's sender has finished. So once nothing else moves, the next window's room is worked out without that
+        // input. If the guess was right, the state overflows to disk.
         long ownBytes = overload != null
                 ? 0
                 : MemoryForecast.of(layout, live, pendingBytes - laterBytes)

@@ -3,8 +3,9 @@ package dev.windlass.engine.coordinator;
 import dev.windlass.api.DueWindows;
 
 /**
- * A cluster that is behind the wall clock runs a {@linkplain DueWindows due window} as it would have on time: alone, and with time to spare. This
- * ends that if the cluster gains nothing on the clock, since its backlog might then grow without limit.
+ * A cluster that is behind the wall clock runs each {@linkplain DueWindows window that the job must run} as it would
+ * have on time: in a batch of its own, with spare time for the job. This class stops that if the cluster is not
+ * catching up, since its backlog might then grow without limit.
  */
 final class CatchingUp {
     private static final int MOST_WITHOUT_GAIN = 16;
@@ -12,7 +13,10 @@ final class CatchingUp {
     private long leastBehind = Long.MAX_VALUE;
     private long withoutGain;
 
-    /** Comes before each batch, with its first window. */
+    /**
+     * Returns the first window to run in a batch of its own: {@code due}, or none if the cluster has stopped catching
+     * up. It is called before each batch, with the batch's first window.
+     */
     long firstToRunAlone(long window, long due, long firstOpen) {
         long behind = firstOpen - 1 - window;
         if (behind == 0 || behind < leastBehind) {

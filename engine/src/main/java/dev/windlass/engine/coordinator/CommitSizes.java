@@ -20,7 +20,7 @@ final class CommitSizes {
     private static final int MAX_TOTALS_BYTES = 200_000;
     private static final int BATCH_BYTES = 256_000;
 
-    // Both are upper bounds.
+    // Upper bounds for the encoded size of a commit without its totals, and of a total without its name.
     private static final int BYTES_BESIDE_TOTALS = 120;
     private static final int BYTES_BESIDE_NAME = 20;
 
@@ -30,7 +30,10 @@ final class CommitSizes {
         return BYTES_BESIDE_TOTALS + ofTotals(commit.totals().stream().map(Commit.Total::name));
     }
 
-    /** Returns how many commits a batch may bring: one for each window, and one for any empty windows before that. */
+    /**
+     * Returns how many commits a batch may add. It needs one for each window, and one for each run of empty windows
+     * before one.
+     */
     static int batchCommits(List<Aggregate> declared) {
         long commitBytes = BYTES_BESIDE_TOTALS + ofTotals(declared.stream().map(Aggregate::name));
         return (int) Math.max(1, BATCH_BYTES / commitBytes);

@@ -22,7 +22,10 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Picks the sealed windows to run next, and turns the members' results into commits. One exists for each epoch. */
+/**
+ * Picks the next <em>batch</em> of windows to run, from those whose input is complete (<em>sealed</em>), and turns the
+ * members' results into commits. One exists for each epoch.
+ */
 final class Committer {
     private static final int BATCH_GROWTH = 4;
 
@@ -54,7 +57,10 @@ final class Committer {
 
     private @Nullable Batch batch;
 
-    /** Starts at one, so that after a failure the window at fault runs alone, and can be cut. */
+    /**
+     * The most windows in the next batch. It starts at one, so that after a failure the window at fault runs alone, and
+     * its loop can be saved part-way.
+     */
     private int batchWindows = 1;
 
     Committer(NodeContext node, Roster roster, Budget budget) {
@@ -75,8 +81,9 @@ final class Committer {
     }
 
     /**
-     * Returns the committer of the next epoch. A lost node leaves a backlog, which should share one loop at once if the job lets it. But
-     * if the attempt has failed, or has not got past its first batch, a window may be at fault.
+     * Returns the committer of the next epoch. If the job lets windows share a loop, it keeps the batch size, to clear
+     * the backlog that a lost node leaves. It starts from one window again if the attempt has failed or not got past
+     * its first batch, since a window may be at fault.
      */
     Committer successor(Report.@Nullable Failure failure) {
         if (failure != null && failure.lacksHeap()) {
@@ -207,8 +214,8 @@ final class Committer {
     }
 
     /**
-     * Tells whether a window's passes have begun. A resumed pass takes only the input that it had, so like any other it may leave
-     * some for the next.
+     * Tells whether a window's passes have begun. A pass that is resumed from a saved loop counts too, since it takes
+     * only the input that it had, and may leave some for the next.
      */
     private static boolean hasBegun(Control control, long window) {
         var cut = control.plan().resume();
@@ -216,8 +223,8 @@ final class Committer {
     }
 
     /**
-     * Chooses the windows of the next batch. A window that may need several passes ends its batch. So does one whose pass may ask
-     * for the empty window after it.
+     * Chooses the windows of the next batch. A window that may need several passes ends its batch. So does one in which
+     * the job may ask to run in the empty window after it.
      */
     private long[] firstBatchOf(List<WindowCount> waiting, int maxWindows, Control control, List<Report> reports) {
         long firstThatMayAsk = empty.firstThatMayAsk(control);
@@ -310,8 +317,8 @@ final class Committer {
                         .sum(),
                 reports,
                 owners.size());
-        // A batch is announced before this record is stored. That must not let it build on unstored commits, or
-        // replace the cut that the stored record names.
+        // A batch is announced before this record is stored. So start one only if it neither builds on unstored
+        // commits, nor could replace the saved loop (cut) that the stored record names.
         return goOn(next, reports, next.published() == control.published() && control.cut() == null, clusterTime);
     }
 
@@ -365,7 +372,7 @@ final class Committer {
                 Math.max(clusterTime, closing.closedAt()),
                 closing.retryWaitMillis(),
                 node.settings().grace().toMillis());
-        // A window without passes leaves the base as it is.
+        // The base is the last pass that is kept. A window without passes leaves it as it is.
         return control.withHistory(control.history().with(commit, control.base()));
     }
 

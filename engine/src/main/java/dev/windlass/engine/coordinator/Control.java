@@ -35,7 +35,7 @@ record Control(
 
     /** Whether windows may be run. */
     enum Stage {
-        /** Lasts until the first plan. */
+        /** The cluster has had no plan yet. */
         NEW,
         RUNNING,
         /**
@@ -138,8 +138,8 @@ record Control(
     }
 
     /**
-     * Returns the record with a node as the new coordinator. If an older release has saved no delays, an outage is assumed to have
-     * begun with its last write.
+     * Returns the record with a node as the new coordinator. If an older release has saved no {@link Delays}, ingest is
+     * assumed to have been down since its last write.
      */
     Control claimedBy(int node) {
         boolean unsaved =
@@ -156,7 +156,10 @@ record Control(
         return with(office.with(next));
     }
 
-    /** Notes that the job has gained archives, so that the old one is refused from now on. Its unpublished work runs again. */
+    /**
+     * Returns the record with the shape of a job that has gained archives, so that the job's old build is refused from
+     * now on. Unpublished work runs again.
+     */
     Control withShape(Shape next) {
         if (next.equals(plan.shape())) {
             return this;
@@ -193,7 +196,10 @@ record Control(
         return with(results.withUnderway(passes(), next));
     }
 
-    /** Notes that a pass has finished, which leaves its cuts without use. */
+    /**
+     * Returns the record with another finished pass. It drops the pass's <em>cut</em>, the copy of its loop that was
+     * saved part-way.
+     */
     Control withPasses(Passes next) {
         return with(results.withUnderway(next, null));
     }

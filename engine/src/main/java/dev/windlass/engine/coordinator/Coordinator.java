@@ -38,7 +38,7 @@ final class Coordinator {
     private static final String NO_LEASE = "The coordinator cannot reach a majority of the voters";
     static final long TICK_MILLIS = 100;
 
-    /** Partitions move just after a commit, or when the next window is at least this far off. */
+    /** Partitions move just after a commit, or when the next window is due in at least this long. */
     private static final long LULL_MILLIS = 10_000;
 
     /** A writer that is not behind has sent its mark by this long after a window is due. */
@@ -73,7 +73,10 @@ final class Coordinator {
     private final FailureWatch failures;
     private Committer committer;
 
-    /** Passes that have finished near a close. They go with the next write, so that they do not hold up the commit. */
+    /**
+     * Passes that have finished near a window's close, and are not stored yet. They go with the next write of the
+     * control record, so that a write of their own does not hold up the commit.
+     */
     private @Nullable Passes unstoredPasses;
 
     private boolean hasNews;
@@ -83,7 +86,7 @@ final class Coordinator {
     private long committedAt;
 
     /**
-     * How a node came into office.
+     * How a node became the coordinator.
      *
      * @param predecessorHeardAt when its last directive came
      * @param claimedAt when the write began that made it the coordinator
@@ -231,7 +234,7 @@ final class Coordinator {
         return cell.value();
     }
 
-    /** Returns the first open window, also counting a close that is just being stored. */
+    /** Returns the first open window. A close counts here as soon as it is decided, before it is stored. */
     long decidedFirstOpen() {
         return decidedFirstOpen;
     }
@@ -283,7 +286,10 @@ final class Coordinator {
                 otherwise);
     }
 
-    /** Throws for an order that another has overtaken. It waits for the lease first, so that the change can follow without a wait. */
+    /**
+     * Throws if another {@linkplain Orders order} has changed {@code subject} while this one was on its way. It waits
+     * for the lease first, so that the change can follow without a wait.
+     */
     void admit(String subject, Orders.Basis basis) {
         readControl();
         overtaken.admit(subject, basis);
@@ -435,7 +441,10 @@ final class Coordinator {
                         || isHeld(control));
     }
 
-    /** Tells whether the next window is waiting for a writer that is behind, which may take any time. */
+    /**
+     * Tells whether the first open window is overdue because a writer's mark or a hold keeps it open, which may last
+     * any time.
+     */
     private boolean isHeld(Control control) {
         long firstOpen = control.watermark().firstOpen();
         long dueAt =

@@ -12,8 +12,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Follows the reports of damaged local copies. One mishap may harm all of a node's files, and is mended at once. But damage that
- * <em>recurs</em>, in a partition that the node was given after its last, points to its disk. That node then owns nothing for a time.
+ * Follows the reports of damaged local copies. One mishap may harm all of a node's files, and is mended at once. But
+ * damage that <em>recurs</em>, in a partition that the node was given after its previous damage, points to its disk.
+ * That node then owns nothing for a time.
  */
 final class Damage {
     private static final Logger LOG = LoggerFactory.getLogger(Damage.class);

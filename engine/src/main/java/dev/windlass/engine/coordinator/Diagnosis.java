@@ -242,7 +242,10 @@ record Diagnosis(
                 .reduce((first, second) -> first + ". " + second);
     }
 
-    /** Tells whether a node has yet to do its part of a window, while most owners have done theirs or have been waiting for a while. */
+    /**
+     * Tells whether a node has yet to do its part of a window, while most owners have done theirs or have been waiting
+     * for a while.
+     */
     private boolean isAwaited(int node, long window) {
         Predicate<Report> isDone = report -> batch == null
                 ? report.input().sealedBelow() > window

@@ -80,7 +80,7 @@ final class DirectiveSender {
         send(roster.nodes(), false, standings());
     }
 
-    /** Like {@link #announce}, for one node. */
+    /** Sends a directive to one node. */
     void inform(int target) {
         send(IntStream.of(target), false, standings());
     }
@@ -99,7 +99,7 @@ final class DirectiveSender {
         return lastProbe;
     }
 
-    /** Returns the sequence that only reports made after this call can echo. */
+    /** Returns the next directive's sequence number. A report that echoes it was made after this call. */
     long nextSequence() {
         return sequence + 1;
     }
@@ -110,13 +110,14 @@ final class DirectiveSender {
         int turns = Math.ceilDiv(nodes.length, NODES_AT_ONCE);
         long start = node.fibers().now();
         for (int turn = 0; turn < turns; turn++) {
-            // Reuse the standings if nothing has changed, since finding them takes a look at every node.
+            // Reuse the list of the nodes' standings if nothing has changed, since making it takes a look at every
+            // node.
             Directive.Standings standings =
                     turn > 0 && standingsAsOf == roster.changes() ? Objects.requireNonNull(lastStandings) : standings();
             int first = turn * NODES_AT_ONCE;
             send(Arrays.stream(nodes, first, Math.min(first + NODES_AT_ONCE, nodes.length)), true, standings);
             long nextTurnAt = start + roundMillis() * (turn + 1) / turns;
-            // After a pause of this node, the answers still get some time.
+            // Sleep a little even if this node was paused and is behind, so that the answers get some time.
             node.fibers().sleep(Math.max(nextTurnAt - node.fibers().now(), roundMillis() / turns / 2));
         }
     }

@@ -26,7 +26,7 @@ final class EarlyPasses {
     /** By this long after a window's end, punctual clients have sent their last records for it. */
     private static final long SETTLE_MILLIS = 250;
 
-    /** How long before the close a pass may start when the grace is shorter. */
+    /** A pass may start at least this long before a window's close, even if the grace is shorter. */
     private static final long MIN_LEAD_MILLIS = 1_500;
 
     /** Input of up to a hundredth of a window counts as a small remainder, since it takes about as long as none at all. */
@@ -50,7 +50,10 @@ final class EarlyPasses {
     /** The most small passes in a window. Later passes are full ones, since the number of passes limits how large a window can get. */
     private static final int MAX_SMALL_PASSES = LoopContext.MAX_PASSES / 4;
 
-    /** Passes that the job has asked for stop at this many in a window, and leave the rest to its input. */
+    /**
+     * Extra passes for the job's own work stop at this many passes in a window. The remaining ones are kept for its
+     * input.
+     */
     private static final int MAX_SPARE_PASSES = LoopContext.MAX_PASSES / 4;
 
     /**
@@ -80,8 +83,8 @@ final class EarlyPasses {
     private static final long MAX_SUPERSTEP_MILLIS = 200;
 
     /**
-     * For this many windows after a record has arrived between a window's close and its seal, passes wait for the seal, since such a
-     * record costs a second pass.
+     * A pass that starts at a window's close, before all owners confirm that its input is complete, must be repeated if
+     * another record arrives. After that happens, no such pass starts for this many windows.
      */
     private static final int WINDOWS_AFTER_STRAGGLER = 200;
 
@@ -122,7 +125,7 @@ final class EarlyPasses {
         sinceLastStart.restart();
     }
 
-    /** Notes that a sealed window has input that no pass has taken. */
+    /** Notes that a window whose input is complete still has some that no pass has taken. */
     void noteLeftOver(long window) {
         if (window == passedAtClose) {
             firstToPassAtClose = window + WINDOWS_AFTER_STRAGGLER;
@@ -147,7 +150,10 @@ final class EarlyPasses {
                 .sum();
     }
 
-    /** Such a pass should be over before the window is due, and leave time for its input. */
+    /**
+     * Returns the time for the job's own work in a pass over a window that is still open. The pass should be over
+     * before the window is due, and leave time for its input.
+     */
     SpareTime spareWhileOpen(Control control, long clusterTime) {
         long untilDue = Math.abs(dueAt(control.published() + 1) - clusterTime);
         long millis = Math.min(untilDue * 3 / 4, spareAsIfOpen().millis());
@@ -155,7 +161,10 @@ final class EarlyPasses {
                 control.watermark().clock() == ClockMode.WALL ? millis : MANUAL_SPARE_MILLIS, superstepMillis);
     }
 
-    /** Returns the time that a window's first pass has in a cluster that is on time. The clock alone ends it, since the last pass may have had only its fixed cost. */
+    /**
+     * Returns the spare time that a window's first pass has in a cluster that is on time. It assumes that supersteps
+     * take almost no time, since the last pass is no guide, so only the clock ends the work.
+     */
     SpareTime spareAsIfOpen() {
         return new SpareTime(node.settings().window().toMillis() / 2, 1);
     }
@@ -249,9 +258,9 @@ final class EarlyPasses {
     }
 
     /**
-     * Tells whether there is time for a pass over a small remainder, which spares the close its loop if nothing comes after it. It
-     * must be over by then, or a later record would wait for two passes. Each such pass waits out half of the time that is left, so
-     * there are only a few.
+     * Tells whether there is time for a pass over a small rest of input. If no more comes, the close then needs no
+     * pass. It must end before the window is due, or a later record would wait for two passes. Each such pass first
+     * waits for half of the time that is left, so there are only a few.
      */
     private boolean hasTimeForRemainder(long untilDueMillis) {
         long spareMillis = untilDueMillis - lastPassMillis * 3 / 2;
@@ -282,10 +291,10 @@ final class EarlyPasses {
     }
 
     /**
-     * Tells whether to start a pass at the moment at which the window is closed. The owners learn of a close only once it is stored,
-     * and must then report that they have sealed the window. But punctual senders have nothing more for it, so a pass that starts
-     * with the decision mostly takes all input, and saves waiting for those steps. A job that awaits the close would need another
-     * pass all the same.
+     * Tells whether to start a pass at the moment at which the window is closed. The owners learn of a close only once
+     * it is stored, and must then report that they have sealed the window. But punctual senders have nothing more for
+     * it, so a pass that starts with the decision mostly takes all input, and saves waiting for those steps. That is no
+     * use for a job that needs a pass after its input is complete.
      */
     private boolean isClosingNow(Control control, long window) {
         return control.watermark().clock() == ClockMode.WALL

@@ -20,7 +20,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Has a voter claim each of the {@link Vacancies} that it finds, and serve as coordinator if it was the first. */
+/**
+ * Makes a voter stand for coordinator whenever {@link Vacancies} finds that there is none, and serve if its claim is
+ * the first.
+ */
 public final class Election {
     private static final Logger LOG = LoggerFactory.getLogger(Election.class);
     private static final long GREETING_MILLIS = 100;
@@ -120,7 +123,10 @@ public final class Election {
         return claimed;
     }
 
-    /** Connecting to hundreds of nodes takes seconds, so the voters of a large cluster do that before they are needed. */
+    /**
+     * Pings every node now and then, in a large cluster. Connecting to hundreds of nodes takes seconds, so a voter does
+     * that before it has to coordinate.
+     */
     private void keepAcquainted() {
         while (true) {
             Lineup lineup = node.lineup();

@@ -6,21 +6,25 @@ import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.protocol.NodeContext;
 
 /**
- * Says which closed windows without input get a pass. One that is {@linkplain DueWindows due} always does. The job's {@linkplain Finish#wakeAt other
- * work} gets each at first, and ever fewer if it lasts, since work that waits for room must not hold up a gap of years.
+ * Says which closed windows without input get a pass. One that the job has named as {@linkplain DueWindows due} always
+ * does. While the job has {@linkplain Finish#wakeAt other work}, every window does at first, and then ever fewer, since
+ * work that waits for room must not make a gap of years run window by window.
  */
 final class EmptyWindows {
     private static final int RUNS_BEFORE_SKIPPING = 64;
     private static final int RUNS_PER_DOUBLING = 16;
 
-    /** On the wall clock later windows wait meanwhile, so the stride also doubles with time. */
+    /**
+     * On the wall clock, the step between the empty windows that run also doubles after this long, since later windows
+     * are waiting.
+     */
     private static final int MILLIS_PER_DOUBLING = 1_000;
 
     private static final int MOST_DOUBLINGS = 61;
 
     private final NodeContext node;
 
-    // The runs without input since the job last had no such work, or no window waited.
+    // How many empty windows have been run since the job last had no work of its own, or no window waited.
     private int runs;
     private long firstRunAt;
     private long lastRun;
@@ -44,7 +48,10 @@ final class EmptyWindows {
         return Math.max(next, Math.min(due, Math.max(wake, afterStride)));
     }
 
-    /** Returns the first window whose pass may ask for one in the empty windows after it. A batch must not reach across those. */
+    /**
+     * Returns the first window in which the job may ask to run in the empty windows after it. A batch must not skip
+     * those.
+     */
     long firstThatMayAsk(Control control) {
         return DueWindows.dependsOnInput(dueTotal(control))
                 ? 0
@@ -70,12 +77,18 @@ final class EmptyWindows {
         return 1L << Math.clamp(Math.max(byRuns, byTime), 0, MOST_DOUBLINGS);
     }
 
-    /** In a backfill, work that is due by the windows' time must show where it would if they had closed one by one. */
+    /**
+     * Tells whether the job has work that is due at given times, on the manual clock. Such work must then show in the
+     * same windows as if they had closed one by one.
+     */
     boolean keepsPace(Control control) {
         return control.watermark().clock() == ClockMode.MANUAL && dueTotal(control) != 0;
     }
 
-    /** Returns the first window that may be due, if the wall clock closes them. */
+    /**
+     * Returns the first window in which the job's {@linkplain DueWindows timed work} may be due. On the manual clock it
+     * returns none.
+     */
     long firstDueOnWallClock(Control control) {
         if (control.watermark().clock() != ClockMode.WALL) {
             return DueWindows.NEVER;
@@ -83,7 +96,7 @@ final class EmptyWindows {
         return DueWindows.dependsOnInput(dueTotal(control)) ? 0 : DueWindows.windowOf(dueTotal(control));
     }
 
-    /** Returns the total of the job's {@link DueWindows}, which is 0 if it has no use for them. */
+    /** Returns the latest value of the aggregate by which the job names its {@link DueWindows}, or 0 if it has none. */
     private long dueTotal(Control control) {
         return node.catalog().job().declared(DueWindows.class).stream()
                 .mapToLong(due -> control.results().latest(due.total()))

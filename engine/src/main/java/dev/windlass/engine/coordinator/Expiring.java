@@ -20,7 +20,10 @@ record Expiring(EngineSettings settings, Roster roster, HistoryPages pages, Wall
         return next.equals(history.kept()) ? control : control.withHistory(history.keeping(next));
     }
 
-    /** Any node may have been started with the wrong settings, this one too, so the one that keeps the most decides. */
+    /**
+     * Returns the windows to keep, by the longest settings of any live node. Any node, this one too, may have been
+     * started with the wrong ones.
+     */
     private Kept wanted(Control control) {
         if (!roster.hearsMajorityOfVoters()) {
             return Kept.ALL;

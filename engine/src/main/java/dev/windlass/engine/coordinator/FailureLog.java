@@ -25,7 +25,10 @@ final class FailureLog {
     private static final StoredFormat<Stored> FORMAT = new StoredFormat<>("failures", Stored.class, "Failures");
     private static final int MAX_FAILURES = 50;
 
-    /** Restarting a large cluster in turn must not push out its real failures. */
+    /**
+     * The most planned stops that are kept, so that a rolling restart of a large cluster does not push out its real
+     * failures.
+     */
     private static final int KEPT_PLANNED_STOPS = 10;
 
     private final Fibers fibers;
@@ -33,13 +36,19 @@ final class FailureLog {
     private final long term;
     private final Signal changed;
 
-    /** Has more than are shown and stored only while more nodes have failed at once, so that each is still logged just once. */
+    /**
+     * The failures. While very many nodes are failed at once, it has more than are shown and stored, so that each is
+     * still logged just once.
+     */
     private final List<Failure> failures = new ArrayList<>();
 
     private List<Failure> stored = List.of();
     private boolean recalled;
 
-    /** A coordinator of an earlier {@code term} may have been cut off and have blamed all others, so it must not write. */
+    /**
+     * The stored failures. A coordinator of an earlier {@code term} may have been cut off and have blamed all others,
+     * so it must not write.
+     */
     private record Stored(long term, List<Failure> failures) {}
 
     FailureLog(Fibers fibers, Metadata metadata, long term) {
@@ -95,7 +104,10 @@ final class FailureLog {
         end(ongoing, time, outcome, "");
     }
 
-    /** {@code outcome} is a sentence without its full stop, and {@code finding} one about the cause that only the end has shown. */
+    /**
+     * Ends a failure. {@code outcome} is a sentence without its full stop. {@code finding} is a sentence about the
+     * cause, if only the end has shown it.
+     */
     void end(Failure ongoing, long time, String outcome, String finding) {
         Failure ended = ongoing.explainedBy(finding).endingAt(time);
         failures.set(failures.indexOf(ongoing), ended);
@@ -146,7 +158,10 @@ final class FailureLog {
                 : !other.cause().isShortage() && Objects.equals(one.node(), other.node());
     }
 
-    /** One process fails once until it is up again, except that slowness may first show as something else. */
+    /**
+     * Tells whether {@code next} is part of a known failure. One process has one failure until it is up again, except
+     * that slowness may first show as something else.
+     */
     private static boolean covers(Failure known, Failure next) {
         if (next.cause() == Cause.SLOW || next.cause().isShortage()) {
             return known.cause() == next.cause();
@@ -189,7 +204,7 @@ final class FailureLog {
             case FULL_DISK -> "Free some room on it, or enlarge it.";
             case BROKEN_LINK -> "Check the network and the firewalls between the nodes.";
             case UNUSABLE_JOURNALS -> "Look at its log, and check that it can reach all ports of the other nodes.";
-            // These say what to do themselves, or need nothing.
+            // These causes need no advice, or their descriptions already give it.
             case SHORT_OF_MEMORY, SHORT_OF_DISK, SHORT_OF_ROWS, ALL_DOWN, PLANNED_STOP, OTHER -> "";
         };
     }

@@ -27,7 +27,10 @@ import java.util.function.Supplier;
 final class FailureWatch {
     private static final long REVIEW_MILLIS = 100;
 
-    /** A new coordinator takes some seconds to find a shortage again. */
+    /**
+     * A shortage counts as over after this long without one, since a new coordinator takes some seconds to find it
+     * again.
+     */
     private static final long SHORTAGE_OVER_MILLIS = 10_000;
 
     private final NodeContext node;
@@ -72,7 +75,10 @@ final class FailureWatch {
         }
     }
 
-    /** Comes before a plan is replaced, while it still shows who has failed. */
+    /**
+     * Records the failures that lead to a new plan. It is called before the old plan is replaced, while that still
+     * shows who has failed.
+     */
     void noteReplanning() {
         Diagnosis now = diagnosis.get();
         Plan plan = now.control().plan();
@@ -103,7 +109,7 @@ final class FailureWatch {
                     .filter(member -> roster.lineup().contains(member.node()))
                     .forEach(member -> judge(member, now));
         }
-        // A coordinator that is slow itself makes way before it could store that, so its successor notes it.
+        // Leave out this node. A slow coordinator steps down before it could store that, so its successor notes it.
         now.quarantine().slowNodes().stream()
                 .filter(slow -> slow.node() != node.id())
                 .forEach(slow -> noteSlow(slow, plan));
@@ -122,12 +128,14 @@ final class FailureWatch {
     }
 
     private void noteSlow(SlowNode slow, Plan stored) {
-        // An earlier coordinator may have moved its partitions already.
+        // Use the plan under which the node was found slow, since an earlier coordinator may have moved its partitions
+        // already.
         Plan plan = node.view()
                 .planWhenFoundSlow(slow.node())
                 .filter(known -> known.epoch() > 0)
                 .orElse(stored);
-        // It has looked slow for at least as long as that is tolerated, if only to an earlier coordinator.
+        // Date the failure back by at least the time for which slowness is tolerated, since an earlier coordinator may
+        // have watched that.
         long since = Math.min(
                 lackingSince(slow.node(), Lack.SPEED), time() - Lack.SPEED.firstRounds() * directives.roundMillis());
         roster.live(slow.node())
@@ -155,7 +163,8 @@ final class FailureWatch {
         } else if (health.hasCrashed() || health.state().answers()) {
             begin(member, plan, Cause.CRASH, "has crashed", lastHeard(member));
         } else if (health.state() == Health.DOWN && roster.hearsMajorityOfVoters()) {
-            // Without a majority, it is more likely this node that is cut off.
+            // Blame the silent node only while this one hears a majority. Otherwise it is more likely this node that is
+            // cut off.
             begin(member, plan, Cause.SILENCE, "has fallen silent", lastHeard(member));
         }
     }
@@ -186,7 +195,7 @@ final class FailureWatch {
         } else if (!roster.lineup().contains(failure.node())) {
             log.end(failure, time(), "Node " + failure.node() + " has been retired");
         } else if (roster.isDown(failure.node())) {
-            // It counts as away until the review that finds it back.
+            // The node counts as away until the next review, which may find it back.
             lastDownAt.put(failure.node(), time() + REVIEW_MILLIS);
         } else if (isBack(failure, failure.node(), now)) {
             String outcome = "Node " + failure.node() + " is up again, with its copies in place,";
@@ -204,13 +213,19 @@ final class FailureWatch {
         };
     }
 
-    /** The check of its copies can take far longer. Only the coordinator that saw the node return can tell the two apart. */
+    /**
+     * Returns a sentence on how long a node was away, apart from the check of its copies, which can take far longer. It
+     * is empty unless this coordinator saw the node return.
+     */
     private String timeAway(Failure failure, int other) {
         long millis = lastDownAt.getOrDefault(other, failure.beganAt()) - failure.beganAt();
         return millis > 0 ? "It was away for " + Failure.inSeconds(millis) + "." : "";
     }
 
-    /** All silences look alike from outside, but the node can tell afterwards which kind it was. */
+    /**
+     * Returns a sentence on why a node was silent, such as a restart or a pause. Only its own report afterwards can
+     * tell.
+     */
     private String explainSilence(Failure silence, Report report) {
         if (report.incarnation() != silence.incarnation()) {
             return "It came back as a new process.";
@@ -227,7 +242,9 @@ final class FailureWatch {
         return !hasYetToStop && roster.health(other).state().keepsWork() && now.stateOf(other) == NodeState.UP;
     }
 
-    /** Windows count that were published before a failure was noticed, and that were due before its end and published after it. */
+    /**
+     * Notes a failure's worst lag, over the recent windows that were due before it ended and published after it began.
+     */
     private void noteLags(Failure failure, List<Commit> recent) {
         recent.stream()
                 .filter(commit -> failure.overlaps(dueAt(commit), commit.publishedAt()))

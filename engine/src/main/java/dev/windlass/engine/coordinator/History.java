@@ -39,7 +39,10 @@ record History(
         return latest().map(Commit::totals).orElse(List.of());
     }
 
-    /** Returns the last pass that any commit holds. A later one over a published window was dropped, wherever it is logged. */
+    /**
+     * Returns the last pass that any commit holds. Any later pass over a published window was dropped, even if a
+     * journal still has it.
+     */
     Version lastPass() {
         return committed == null ? Version.endOf(published()) : committed;
     }

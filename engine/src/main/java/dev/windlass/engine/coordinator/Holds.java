@@ -20,7 +20,10 @@ record Holds(List<Hold> all, int pages) {
         }
     }
 
-    /** Those beyond the hundredth shared one name. */
+    /**
+     * Returns the holds, with those of the same name merged. In older releases, all holds beyond the hundredth shared
+     * one name.
+     */
     List<Hold> oneForEachName() {
         Map<String, Hold> byName = new TreeMap<>();
         all.forEach(hold -> byName.merge(hold.name(), hold, Hold::covering));

@@ -4,7 +4,7 @@ import dev.windlass.engine.health.Timeout;
 
 /** Finds a coordinator that can write to the metadata store, and so is not replaced, but cannot hear the other nodes. */
 final class IsolationWatch {
-    /** Time to meet the voters. */
+    /** How many rounds of reports a new coordinator gets to hear from a majority of the voters. */
     private static final int FIRST_ROUNDS = 24;
 
     private final Roster roster;
@@ -16,7 +16,10 @@ final class IsolationWatch {
         this.withoutMajority = new Timeout(roster::round);
     }
 
-    /** Without a lease the voters are probably down, and nobody else could do better. They get time to start again. */
+    /**
+     * Notes whether this coordinator hears a majority of the voters. Time without a lease does not count against it,
+     * since the voters are then probably down, and no other node could do better.
+     */
     void startRound(boolean holdsLease) {
         boolean hearsMajority = roster.hearsMajorityOfVoters();
         withoutMajority.runWhile(holdsLease && !hearsMajority);

@@ -8,19 +8,26 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The time that has certainly come. A node cannot see that its clock is wrong when it starts, but the cluster knows when it last
- * ran. So it takes the gap since then for a jump, which is believed only once it has lasted.
+ * The latest time that is certainly past, even if clocks are wrong. A node cannot see that its clock is wrong when it
+ * starts, but the cluster knows when it last ran. So it treats the gap since then as a jump of the clock, which it
+ * believes only once the clock has kept the new time for a while.
  */
 final class LastedTime {
     /** Shorter gaps are ordinary restarts, and go unmentioned. */
     private static final long NOTABLE_GAP_MILLIS = Duration.ofMinutes(1).toMillis();
 
-    /** No time zone is wrong by less. After a shorter gap, windows close at once. */
+    /**
+     * From this gap since the last run on, the clock may be in the wrong time zone. After a shorter gap, windows close
+     * at once.
+     */
     private static final long SUSPECT_GAP_MILLIS = Duration.ofHours(1).toMillis();
 
     private static final int CLOCKS_TO_OUTVOTE_ONE = 3;
 
-    /** So many clocks are seldom wrong together for longer, and windows must still be published within 90 s. */
+    /**
+     * How long a cluster with many clocks doubts a gap. They are seldom wrong together for longer, and windows must
+     * still be published within 90 s.
+     */
     private static final long DOUBT_AMONG_MANY_MILLIS = Duration.ofMinutes(1).toMillis();
 
     private final Roster roster;
@@ -35,7 +42,10 @@ final class LastedTime {
                         : lastRunOf(claimed.open().delays(), claimed.office().aliveAt()));
     }
 
-    /** The lease is renewed by a doubtful clock too. The delays are not, while {@link #forbidsClosing}. */
+    /**
+     * Returns when the cluster last ran. It prefers the time in the saved delays, which are not saved while
+     * {@link #forbidsClosing}, since a doubtful clock still renews the lease.
+     */
     static long lastRunOf(Delays.@Nullable Saved saved, long aliveAt) {
         if (saved == null) {
             return aliveAt;
@@ -43,18 +53,25 @@ final class LastedTime {
         return saved.lastedTime() == 0 ? saved.clusterTime() : saved.lastedTime();
     }
 
-    /** Reads the later time of a clock in doubt, so that a jump which the nodes have seen need not last twice. */
+    /**
+     * Reads the voters' median time, even if their clocks have just jumped, so that a jump which the nodes have waited
+     * out need not be waited out here again.
+     */
     void review() {
         roster.medianTime().ifPresent(time -> {
             clock.read(time);
-            // Each node doubts the jumps since its own start, so a new term need not begin the wait again.
+            // Each node doubts its clock's jumps since its own start, so a new coordinator can count the voters' uptime
+            // and need not begin the wait again.
             if (!roster.isTimeInDoubt()) {
                 clock.noteSteadyFor(uptimeOfMostVoters());
             }
         });
     }
 
-    /** Only those count whose own clocks have reached the cluster's time, since the others do not vouch for it. */
+    /**
+     * Returns for how long a majority of the voters has been running. Only voters whose own clocks have reached the
+     * cluster's time count, since the others do not vouch for it.
+     */
     private long uptimeOfMostVoters() {
         long earliest = roster.clusterTime().orElse(time()) - NOTABLE_GAP_MILLIS;
         int voters = roster.lineup().voters();
@@ -82,7 +99,7 @@ final class LastedTime {
         return roster.lineup().voters() < CLOCKS_TO_OUTVOTE_ONE;
     }
 
-    /** Returns a sentence that names the clock if the time is in doubt, or nothing. */
+    /** Returns a sentence that names the clock if it has jumped and may be wrong, or nothing. */
     String remark() {
         if (roster.isTimeInDoubt()) {
             return roster.nodes()

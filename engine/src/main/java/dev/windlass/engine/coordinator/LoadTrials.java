@@ -16,12 +16,18 @@ import java.util.concurrent.Future;
  * idle, so small probes would let such a node back in, again and again.
  */
 final class LoadTrials {
-    /** Together enough to use up the burst that a limit on a rate allows, and each too small to block a slow link for long. */
+    /**
+     * The number of probes in a trial. Together they use up the burst that a rate limit allows, and each is too small
+     * to block a slow link for long.
+     */
     private static final int PROBES = 16;
 
     private static final int PROBE_BYTES = 64 << 10;
 
-    /** Many nodes return together when a cut ends, and their trials must not fill the coordinator's own link. */
+    /**
+     * The most trials at once. Many nodes return together when a network partition ends, and their trials must not fill
+     * the coordinator's own connection.
+     */
     private static final int AT_ONCE = 2;
 
     private final NodeContext node;
@@ -34,7 +40,10 @@ final class LoadTrials {
         this.running = new Permits(node.fibers(), AT_ONCE);
     }
 
-    /** The outcome is the candidate's time for a probe if it has failed, and otherwise empty. Cancelling it ends the trial. */
+    /**
+     * Starts a trial of {@code candidate} against a healthy node. The result is the candidate's time for a probe if it
+     * fails, and empty if it passes. Cancelling the result ends the trial.
+     */
     CompletableFuture<OptionalInt> start(int candidate, int healthy) {
         CompletableFuture<OptionalInt> outcome = new CompletableFuture<>();
         scope.spawn(() -> running.hold(() -> outcome.complete(compare(candidate, healthy, outcome))));
@@ -46,7 +55,7 @@ final class LoadTrials {
         List<Integer> failures = new ArrayList<>();
         for (int probe = 0; probe < PROBES && !outcome.isCancelled(); probe++) {
             int millis = Probe.time(node, candidate, PROBE_BYTES);
-            // The other node is troubled only if the candidate might fail.
+            // Probe the healthy node only if the candidate's time could be a failure.
             if (Outliers.isFarSlower(millis, 0)
                     && Outliers.isFarSlower(millis, Probe.time(node, healthy, PROBE_BYTES))) {
                 failures.add(millis);

@@ -17,9 +17,10 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * Tells which nodes are loading partitions, as owners or as standbys. That may take all of a machine's disk and processor,
- * and another node would have to start it again. So such a node is excused for as long as a slow replay of that much would take.
- * When most owners restore together, as after a start of all nodes, the last are also excused until they are far slower than the rest.
+ * Tells which nodes are loading partitions, as owners or as standbys. That may take all of a machine's disk and
+ * processor, and another node would have to start it again. So such a node is <em>excused</em>, that is, not judged
+ * slow, for as long as a slow replay of that much would take. When most owners restore together, as after a start of
+ * all nodes, the last are also excused until they are far slower than the rest.
  */
 final class Loading {
     private static final long SLOW_REPLAY_BYTES_PER_MILLI = 5_000;
@@ -27,10 +28,10 @@ final class Loading {
     private final LongSupplier millis;
     private final Map<Integer, Work> work = new HashMap<>();
 
-    /** Runs while any owner is not ready. */
+    /** Measures the time since some owner became unready, until all are ready. */
     private final Timeout restoring;
 
-    /** How much of that time each owner has taken that is ready by now. */
+    /** For each owner that is ready by now, how long it took by {@link #restoring}. */
     private final Map<Integer, Long> readyAfterMillis = new HashMap<>();
 
     private record Work(Set<Integer> partitions, Timeout unchanged) {}
@@ -65,7 +66,9 @@ final class Loading {
         return excused;
     }
 
-    /** Takes in which of the owners that answer are ready in this round, and returns those of the others that are excused. */
+    /**
+     * Takes in which owners are ready in this round, and returns the unready ones that are not to be judged slow yet.
+     */
     Set<Integer> reviewOwners(List<Integer> owners, Predicate<Integer> isReady) {
         Set<Integer> unready = owners.stream().filter(isReady.negate()).collect(Collectors.toSet());
         restoring.runWhile(!unready.isEmpty());

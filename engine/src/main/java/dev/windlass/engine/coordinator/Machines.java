@@ -14,7 +14,10 @@ import java.util.stream.IntStream;
 
 /** Has the nodes of one machine leave in one plan when they fail, and get their partitions back in one. Each plan undoes the running pass. */
 final class Machines {
-    /** Processes that end together close their ports some tenths of a second apart, and silent ones are given up a round apart. */
+    /**
+     * How many rounds the other nodes on a failed node's machine get to answer. Processes that end together close their
+     * ports some tenths of a second apart, and silent ones are declared down a round apart.
+     */
     private static final int ROUNDS_TO_ANSWER = 2;
 
     /** Processes that start together on one machine are up within this long of each other. */
@@ -60,7 +63,10 @@ final class Machines {
                                 .isPresent());
     }
 
-    /** Tells whether a node has just joined the plan, and a machine with one of some nodes has others that may follow. */
+    /**
+     * Tells whether a node has just joined the plan, and one of {@code nodes} shares its machine with a node that may
+     * join soon.
+     */
     boolean areReturning(Plan plan, List<Integer> nodes) {
         if (!sinceReturn.isWithin(RETURNS_APART_MILLIS)) {
             return false;

@@ -41,7 +41,8 @@ final class Membership {
         List<Plan.Member> live = everyone();
         int nodes = roster.lineup().count();
         if (live.stream().noneMatch(current::contains)) {
-            // A few nodes could neither read nor hold all of the state.
+            // Wait for all nodes, or for most and a while without newcomers. A few nodes could neither read nor hold
+            // all of the state.
             boolean complete =
                     live.size() == nodes || (2 * live.size() > nodes && roster.roundsWithoutNewcomer() > START_ROUNDS);
             return complete
@@ -84,7 +85,7 @@ final class Membership {
         return roster.health(member.node()).state();
     }
 
-    /** A retiring member stays until it has handed its partitions over. */
+    /** Leaves out the retiring nodes, except those that still have partitions to hand over. */
     private List<Plan.Member> withoutRetiring(List<Plan.Member> nodes, Plan plan) {
         return preferring(
                 nodes, member -> !roster.lineup().retiring().contains(member.node()) || plan.hasPartitionsOn(member));

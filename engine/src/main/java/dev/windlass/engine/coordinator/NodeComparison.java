@@ -31,10 +31,13 @@ import java.util.stream.Collectors;
  * moving partitions would add to it.
  */
 final class NodeComparison {
-    /** With fewer, no ledger can be written. */
+    /** With fewer nodes that have disk room, no ledger can be written. */
     private static final int MIN_NODES_WITH_ROOM = 3;
 
-    /** Complaints that would cost more members than this point to congestion, and count only once they have lasted. */
+    /**
+     * If dropping the nodes that others cannot reach would cost more members than this, the cause is probably
+     * congestion. The complaints then count only once they have lasted.
+     */
     private static final int WIDESPREAD_MEMBERS = 4;
 
     private static final int WIDESPREAD_ROUNDS = 240;
@@ -54,7 +57,7 @@ final class NodeComparison {
                 .forEach(lack -> tolerances.put(lack, lack.newTolerance(roster::round)));
     }
 
-    /** {@code sizes} has all partitions, in order. */
+    /** Compares the nodes' latest reports, once in each round. {@code sizes} has all partitions, in order. */
     void startRound(Plan plan, List<Footprint> sizes) {
         Map<Integer, Report> live = new HashMap<>();
         roster.nodes().forEach(node -> roster.live(node).ifPresent(report -> live.put(node, report)));
@@ -112,9 +115,11 @@ final class NodeComparison {
     private long tolerance(Lack lack, int node) {
         return switch (lack) {
             case DISK -> earnedRounds(lack);
-            // A ping is late for the same reasons as an answer to the coordinator, and has had only the shortest time.
+            // Allow the extra rounds that silence gets at present, since pings are late for the same reasons as answers
+            // to the coordinator.
             case PEER -> earnedRounds(lack) + roster.patience().rounds() - SilenceLimit.STEADY_ROUNDS;
-            // A cut does not follow the partitions, so earlier drops earn it no time.
+            // A node that is cut off gets only the first, short wait. Moving partitions does not spread a network
+            // fault, so earlier drops are no reason to wait longer.
             case STORAGE ->
                 (roster.live(node).orElseThrow().isCutOff() ? lack.firstRounds() : earnedRounds(lack))
                         * roster.patience().factor();
@@ -137,7 +142,10 @@ final class NodeComparison {
         return withRoom >= MIN_NODES_WITH_ROOM && withRoom > full.size() ? full : Set.of();
     }
 
-    /** Others may be stuck only for want of a member that is cut off. */
+    /**
+     * Returns the nodes to blame for not reaching storage. A stuck member is blamed only if none is cut off, since it
+     * may just be waiting for that one.
+     */
     private Set<Integer> withoutStorage(Map<Integer, Report> live, Set<Integer> members) {
         Set<Integer> blamed = new HashSet<>(cutOffNodes(live));
         if (Collections.disjoint(blamed, members)) {
@@ -146,7 +154,10 @@ final class NodeComparison {
         return blamed;
     }
 
-    /** If most voters say that they are cut off, or many nodes in several zones, the stores themselves are out or overloaded. */
+    /**
+     * Returns the nodes that are cut off from storage. It blames none if most voters say so, or many nodes in several
+     * zones, since the stores themselves are then down or overloaded.
+     */
     private Set<Integer> cutOffNodes(Map<Integer, Report> live) {
         Set<Integer> cutOff = matching(live, (_, report) -> report.isCutOff());
         int voters = roster.lineup().voters();
@@ -173,8 +184,9 @@ final class NodeComparison {
     }
 
     /**
-     * Picks nodes until none of the rest complains of another: newcomers before members, then those that look slow, and then those in most complaints.
-     * A node that the coordinator does not hear either is left to the time-out for silence.
+     * Picks nodes to exclude until all the rest can reach each other: newcomers before members, then those that look
+     * slow, and then those in most complaints. A node that the coordinator does not hear either is left to the time-out
+     * for silence.
      */
     private Set<Integer> endsOfBrokenLinks(Map<Integer, Report> live, Set<Integer> members) {
         Map<Integer, Report> rest = new HashMap<>(live);
@@ -207,8 +219,9 @@ final class NodeComparison {
     }
 
     /**
-     * Finds a zone that has exactly one end of every broken link, which points to a cut and not to congestion. Of two, it prefers
-     * one that is out already. The whole zone goes, since its other nodes may only have had no call across the cut yet.
+     * Finds a zone that has exactly one end of every broken connection between nodes, which points to a network
+     * partition and not to congestion. Of two, it prefers one that is excluded already. The whole zone is returned,
+     * since its other nodes may just not have called outside it yet.
      */
     private Optional<List<Integer>> zoneAtOneEndOfAll(Map<Integer, Report> among, Set<Integer> members) {
         if (countComplaints(among).isEmpty()) {

@@ -12,7 +12,10 @@ final class OvertakenOrders {
     private final long term;
     private final LongSupplier nextSequence;
 
-    /** The first directive after each subject's last change, earliest first. */
+    /**
+     * For each subject of orders, the sequence number of the first directive after its last change. The earliest comes
+     * first.
+     */
     private final LinkedHashMap<String, Long> changedBefore = new LinkedHashMap<>();
 
     private long forgottenBefore;
@@ -22,7 +25,10 @@ final class OvertakenOrders {
         this.nextSequence = nextSequence;
     }
 
-    /** The caller must make its change before it waits for anything. */
+    /**
+     * Throws if the order is out of date, and otherwise notes that its subject changes. The caller must make the change
+     * before it waits for anything.
+     */
     void admit(String subject, Orders.Basis basis) {
         require(subject, basis, changedBefore(subject));
         noteChange(subject);
@@ -33,7 +39,10 @@ final class OvertakenOrders {
         return changedBefore.getOrDefault(subject, forgottenBefore);
     }
 
-    /** Throws unless the order's node had heard that directive, or a later one. */
+    /**
+     * Throws unless the node that sent the order had heard this coordinator's directive {@code sequence}, or a later
+     * one.
+     */
     void require(String subject, Orders.Basis basis, long sequence) {
         boolean isConditional = basis.term() != 0;
         if (isConditional && (basis.term() != term || basis.sequence() < sequence)) {

@@ -44,12 +44,15 @@ final class Paces {
 
     private static final double SPARED_FROM_SLOWNESS = 2.5;
 
-    /** At most one node in so many is spared, so that the cluster loses under a tenth of its capacity. */
+    /**
+     * At most one node in so many is relieved of its partitions for being slow, so that the cluster loses under a tenth
+     * of its capacity.
+     */
     private static final int NODES_PER_SPARED = 6;
 
     /**
-     * The slowness that is reported for a spared node. It is so high that one partition there weighs more than any other node's
-     * whole load.
+     * The slowness that is reported for a node that is to own no partitions. It is so high that one partition there
+     * weighs more than any other node's whole load.
      */
     private static final double SLOWNESS_OF_SPARED = 1e6;
 
@@ -150,8 +153,8 @@ final class Paces {
         if (!areLoopsBusy) {
             return;
         }
-        // A spared node without work gives no new measurement. Repeating its old one still counts the period towards
-        // its next trial with a full share.
+        // A node that was relieved of all work gives no new measurement. Repeat its old one, so that the period counts
+        // towards its next trial with a full share.
         spared.stream()
                 .filter(node -> !efforts.containsKey(node))
                 .forEach(node -> judge(List.of(node), measuredSlownessOf(node)));
@@ -217,8 +220,9 @@ final class Paces {
         private int periodsToTrial = FIRST_PERIODS_TO_TRIAL;
         private int slowPeriods;
         /**
-         * The first ratio that was measured with the node's present, smaller share, or 0. Recovery is judged against it, since fixed
-         * costs then fall on fewer rows, and the node may never look typical.
+         * The first ratio of the node's time for a row to the usual time that was measured with the node's present,
+         * smaller share, or 0. Recovery is judged against it, since fixed costs then fall on fewer rows, and the node
+         * may never look typical.
          */
         private double firstRatio;
 

@@ -11,7 +11,10 @@ final class PassScale {
     private static final int HALVINGS_PER_FAILURE = 2;
     private static final int MAX_HALVINGS = 8;
 
-    /** A larger pass may fail again, which costs all passes of its window. */
+    /**
+     * How long passes stay small before they grow again. A larger pass may fail again, which costs all passes of its
+     * window.
+     */
     private static final long CALM_MILLIS = 120_000;
 
     private final Timeout sinceChange;
@@ -31,7 +34,10 @@ final class PassScale {
         awaitsWindow = true;
     }
 
-    /** Passes grow only between windows, or a long window might never get to its end. */
+    /**
+     * Notes a published window, and lets passes grow again if none has failed for a while. They grow only between
+     * windows, or a long window might never finish.
+     */
     void notePublished() {
         if (awaitsWindow) {
             awaitsWindow = false;

@@ -26,12 +26,15 @@ record Passes(int count, long records, int supersteps, List<Commit.Total> totals
                 usedCache || pass.usedCache());
     }
 
-    /** Notes what a cut of the next pass depends on. */
+    /**
+     * Notes what a <em>cut</em> of the next pass, its loop saved part-way, depends on: the job's build, and whether it
+     * used a cache.
+     */
     Passes withCutOf(long itsBuild, boolean itUsedCache) {
         return new Passes(count, records, supersteps, totals, itsBuild, usedCache || itUsedCache);
     }
 
-    /** Tells whether a node can go on from these passes, and from a cut of the next, in a new plan. */
+    /** Tells whether a node can go on from these passes, and from a saved part of the next, in a new plan. */
     boolean canBeContinuedBy(Report member) {
         return !usedCache && member.program().build() == build;
     }

@@ -23,10 +23,16 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Prepares the next plan while the present one runs: it keeps standbys in place, and warms the takers of handovers. */
+/**
+ * Prepares the next plan while the present one runs: it keeps standbys in place, and has the new owners in handovers
+ * load their partitions.
+ */
 final class PlanPreparation {
 
-    /** A handover holds up windows, so it waits for a lull and for the other handovers, but no longer than this. */
+    /**
+     * A handover holds up windows, so it waits for a pause between windows and for the other handovers, but no longer
+     * than this.
+     */
     private static final long MAX_HANDOVER_WAIT_MILLIS = 30_000;
 
     /** A handover waits this long for background work of the job that it would force to start again. */
@@ -71,7 +77,7 @@ final class PlanPreparation {
         this.someReady = new Timeout(node.fibers()::now);
     }
 
-    /** Returns the way to go on from a plan with these members. */
+    /** Returns an {@link Assignment} of a plan's partitions to these members. */
     Assignment assignment(Plan plan, List<Plan.Member> members) {
         Set<Integer> leaving = new HashSet<>(roster.lineup().retiring());
         roster.nodes()
@@ -109,10 +115,10 @@ final class PlanPreparation {
                                 !quarantine.isSlow(holder) && copies.has(holder, partition, Copy.Warmth.ON_DISK)));
     }
 
-    /** Brings the duties up to date with the stored plan and the latest reports. */
+    /** Brings each node's {@link Duties} up to date with the stored plan and the latest reports. */
     void review(Plan plan) {
-        // A review reads every node's report, so one in each round is enough.
-        // A member that has just died must not lose its place before the plan that says so.
+        // Review once in each round at most, since that reads every node's report. Skip it while a member is dead,
+        // whose duties must stay until the next plan.
         if ((isReviewed(plan)
                         && sinceReview.isWithin(
                                 isAtRest(plan) ? AT_REST_MILLIS : Directive.roundMillis(roster.lineup())))
@@ -223,7 +229,10 @@ final class PlanPreparation {
         return new Assignment(plan, plan.members(), unwanted, copies, Loads.UNKNOWN).workers();
     }
 
-    /** Asks for twice the room that a node itself does, so that a standby never moves to a node that has none either. */
+    /**
+     * Returns a test of whether a node has disk room for a standby. It asks for twice the room that a node itself
+     * requires, so that a standby never moves to a node that has none either.
+     */
     private IntPredicate roomForStandbys() {
         long bytes = budget.footprints().all().stream()
                 .mapToLong(size -> size.pageBytes() + size.spilledBytes())

@@ -74,7 +74,10 @@ final class Planner {
         return cancelled;
     }
 
-    /** Cancelling has the running attempt replaced, like one that failed. Its successor is to get no batch. */
+    /**
+     * Cancels the job or lets it go on. Cancelling ends the running attempt with a new plan, as a failure would, and no
+     * windows run under that plan.
+     */
     void setCancelled(boolean wanted, Plan running) {
         if (wanted && !cancelled) {
             cancelledEpoch = running.epoch();
@@ -117,12 +120,16 @@ final class Planner {
         if (next.isPresent()) {
             return next;
         }
-        // A node that is slow, or has only just returned, is better than no place at all.
+        // The partitions do not fit the chosen members, so try all live nodes. One that is slow, or has only just
+        // returned, is better than no place at all.
         budget.setOverload(null);
         return Optional.of(membership.everyone()).filter(isDue).flatMap(everyone -> planFor(everyone, control, renew));
     }
 
-    /** Another build of the job may have changed the plan's shape. */
+    /**
+     * Tries to go on with an earlier coordinator's plan, and tells whether it could. All owners must run this node's
+     * build of the job, since another may have changed the plan's shape.
+     */
     private boolean takeOver(Control control, Committer committer) {
         Plan plan = control.plan();
         List<Report> owners = plan.ownerMembers().stream()
@@ -156,13 +163,19 @@ final class Planner {
         return overload.isEmpty() ? Optional.of(next) : Optional.empty();
     }
 
-    /** Damage is no failure of the attempt. So its passes are kept, and a pause comes before the plan only if it keeps recurring. */
+    /**
+     * Tells whether to make a new plan to replace damaged copies. Damage is no failure of the attempt, so its passes
+     * are kept, and the plan is delayed only if damage keeps recurring.
+     */
     private boolean isTimeToMend(Plan plan) {
         damage.review(plan);
         return !damage.partitionsUnder(plan).isEmpty() && !(damage.hasRecurredUnder(plan) && mendings.isWaiting());
     }
 
-    /** A job that failed may have been mended since, and must not go on from the old code's work. */
+    /**
+     * Tells whether a new plan may keep the finished passes. Not after a failure, since the job may have been
+     * corrected, and must not go on from the old code's work.
+     */
     private boolean mayGoOn(Passes passes, List<Plan.Member> members) {
         return !awaitsRetry()
                 && members.stream()
@@ -204,7 +217,10 @@ final class Planner {
         }
     }
 
-    /** A node's own trouble, such as damaged scratch space, earns a longer pause only if that node has had some before. */
+    /**
+     * Notes the first failure that a member reports. A node's own trouble, such as damaged scratch space, lengthens the
+     * pause before the retry only if that node has had some since the last commit.
+     */
     private void noteFirstFailure(Plan plan) {
         for (Plan.Member member : plan.members()) {
             Optional<Report.Failure> reported =

@@ -7,14 +7,18 @@ import java.util.Map;
 import java.util.function.LongSupplier;
 
 /**
- * Finds the nodes whose silence need not be waited out, in a cluster whose answers are so fresh that the wait would be most of their
- * age. A node is <em>prompt</em> while neither it nor many others have lately been late. All else is left to {@link SilenceLimit}.
+ * Finds the nodes that may be declared down after a shorter silence than usual, in a cluster whose rounds are so short
+ * that the usual wait would be most of a failure's cost. A node is <em>prompt</em> while neither it nor many others
+ * have lately been late. {@link SilenceLimit} decides for all other nodes.
  */
 final class Promptness {
-    /** With rounds of 250 ms, a prompt node is given up when it is half a second late. */
+    /**
+     * The rounds of silence after which a prompt node, one that has lately answered on time, is declared down. With
+     * rounds of 250 ms it is then half a second late.
+     */
     static final int PROMPT_ROUNDS = 2;
 
-    /** A node that has been silent for so many rounds is a quarter of a second late. */
+    /** A silence of so many rounds counts as a late answer. It is then a quarter of a second late. */
     static final int HICCUP_ROUNDS = 2;
 
     /** Where a link waits for longer anyway, a second gained is not worth a false alarm. */
@@ -34,7 +38,9 @@ final class Promptness {
     private final long knownFromRound;
     private boolean matters;
 
-    /** {@code inherited} tells whether the previous coordinator was prompt, and so its cluster calm. */
+    /**
+     * {@code inherited} tells whether the previous coordinator had been answering on time. If so, no warm-up is needed.
+     */
     Promptness(LongSupplier round, boolean inherited) {
         this.round = round;
         this.knownFromRound = inherited ? 0 : WARM_UP_ROUNDS;
@@ -54,7 +60,10 @@ final class Promptness {
         startRounds.put(node, round.getAsLong() - ageRounds);
     }
 
-    /** A silence that no cluster waits out was a failure, and is no reason to wait longer for the next. */
+    /**
+     * Notes that a node has answered, and remembers if it was late. A silence beyond the ordinary limit was a failure,
+     * and is no reason to wait longer for the next.
+     */
     void noteAnswer(int node, int silentRounds) {
         if (silentRounds >= HICCUP_ROUNDS
                 && silentRounds <= SilenceLimit.ORDINARY_ROUNDS

@@ -26,12 +26,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides which nodes lack {@linkplain Lack#SPEED speed}, and keeps them out until they have proved themselves.
  *
- * <p>A node is a <em>suspect</em> while it is one of the {@link Outliers}. Each such round adds to its score and each other
- * round takes from it, so that a node which stalls on and off is found <em>slow</em> too, only later. A slow node has to look
- * well for a time of probation, and then to pass a trial under load. A process that was dropped for any other reason is
- * <em>untested</em> until it has passed the same trial, since a link that is too narrow may first show as silence.
+ * <p>A node is a <em>suspect</em> while it is one of the {@link Outliers}. Each such round adds to its score and each
+ * other round takes from it, so that a node which stalls on and off is found <em>slow</em> too, only later. A slow node
+ * has to look well for a time of probation, and then to pass a trial under load. A process that was dropped for any
+ * other reason is <em>untested</em> until it has passed the same trial, since a link that is too narrow may first show
+ * as silence.
  *
- * <p>The nodes of a machine that is slow as a whole go out together, and come back together. One by one, each would cost a plan.
+ * <p>The nodes of a machine that is slow as a whole go out together, and come back together. Otherwise each would cost
+ * a new plan.
  */
 final class Quarantine {
     private static final int FIRST_PROBATION_ROUNDS = 40;
@@ -85,7 +87,10 @@ final class Quarantine {
         return Optional.ofNullable(slowNodes.get(node));
     }
 
-    /** Returns what to tell a user who asks why windows wait. Loading makes nodes look slow, also for some seconds after it. */
+    /**
+     * Returns a node's slowness, if it may be named as the reason why windows wait. While any node is loading
+     * partitions, a mere suspect is not named, since loading makes nodes look slow.
+     */
     Optional<SlowNode> blame(int node) {
         return someAreLoading ? find(node) : suspect(node);
     }
@@ -115,7 +120,8 @@ final class Quarantine {
         for (int node : roster.nodes().toArray()) {
             Case known = caseOf(node);
             Timings own = live.get(node);
-            // A trial may itself make a node a suspect.
+            // Restart a slow node's probation if it is silent or looks slow again, but not during its load trial, which
+            // may itself make it look slow.
             if (own == null || (isSlow(node) && suspects.containsKey(node) && known.trial == null)) {
                 known.noteDoubt();
             } else if (isSlow(node) ? known.hasServedProbation() : known.isUntested()) {
@@ -142,13 +148,19 @@ final class Quarantine {
         caseOf(member.node()).dropped = member;
     }
 
-    /** A longer gap between two rounds is one pause or an outage of the metadata store, and no sign of slowness. */
+    /**
+     * Returns how many rounds' time has passed since the last round, up to a limit. A longer gap is one pause or an
+     * outage of the metadata store, and no sign of slowness.
+     */
     private long roundsSinceLast() {
         return Math.min(
                 sinceLastRound.elapsed(), Math.ceilDiv(Probe.LIMIT_MILLIS, Directive.roundMillis(roster.lineup())));
     }
 
-    /** A coordinator that is slow makes few rounds and finds all others late, and neither may count in its own favour. */
+    /**
+     * Raises or lowers a node's score, and finds the node slow once that is too high. The coordinator's own score moves
+     * by elapsed time and not by rounds, since a slow coordinator makes few rounds.
+     */
     private void keepScore(int node, Case known, int patience, boolean looksSlow) {
         long rounds = node == self ? roundsSinceLast() : 1;
         known.score = Math.max(0, known.score + (looksSlow ? rounds : -rounds));
@@ -157,7 +169,10 @@ final class Quarantine {
         }
     }
 
-    /** What the others have timed themselves shows that the cluster is starved, and not just this node. */
+    /**
+     * Tells whether other nodes have timed long stalls of their own. That shows that the whole cluster is short of
+     * processor time, and not just this node.
+     */
     private boolean doOthersStall(Map<Integer, Timings> live) {
         long roundMillis = Directive.roundMillis(roster.lineup());
         return live.entrySet().stream()
@@ -204,7 +219,10 @@ final class Quarantine {
         }
     }
 
-    /** A node that has passed its trial waits for the others of its machine, but not for one that has a fault of its own. */
+    /**
+     * Tells whether a node that has passed its trial must wait for other slow nodes on its machine. The wait is
+     * limited, since one of those may have a fault of its own.
+     */
     private boolean awaitsItsMachine(int node, Case known, Set<Integer> live) {
         return isSlow(node)
                 && !known.hasWaitedForOthers()
@@ -220,7 +238,10 @@ final class Quarantine {
                 .toList();
     }
 
-    /** The others must carry the load. And if many nodes look slow, that is more likely the load than the machines. */
+    /**
+     * Tells whether another node may be excluded as slow. The others must carry the load, and if many nodes look slow,
+     * the load is a likelier cause than the machines.
+     */
     private boolean canSpare(int node, Set<Integer> live) {
         long others = live.stream()
                 .filter(other -> other != node && suspect(other).isPresent())
@@ -251,7 +272,8 @@ final class Quarantine {
     }
 
     private void release(int node, Case known) {
-        // Its work may have been the cause, and would then have the nodes that take it over dropped in turn.
+        // If the node was fast as soon as it was idle, its work may have been the cause. So tolerate slowness for
+        // longer, or the nodes that take that work over would be dropped one by one.
         if (slowNodes.remove(node) != null && known.wasFastOnceIdle()) {
             tolerance.fail();
         }
@@ -261,7 +283,9 @@ final class Quarantine {
         known.score = 0;
     }
 
-    /** Other failures can leave so few nodes that a slow one is better than none. */
+    /**
+     * Lets all slow nodes back in if they are at least half of those that are up. A slow node is then better than none.
+     */
     private void releaseAllIfNeeded() {
         int[] up = roster.nodes().filter(node -> !roster.isDown(node)).toArray();
         if (roster.hearsMajorityOfVoters()
@@ -274,19 +298,19 @@ final class Quarantine {
         return cases.computeIfAbsent(node, _ -> new Case());
     }
 
-    /** What is held against one node. */
+    /** The evidence that one node is slow, and the state of its probation. */
     private final class Case {
         private final Backoff probations =
                 new Backoff(roster::round, FIRST_PROBATION_ROUNDS, MAX_PROBATION_ROUNDS, 2 * MAX_PROBATION_ROUNDS);
         private final Timeout sinceDoubt = new Timeout(roster::round);
         private long probationRounds;
 
-        /** Runs only if this coordinator has found the node slow. */
+        /** The time since this coordinator found the node slow. It does not run if an earlier one did. */
         final Timeout sinceFound = new Timeout(roster::round);
 
         long score;
 
-        /** Its process that was dropped, and has passed no trial since. */
+        /** The node's process that was dropped from the plan, until it has passed a load trial. */
         Plan.@Nullable Member dropped;
 
         @Nullable
@@ -297,7 +321,10 @@ final class Quarantine {
             noteDoubt();
         }
 
-        /** Starts the probation again. The outcome of a trial that a silence has interrupted would say nothing. */
+        /**
+         * Starts the probation again, and cancels any trial, whose outcome would say nothing after such an
+         * interruption.
+         */
         void noteDoubt() {
             sinceDoubt.restart();
             if (trial != null) {
@@ -322,7 +349,10 @@ final class Quarantine {
             return sinceDoubt.hasReached(probationRounds + FIRST_PROBATION_ROUNDS);
         }
 
-        /** A node that is found slow a second time is to blame itself. */
+        /**
+         * Tells whether the node stopped looking slow as soon as it lost its work. That counts only the first time: a
+         * node that is found slow again is itself to blame.
+         */
         boolean wasFastOnceIdle() {
             return probationRounds == FIRST_PROBATION_ROUNDS
                     && sinceFound.isWithin(sinceDoubt.elapsed() + Lack.SPEED.firstRounds());

@@ -20,7 +20,7 @@ record Results(History history, long lastWithInput, Underway underway) {
             new Results(History.EMPTY, CarriedState.NO_WINDOW, new Underway(Passes.NONE, null, null));
 
     /**
-     * Finished passes, and the latest cut of the pass after them.
+     * Finished passes, and the latest save (cut) of the loop of the pass after them.
      *
      * @param cancelledBuild the build of the job that an operator has stopped, if any
      */

@@ -26,10 +26,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * What each node last reported, and its {@link Health}.
  *
- * <p>Silence is counted in rounds of directives and not in time, so a pause of the coordinator condemns nobody.
+ * <p>Silence is counted in rounds of directives and not in time, so a pause of the coordinator makes no node look down.
  */
 final class Roster {
-    /** The previous coordinator has been silent for long already. */
+    /**
+     * How many rounds the previous coordinator gets to answer. It is few, since it has been silent for long already.
+     */
     private static final int ROUNDS_LEFT_TO_PREDECESSOR = 1;
 
     private final LongSupplier millis;
@@ -56,7 +58,10 @@ final class Roster {
         follow(lineup);
     }
 
-    /** Goes on with other nodes. A new one has as long to answer as any, and one that is not among them is down. */
+    /**
+     * Switches to a new list of the cluster's nodes. A new node has as long to answer as any, and one that is not
+     * listed counts as down.
+     */
     void follow(Lineup latest) {
         changes += latest.equals(lineup) ? 0 : 1;
         lineup = latest;
@@ -81,7 +86,8 @@ final class Roster {
     private void hear(int node, Report report) {
         Entry entry = entry(node);
         Report last = entry.report;
-        // Only a newer echo shows that directives get through, and not just reports.
+        // A report counts as an answer only if it names a newer directive, which shows that directives get through, and
+        // not just reports.
         if (report.echo() >= entry.nextEcho) {
             if (last != null && last.incarnation() == report.incarnation()) {
                 noteAnswer(node, entry.health.silentRounds());
@@ -104,26 +110,30 @@ final class Roster {
         entry.clockOffset = report.answer().wallMillis() - millis.getAsLong();
     }
 
-    /** Notes that a process, which may be the coordinator's own, runs again. */
+    /** Notes that a process, which may be the coordinator's own, has answered after so many silent rounds. */
     void noteAnswer(int node, int silentRounds) {
         patience.noteAnswer(node, silentRounds);
         promptness.noteAnswer(node, silentRounds);
     }
 
-    /** Gives a node up until it echoes the given sequence or a later one, since its last words may still be on their way. */
+    /**
+     * Counts a node as down until it answers the directive with the given sequence number, or a later one. Reports from
+     * before its crash may still be on their way.
+     */
     void noteCrash(int node, long nextSequence) {
         changes++;
         entry(node).health.noteCrash();
         entry(node).nextEcho = nextSequence;
     }
 
-    /** Gives up the nodes that have been silent for too long. */
+    /** Begins a round of reports, and counts as down the nodes that have been silent for too long. */
     void startRound() {
         round++;
         patience.startRound(IntStream.range(0, lineup.size()).map(node -> isDown(node) ? 0 : silentRounds(node)));
         int limit = patience.rounds();
         Set<Integer> withPredecessor = lostWithPredecessor();
-        // If half of the nodes are late at once, the cause is more likely here.
+        // Use the short limit on silence only if few nodes are late. If half are late at once, the cause is more likely
+        // this node.
         boolean areFewLate = 2
                         * nodes().filter(node -> isDown(node) || silentRounds(node) >= Promptness.HICCUP_ROUNDS)
                                 .count()
@@ -157,7 +167,10 @@ final class Roster {
         return isAloneSilent ? zone : Set.of();
     }
 
-    /** Counts the changes of which processes answer, and of their holdings and programs. What follows from those alone can be kept until it grows. */
+    /**
+     * Counts the changes of which processes answer, and of their holdings and programs. A result that depends only on
+     * those can be cached until the count grows.
+     */
     long changes() {
         return changes;
     }
@@ -238,7 +251,10 @@ final class Roster {
                         .allMatch(member -> current(member, plan).filter(test).isPresent());
     }
 
-    /** Returns a test of whether all members have answered a directive. It is made after every report, and so looks at each member only until it has. */
+    /**
+     * Returns a test of whether all members have answered a directive. The test runs after every report, so it skips
+     * the members that it has already seen answer.
+     */
     BooleanSupplier allHaveEchoed(Supplier<Plan> plans, long sequence) {
         int[] place = {0};
         return () -> {
@@ -285,14 +301,17 @@ final class Roster {
     }
 
     /**
-     * Returns the time that most voters' clocks have reached, once a majority is heard. That is their median if all are heard, and
-     * otherwise no later. A clock in doubt counts with its earlier time.
+     * Returns the time that most voters' clocks have reached, once a majority is heard. That is their median if all are
+     * heard, and otherwise no later. A clock that has just jumped counts with the earlier of its two times.
      */
     OptionalLong clusterTime() {
         return timeAt(reachedOffset(Math::min));
     }
 
-    /** Returns the median of the live voters' clocks, once a majority is heard. A clock in doubt counts with its later time. */
+    /**
+     * Returns the median of the live voters' clocks, once a majority is heard. A clock that has just jumped counts with
+     * the later of its two times.
+     */
     OptionalLong medianTime() {
         return timeAt(medianOffset(Math::max));
     }

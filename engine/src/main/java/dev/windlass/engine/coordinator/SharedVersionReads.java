@@ -18,7 +18,10 @@ import java.util.concurrent.CompletableFuture;
  * needs no further write. If it does not answer, the voter reads for itself.
  */
 public final class SharedVersionReads {
-    /** Holds a cluster of 1,000 nodes to 25 reads of a key a second, and delays a small one by nothing. */
+    /**
+     * A voter gathers questions for one millisecond for each this many nodes. That holds a cluster of 1,000 nodes to 25
+     * reads of a key a second, and hardly delays a small one.
+     */
     private static final int NODES_PER_GATHERING_MILLI = 5;
 
     private static final long PATIENCE_MILLIS = 200;
@@ -43,7 +46,10 @@ public final class SharedVersionReads {
                                 question.isGathered() ? read(question.key()) : fibers.await(nextRead(question.key()))));
     }
 
-    /** Returns nothing if this node's voter does not answer promptly. The caller then reads for itself. */
+    /**
+     * Asks this node's voter for a key's version. It returns nothing if the voter does not answer promptly, and the
+     * caller then reads for itself.
+     */
     public OptionalInt ask(String key) {
         return ask(
                 node.id() % node.lineup().voters(),

@@ -10,16 +10,20 @@ import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
 /**
- * Learns from the silences that nodes have come back from how long the next one should be waited out.
+ * Decides how long a node may be silent before it counts as down, by learning from the silences that nodes have come
+ * back from.
  *
- * <p>A cluster is <em>steady</em> while every answer is prompt. One late answer makes it <em>ordinary</em> for some minutes.
- * It is <em>starved</em> when several nodes fall silent for a while, and giving one up would only add to the load. One or
- * two that do, however often, are not enough for that.
+ * <p>A cluster is <em>steady</em> while every answer is prompt. One late answer makes it <em>ordinary</em> for some
+ * minutes. It is <em>starved</em> when several nodes fall silent for a while, and dropping one would only add to the
+ * load. One or two such nodes, however often they are silent, are not enough for that.
  */
 final class SilenceLimit {
     static final int MAX_FACTOR = 8;
 
-    /** With rounds of 250 ms, a node is given up after 1.25 s in a steady cluster, and after 2 s in an ordinary one. */
+    /**
+     * With rounds of 250 ms, a silent node counts as down after 1.25 s in a steady cluster, and after 2 s in an
+     * ordinary one.
+     */
     static final int STEADY_ROUNDS = 5;
 
     static final int ORDINARY_ROUNDS = 8;
@@ -27,13 +31,19 @@ final class SilenceLimit {
     /** A node that has been silent for so many rounds is half a second late. */
     static final int LATE_ROUNDS = 3;
 
-    /** Spans several windows, since a cluster is often busy only as one closes. */
+    /**
+     * The limit on silence drops to {@link #STEADY_ROUNDS} after so many rounds without a late answer. That spans
+     * several windows, since a cluster is often busy only as one closes.
+     */
     private static final int STEADY_AFTER_ROUNDS = 1_200;
 
     static final int MIN_WITNESSES = 3;
     private static final int NODES_PER_WITNESS = 10;
 
-    /** A node that was away for this much longer than it was waited for has failed, and was not just starved. */
+    /**
+     * A node that was away for this much longer than it was waited for has failed, and was not just short of processor
+     * time.
+     */
     private static final int MAX_EXTRA_ROUNDS = 16;
 
     private static final int MIN_MEMORY_ROUNDS = 60;
@@ -69,7 +79,7 @@ final class SilenceLimit {
         return (steady && starvedFactor == 1 ? STEADY_ROUNDS : ORDINARY_ROUNDS) * factor();
     }
 
-    /** Returns how many times longer than usual to wait, because the cluster is starved or may be. */
+    /** Returns how many times longer than usual to wait, because many nodes are, or may be, stalling from overload. */
     int factor() {
         return Math.max(starvedFactor, manySilent ? 2 : 1);
     }
@@ -84,8 +94,9 @@ final class SilenceLimit {
     }
 
     /**
-     * Takes in for how many rounds each node has been silent, by its number and with 0 for one that is given up. The silence
-     * that would complete the evidence of starvation is waited for already, or learning would always cost one more node.
+     * Takes in for how many rounds each node has been silent, by node number and with 0 for one that is down. If the
+     * present silences would prove the cluster overloaded once they end, the limit is raised already. Otherwise
+     * learning that would always cost one more node.
      */
     void startRound(IntStream silentRounds) {
         int[] silences = silentRounds.toArray();
@@ -102,14 +113,14 @@ final class SilenceLimit {
         }
     }
 
-    /** Notes that a process, which may be the coordinator's own, runs again. */
+    /** Notes that a process, which may be the coordinator's own, has answered after so many silent rounds. */
     void noteAnswer(int node, int silentRounds) {
         noteSilence(node, silentRounds, 0);
     }
 
     /**
-     * Notes a silence that ended some rounds ago. A node reports its own stalls, because in a starved cluster most of them
-     * happen while no coordinator is watching.
+     * Notes a silence that ended some rounds ago. A node reports its own stalls, because in an overloaded cluster most
+     * of them happen while no coordinator is watching.
      */
     void noteSilence(int node, long silentRounds, long ageRounds) {
         if (ageRounds >= MAX_MEMORY_ROUNDS
@@ -124,12 +135,18 @@ final class SilenceLimit {
         }
     }
 
-    /** Tells whether a silence that ended some rounds ago is long and recent enough to count. */
+    /**
+     * Tells whether a silence that ended some rounds ago is long and recent enough to be a sign of an overloaded
+     * cluster.
+     */
     static boolean isSignOfStarvation(long silentRounds, long ageRounds) {
         return ageRounds < MAX_MEMORY_ROUNDS && factorFor((int) silentRounds) > 1;
     }
 
-    /** The longer that starvation has lasted, the longer it is remembered. So one hiccup is soon forgotten. */
+    /**
+     * Works out from the recent silences how much longer than usual to wait. The longer that overload has lasted, the
+     * longer it is remembered, so one hiccup is soon forgotten.
+     */
     private void weighSilences() {
         long now = round.getAsLong();
         starvedSince = now > starvedUntil + MIN_MEMORY_ROUNDS ? now : starvedSince;
@@ -149,7 +166,7 @@ final class SilenceLimit {
         return round.getAsLong() - silence.endRound();
     }
 
-    /** Returns the factor that waits out a silence twice as long. */
+    /** Returns the factor by which the ordinary limit must grow to outlast a silence twice as long as this one. */
     private static int factorFor(int silentRounds) {
         return Math.clamp(Math.ceilDiv(2 * silentRounds, ORDINARY_ROUNDS), 1, MAX_FACTOR);
     }

@@ -73,10 +73,12 @@ final class Standbys {
     }
 
     /**
-     * Has new copies made for the partitions that {@link #keep} has left without a standby, or whose standby has no room or is in the owner's zone. If there are
-     * none, it moves one standby if that spreads them better. That is a waste while a node that has copies is about to return.
+     * Has new copies made for the partitions that {@link #keep} has left without a standby, or whose standby has no
+     * room or is in the owner's zone. If there are none, it moves one standby if that spreads them better. That is a
+     * waste while a node that has copies is about to return.
      *
-     * @param handovers those under way. Their partitions are getting a second copy already, and their takers are busy.
+     * @param handovers those under way. Their partitions are getting a second copy already, and their new owners
+     *     are busy.
      * @param hasRoom tells whether a node's disk has room for a further copy
      */
     void create(Plan plan, List<Assignment.Handover> handovers, Copies copies, IntPredicate hasRoom) {
@@ -114,7 +116,10 @@ final class Standbys {
         }
     }
 
-    /** Only a standby in memory answers reads. But one in its owner's zone must not stay for that. */
+    /**
+     * Tells whether a former standby can go. Only a standby in memory answers reads, so the new one must have caught up
+     * and be as ready as the former was, unless the former is in its owner's zone.
+     */
     private boolean isReplaced(int partition, int former, Plan plan, Copies copies) {
         return isCaughtUp(partition, copies)
                 && (copies.has(standbyOf[partition], partition, copies.warmth(former, partition))
@@ -202,7 +207,7 @@ final class Standbys {
         }
     }
 
-    /** How many standbys each node is, in all, for each owner and for each owner's zone. */
+    /** Counts how many partitions each node is the standby for: in all, for each owner, and for each owner's zone. */
     private final class Spread {
         private final int[] owners;
         private final BitSet roomy = new BitSet();
@@ -235,7 +240,10 @@ final class Standbys {
             IntStream.range(0, standbyOf.length).forEach(partition -> count(partition, 1));
         }
 
-        /** Ties go to the next node after the owner, which spreads a new cluster's standbys evenly. */
+        /**
+         * Returns the best standby for a partition. Ties go to the next node after the owner, which spreads a new
+         * cluster's standbys evenly.
+         */
         int bestFor(int partition) {
             int owner = owners[partition];
             int best = workers.getFirst();
@@ -245,7 +253,10 @@ final class Standbys {
             return best;
         }
 
-        /** Runs for every pair of a partition and a node, and so builds no comparator. */
+        /**
+         * Tells whether one node is a better standby than another. It runs for every pair of a partition and a node,
+         * and so builds no comparator.
+         */
         private boolean isBetter(int node, int other, int owner) {
             int order = Boolean.compare(node == owner, other == owner);
             order = order != 0 ? order : Boolean.compare(roomy.get(other), roomy.get(node));

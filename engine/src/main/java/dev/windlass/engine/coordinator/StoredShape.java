@@ -11,7 +11,10 @@ import java.util.concurrent.ExecutionException;
 public final class StoredShape {
     private StoredShape() {}
 
-    /** For a node whose engine has not started yet. */
+    /**
+     * Throws if this node's settings or job do not fit the stored shape. It is for a node whose engine has not started
+     * yet.
+     */
     public static void requireFit(EngineSettings settings, JobPlan job, Metadata metadata)
             throws ExecutionException, InterruptedException {
         read(metadata).ifPresent(stored -> Shape.of(settings, job).requireSameAs(stored.withGainsOf(job)));

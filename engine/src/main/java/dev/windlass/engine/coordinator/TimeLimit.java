@@ -14,7 +14,10 @@ import java.time.Instant;
 record TimeLimit(EngineSettings settings) {
     private static final long YEAR_MILLIS = Duration.ofDays(366).toMillis();
 
-    /** A client that retries gets past this much by itself. */
+    /**
+     * A switch to the wall clock that would succeed within this time is refused as only temporary, so that the client
+     * retries by itself.
+     */
     private static final long SHORT_WAIT_MILLIS = Duration.ofMinutes(1).toMillis();
 
     /** Throws if the time of a {@code call} is past the limit. A record counts as made at the end of its window. */
@@ -52,17 +55,23 @@ record TimeLimit(EngineSettings settings) {
         }
     }
 
-    /** Asks every member afresh, since the record may have been accepted a moment ago. */
+    /**
+     * Returns the last window that has input. It asks every member afresh, since a record may have been accepted a
+     * moment ago.
+     */
     private static long lastInput(Coordinator coordinator) {
         long unpublished = coordinator.freshReports().stream()
                 .mapToLong(report -> report.input().lastWindow())
                 .max()
                 .orElseThrow();
-        // A window that has left the reports meanwhile is in the control record.
+        // Read the control record after the reports, since a window that was published meanwhile is only there.
         return Math.max(unpublished, lastPublishedInput(coordinator.readControl()));
     }
 
-    /** A backup does not say which of its windows had input. */
+    /**
+     * Returns the last published window with input. A restored backup's window counts, since a backup does not say
+     * which of its windows had any.
+     */
     private static long lastPublishedInput(Control control) {
         Origin origin = control.origin();
         return origin == null

@@ -25,33 +25,45 @@ import java.util.stream.IntStream;
  * than a lease claims it. Judging by the record, and not by messages, means that two voters who cannot reach each other
  * do not depose each other in turn.
  *
- * <p>A coordinator that seems to have crashed is succeeded at once, and so is one that has found itself slow, or was
- * {@linkplain Promptness prompt} and shows no sign of life. It may live on, but its next write fails, and readers never take its word for the latest window.
+ * <p>A coordinator that seems to have crashed is succeeded at once. So is one that has found itself slow, or that was
+ * {@linkplain Promptness always on time} and now shows no sign of life. It may live on, but its next write fails, and
+ * readers never take its word for the latest window.
  *
- * <p>Only a voter that a majority of the voters answer may claim. One that reaches just the metadata store would keep out those that can work.
+ * <p>Only a voter that a majority of the voters answer may claim. One that reaches just the metadata store would keep
+ * out those that can work.
  */
 final class Vacancies {
 
     private static final long WATCH_MILLIS = 200;
 
     /**
-     * While the record keeps changing this often, a glance shows that its coordinator writes. Only to show that it has stopped takes a read that the
-     * voters agree on. Those were four fifths of their writes in an idle cluster.
+     * While the control record keeps changing this often, a {@linkplain Metadata#glance cheap read that may be stale}
+     * shows that its coordinator is alive. Only to show that it has stopped takes a read that the voters agree on. Such
+     * reads were four fifths of the voters' writes in an idle cluster.
      */
     private static final long GLANCE_MILLIS = TimeLimits.RENEW_MILLIS + WATCH_MILLIS;
 
     /** A node that crashed longer ago may have started again. */
     private static final long RECENT_CRASH_MILLIS = 2 * TimeLimits.TAKEOVER_MILLIS;
 
-    /** Low node numbers go first. The metadata store tends to be led by a high one, and one death should not hit both. */
+    /**
+     * The time between two voters' claims, lowest node number first. The metadata store tends to be led by a high one,
+     * and one death should not hit both.
+     */
     private static final long STAGGER_MILLIS = 100;
 
-    /** After an outage of the metadata store, a coordinator that shows a pulse gets this long to write again. */
+    /**
+     * After an outage of the metadata store, a coordinator whose process shows signs of life gets this long to write
+     * again.
+     */
     private static final long REWRITE_MILLIS = 1_000;
 
     private static final long SHORT_TERM_MILLIS = 6_000;
 
-    /** A prompt coordinator whose directive is overdue is pinged this often, and has failed after so many pings without an answer. */
+    /**
+     * A coordinator that is usually on time, but whose directive is overdue, is pinged this often. It has failed after
+     * {@link #PINGS} pings without an answer.
+     */
     private static final long PING_MILLIS = 100;
 
     private static final int PINGS = 3;
@@ -64,7 +76,10 @@ final class Vacancies {
     private final Signal answered;
     private final Map<Integer, Timeout> crashes = new TreeMap<>();
 
-    /** Waits longer from the third short term on, since coordinators are then deposed too soon to learn of starvation. */
+    /**
+     * Lengthens the wait for a silent coordinator from the third short term in a row on. Coordinators are then deposed
+     * too soon to learn that the cluster is overloaded.
+     */
     private final Backoff turnover;
 
     private final Timeout sincePulse;
@@ -73,7 +88,7 @@ final class Vacancies {
     private boolean hasServed;
     private int unansweredPings;
 
-    /** When this voter first pinged the others for the present vacancy. */
+    /** When this voter first pinged the other voters since it found the cluster without a coordinator. */
     private long canvassedSince = Fibers.FOREVER;
 
     /** The last term whose coordinator this node has seen crash. */
@@ -110,7 +125,7 @@ final class Vacancies {
         }
     }
 
-    /** Tells whether the coordinator was prompt until it crashed or fell silent. */
+    /** Tells whether the coordinator was {@linkplain Promptness always on time} until it crashed or fell silent. */
     boolean hasLostPromptHolder() {
         return isHolderPrompt() && (unansweredPings > PINGS || term == crashedTerm);
     }
@@ -133,7 +148,9 @@ final class Vacancies {
         return Math.max(starvation, (int) (turnover.next() / 2 / TimeLimits.TAKEOVER_MILLIS));
     }
 
-    /** Returns a control record that may be claimed. */
+    /**
+     * Waits until the cluster needs a new coordinator, and returns the control record with which to claim the office.
+     */
     Cell<Control> await() {
         int version = Integer.MIN_VALUE;
         long longestLookMillis = 0;
@@ -154,7 +171,8 @@ final class Vacancies {
                     unansweredPings = 0;
                 }
                 longestLookMillis = Math.max(longestLookMillis, fibers.now() - askedAt);
-                // A gap means that the store was out, or that this voter was paused and may have been its leader.
+                // A gap between two looks at the record means that the metadata store was down, or that this voter was
+                // paused and may have been the store's leader.
                 if (!storeUp.isRunning() || sinceLook.hasReached(pauseMillis + TimeLimits.LEASE_MILLIS / 2)) {
                     storeUp.restart();
                 }
@@ -178,7 +196,10 @@ final class Vacancies {
         }
     }
 
-    /** An answer that comes too late for one try counts for the next, so a slow line keeps nobody out. */
+    /**
+     * Pings the other voters, and tells whether a majority answers. An answer that comes too late for one try counts
+     * for the next, so a slow network keeps no voter from standing.
+     */
     private boolean isAnsweredByMajority() {
         int voters = node.lineup().voters();
         List<Integer> others = IntStream.range(0, voters)
@@ -202,7 +223,10 @@ final class Vacancies {
                 && patience() == 1;
     }
 
-    /** Returns how long it is until a prompt coordinator's next directive is overdue. */
+    /**
+     * Returns how long it is until the next directive is overdue, if the coordinator is
+     * {@linkplain Promptness always on time}.
+     */
     private long millisUntilDoubt() {
         return isHolderPrompt()
                 ? node.view().lastHeardFrom(holder)
@@ -232,7 +256,7 @@ final class Vacancies {
     private long millisUntilVacant(Cell<Control> cell, Timeout unchanged, Timeout storeUp, long lookMillis) {
         long staggerMillis = STAGGER_MILLIS * (node.id() - (holder >= 0 && holder < node.id() ? 1 : 0));
         if (node.view().isSlow(node.id())) {
-            // It stands only if no other voter does.
+            // Claim the office much later, so that this node gets it only if no other voter does.
             staggerMillis += 2 * TimeLimits.TAKEOVER_MILLIS;
         } else if (node.view().isSlow(holder)
                 && node.view().term() == cell.value().term()) {
@@ -242,7 +266,7 @@ final class Vacancies {
         if (cell.value().term() == crashedTerm && sinceCrash != null && sinceCrash.isWithin(RECENT_CRASH_MILLIS)) {
             return staggerMillis - sinceCrash.elapsed();
         }
-        // The record counts too, so that a broken link alone deposes nobody.
+        // The control record must have stopped changing too, so that one broken connection deposes nobody.
         if (unansweredPings > PINGS + staggerMillis / PING_MILLIS
                 && unchanged.hasReached(GLANCE_MILLIS)
                 && storeUp.hasReached(GLANCE_MILLIS)) {
@@ -255,17 +279,18 @@ final class Vacancies {
         if (cell.version() == Metadata.ABSENT) {
             return 2 * staggerMillis - unchanged.elapsed();
         }
-        // A slow store holds up the coordinator too, and for twice as long as a voter on its leader's node, which would
-        // take over.
+        // Wait longer if the metadata store is slow. That delays the coordinator too, and twice as much as a voter on
+        // the store's leading node, which would otherwise take over.
         long slowStoreMillis = sincePulse.isWithin(Math.max(TimeLimits.TAKEOVER_MILLIS, lookMillis))
                 ? Math.min(2 * lookMillis, SilenceLimit.MAX_FACTOR * TimeLimits.TAKEOVER_MILLIS)
                 : 0;
         long overdueMillis =
                 unchanged.elapsed() - TimeLimits.TAKEOVER_MILLIS * patience() - staggerMillis - slowStoreMillis;
-        // In a starved cluster, a coordinator without a pulse is more likely paused than dead.
+        // In an overloaded cluster, a coordinator without any sign of life is more likely paused than dead.
         boolean mayBeAlive = sincePulse.isWithin(REWRITE_MILLIS) || patience() > 1;
         long allowedMillis = mayBeAlive ? REWRITE_MILLIS * patience() : WATCH_MILLIS;
-        // A store that keeps failing must not keep a dead coordinator in office.
+        // Limit this wait, since a metadata store that keeps failing must not keep a dead coordinator from being
+        // replaced.
         long rewriteMillis = Math.min(
                 allowedMillis + staggerMillis - storeUp.elapsed(), 3 * TimeLimits.TAKEOVER_MILLIS - overdueMillis);
         return Math.max(-overdueMillis, rewriteMillis);

@@ -12,7 +12,7 @@ final class VoterCount {
     private final LongSupplier nextSequence;
     private final IntToLongFunction echoOf;
 
-    /** The first of this coordinator's directives that is sure to tell of the growth. */
+    /** The first of this coordinator's directives that is sure to tell the nodes that the set of voters is growing. */
     private long toldFrom = NOT_YET;
 
     /** {@code echoOf} gives the sequence of the last directive that a node is known to have heard. */

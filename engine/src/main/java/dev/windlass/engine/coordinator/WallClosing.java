@@ -17,7 +17,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
-/** Shows the {@link WindowCloser} what the coordinator knows, and enters its decisions in the control record. */
+/** Tells the {@link WindowCloser} what the coordinator knows, and enters its decisions in the control record. */
 final class WallClosing implements Observer {
     private final NodeContext node;
     private final Roster roster;
@@ -28,12 +28,12 @@ final class WallClosing implements Observer {
     /** When an earlier coordinator last had a plan, by the cluster's clock. */
     private final OptionalLong lastRunTime;
 
-    /** Exists once there is a plan on the wall clock, and the time is known. */
+    /** Null until there is a plan on the wall clock, and the cluster's time is known. */
     private @Nullable WindowCloser closer;
 
     private boolean hasWaitedForClock;
 
-    /** Is kept until there are delays to store. */
+    /** Counts how long clients have been delayed, until there are {@link Delays} to store. */
     private @Nullable EarlySetback early;
 
     /** When the first node that this coordinator has heard began to start, on the monotonic clock. */
@@ -91,8 +91,9 @@ final class WallClosing implements Observer {
     }
 
     /**
-     * A cluster that has never had a plan has turned all clients away, so it keeps the windows open from its first node's start.
-     * Nothing rests on that before the plan, and each node that shows up may correct it either way.
+     * Returns the watermark for a cluster that has never had a plan. It has turned all clients away so far, so windows
+     * stay open from its first node's start. Nothing depends on that before the plan, so each node that shows up may
+     * move it either way.
      */
     private Watermark atStart(Watermark watermark, long firstHeld) {
         long refusingMillis = node.fibers().now() - firstStartAt;
@@ -140,7 +141,10 @@ final class WallClosing implements Observer {
         return closer == null ? control.open().delays() : closer.save(lasted.time());
     }
 
-    /** Returns the latest published window that counts for retention. One that only a doubtful clock has closed does not. */
+    /**
+     * Returns the latest published window that counts for retention. One that was closed only by a jump of the clock,
+     * which may yet prove wrong, does not.
+     */
     long lastSurelyPast(Control control) {
         return control.watermark().clock() == ClockMode.MANUAL
                 ? control.published()

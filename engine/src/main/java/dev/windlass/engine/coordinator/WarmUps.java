@@ -26,7 +26,10 @@ final class WarmUps {
         this.publishedBeforeAt = publishedAt;
     }
 
-    /** A further plan pays only if the loops are busy, and so frequent that a warm-up has several. */
+    /**
+     * Updates which new processes are warming up. That costs a further plan, so it is done only if loops take long, and
+     * windows are so frequent that a warm-up spans several.
+     */
     void review(Plan plan, boolean areLoopsBusy, long published) {
         long now = millis.getAsLong();
         if (published != lastPublished) {

@@ -11,7 +11,7 @@ import java.util.List;
  * @param closings when those that are not published yet were closed
  */
 record Watermark(ClockMode clock, long firstOpen, List<Closing> closings) {
-    /** Beyond this many, windows share the times of an earlier closing. */
+    /** The most closings that are recorded. Beyond that, windows share the times of an earlier closing. */
     private static final int MAX_CLOSINGS = 256;
 
     /** The closing of the windows before {@code below}. The times are those of {@link Commit}. */

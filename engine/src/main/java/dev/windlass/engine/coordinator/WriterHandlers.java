@@ -34,7 +34,10 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
-/** Carries out the orders of {@link Writers} for one term, and answers each once a successor would honour the answer. */
+/**
+ * Carries out the orders of {@link Writers} for one coordinator's term. It answers each order only once a later
+ * coordinator would honour the answer.
+ */
 final class WriterHandlers implements Writers.Office {
     private static final long PATIENCE_MILLIS = TimeLimits.RESEND_MILLIS / 2;
 
@@ -55,7 +58,10 @@ final class WriterHandlers implements Writers.Office {
     private final Writers writers;
     private final Signal opened;
 
-    /** Renewals are too many for the {@link OvertakenOrders} to remember. */
+    /**
+     * For each writer, when it last gave an order. These are kept here, since writers renew too often for the
+     * {@link OvertakenOrders} to remember.
+     */
     private final Map<Writer, Precedents> precedents = new WeakHashMap<>();
 
     /** Until this time, the previous coordinator may still be telling a writer that it is registered. */
@@ -64,7 +70,10 @@ final class WriterHandlers implements Writers.Office {
     private boolean isOpen;
     private boolean hasRecalled;
 
-    /** The first directives after the last order that changed a writer's terms, and after its last order of any kind. */
+    /**
+     * The sequence numbers of the first directives after a writer's last change of terms, and after its last order of
+     * any kind. They show whether a new order is out of date.
+     */
     private record Precedents(long changedBefore, long calledBefore) {
         static final Precedents NONE = new Precedents(0, 0);
     }
@@ -104,7 +113,7 @@ final class WriterHandlers implements Writers.Office {
         }
     }
 
-    /** Returns the window before which nobody objects to closing. */
+    /** Returns the first window that a writer or a hold keeps open. */
     long firstHeld() {
         return isOpen ? writers.firstHeld() : Long.MIN_VALUE;
     }
@@ -160,7 +169,8 @@ final class WriterHandlers implements Writers.Office {
         awaitRecalled();
         List<Outcome> outcomes = answers.stream().map(Answer::get).toList();
         if (outcomes.stream().anyMatch(WriterHandlers::isOvertaken)) {
-            // The node tries again once it has a newer basis, which would otherwise take up to a round.
+            // Send the node a directive now. It retries once it has heard a newer one, which would otherwise take up to
+            // a round.
             directives.inform(relay.node());
         }
         return new Outcomes(outcomes, marks);
@@ -276,7 +286,10 @@ final class WriterHandlers implements Writers.Office {
                 _ -> {});
     }
 
-    /** Returns with the lease, so that a change can follow without a wait. */
+    /**
+     * Waits until the writers have been read from the metadata and this coordinator holds its lease, so that a change
+     * can follow without a wait.
+     */
     void awaitOpen() {
         if (!opened.await(() -> isOpen, PATIENCE_MILLIS)) {
             throw EngineException.unavailable("The coordinator has not read its writers yet");
@@ -353,7 +366,8 @@ final class WriterHandlers implements Writers.Office {
         return () -> {
             stored.forEach(this::awaitStored);
             if (stored.isEmpty()) {
-                // Nothing else would show that a successor has not registered it.
+                // Confirm that this node is still the coordinator. Otherwise a successor might have registered the
+                // writer.
                 var _ = coordinator.readCurrentControl();
             }
             if (fibers.now() < overlapEndsAt) {

@@ -19,7 +19,10 @@ import java.util.function.IntFunction;
 final class Courier {
     private static final long MIN_PROOF_MILLIS = 250;
 
-    /** Barriers take longer in a large cluster, and repeating every frame would triple their cost. */
+    /**
+     * How long a small frame waits for the next barrier before it is sent again, for each member. Barriers take longer
+     * in a large cluster, and repeating every frame would triple their cost.
+     */
     private static final long PROOF_MILLIS_PER_NODE = 2;
 
     private static final long ON_ITS_WAY_MILLIS = 15;
@@ -57,7 +60,7 @@ final class Courier {
                 try {
                     frame = frameByIndex.apply(frame.index() + 1);
                 } catch (UncheckedIOException _) {
-                    // The mail has reported its scratch space, which ends the attempt.
+                    // The failure of scratch space has been reported already, and ends the attempt.
                     return;
                 }
                 deliver(target, frame);
@@ -73,7 +76,8 @@ final class Courier {
                     && small.frame().barrier().equals(missing.barrier())
                     && node.fibers().now() - small.sentAt() >= ON_ITS_WAY_MILLIS) {
                 node.rpc().tell(through, new Detour(target, small.frame()));
-                // Detours must not hide a link that is cut for good.
+                // Have the direct connection checked too, so that sending through other nodes does not hide one that is
+                // broken for good.
                 node.rpc().doubt(target);
             }
         }

@@ -27,34 +27,41 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One member's part in the exchanges of one epoch.
+ * One member's part in exchanging the supersteps' messages, or <em>mail</em>, in one epoch.
  *
- * <p>In each hop a member sends every target at least one frame, and the last carries its tally. That is the sum over
- * the sender's part of the {@link Grid}, so each hop adds up a larger block. A member that has all its last frames
- * therefore has all its messages, knows that every member has ended the superstep, and holds the global tally.
+ * <p>In each hop a member sends every target at least one frame, and the last carries its {@link Tally}. That is the
+ * sum over the sender's part of the {@link Grid}, so each hop adds up a larger block. A member that has all its last
+ * frames therefore has all its messages, knows that every member has ended the superstep, and holds the global tally.
  *
- * <p>A superstep that follows one with few messages goes by the {@link Stars} instead. A member that has much mail all the same holds
- * it back and says so. That reaches all with the tally, and they go by the grid as well.
+ * <p>A superstep that follows one with few messages goes by the {@link Stars} instead. If a member has much mail all
+ * the same, it holds that back and says so in its frames. All members then make a second exchange by the grid.
  */
 public final class Exchange implements AutoCloseable {
     private static final long MAX_FRAME_BYTES = 2 << 20;
 
     /**
-     * The size limit of a frame, in small arrays. A frame of twice a small array's size would take a whole region of the heap, and
-     * the last parcel may go past the limit.
+     * The size limit of a frame, as a multiple of the
+     * {@linkplain dev.windlass.engine.memory.MemoryAccount#smallArrayBytes size of a small array}. A frame of twice
+     * that size would take a whole region of the heap, and its last batch of messages may go past the limit.
      */
     private static final double SMALL_ARRAYS_PER_FRAME = 1.75;
 
-    /** One superstep's mail may take this fraction of the heap. Three supersteps' mail can be on a node at once, beside state and input. */
+    /**
+     * One superstep's messages may take 1/12 of the heap. Those of three supersteps can be on a node at once, beside
+     * state and input.
+     */
     private static final int HEAP_PER_MAIL_BYTE = 12;
 
     /**
-     * Stars are used only from this many members on. With fewer, a second hop and wrong guesses cost more than the saved frames
-     * gain: twelve machines lost 2 to 16 ms.
+     * {@link Stars} are used only from this many members on. With fewer, a second hop and wrong guesses cost more than
+     * the saved frames gain: twelve machines lost 2 to 16 ms.
      */
     private static final int STARS_FROM_MEMBERS = 16;
 
-    /** Up to this much mail is passed on by the network's thread itself, which takes well under a millisecond. */
+    /**
+     * Up to this many bytes of messages are relayed by the network's thread itself, which takes well under a
+     * millisecond.
+     */
     private static final long LIGHT_MAIL_BYTES = 1 << 20;
 
     /** A frame counts as missing after this long. On busy virtual machines, 99 frames of 100 take under a third of this. */
@@ -76,7 +83,7 @@ public final class Exchange implements AutoCloseable {
     private final List<Hop> gridHops;
     private final List<Hop> starHops;
 
-    /** A superstep tries the stars if it is expected to have fewer messages than these. */
+    /** A superstep sends its messages through the {@link Stars} if it is expected to have fewer than this many. */
     private final long starMessages;
 
     private final boolean takesDetours;
@@ -115,7 +122,7 @@ public final class Exchange implements AutoCloseable {
         this.arrived = new Signal(node.fibers());
     }
 
-    /** Returns how much of one superstep's mail is kept in memory. */
+    /** Returns how much of one superstep's messages may be kept in memory, in bytes. */
     public long bufferBytes() {
         return bufferBytes;
     }
@@ -144,7 +151,7 @@ public final class Exchange implements AutoCloseable {
         lastEntryMessages = barrier.number() == 0 ? lastMessages : lastEntryMessages;
         passed = barrier;
         courier.notePassed(barrier);
-        // Every member has passed the earlier barriers, so nothing more is sent from their mail.
+        // Every member has passed the earlier barriers, so their messages can be freed.
         free(rounds.headMap(barrier));
         return total;
     }
@@ -165,7 +172,7 @@ public final class Exchange implements AutoCloseable {
     }
 
     /**
-     * Fails if mail could not be read from scratch space. Call it before anything that a job has made of its mail leaves this node,
+     * Fails if messages could not be read from scratch space. Call it before any of the job's results leave this node,
      * since the job may have swallowed that failure.
      */
     public void requireWholeMail() {
@@ -262,7 +269,10 @@ public final class Exchange implements AutoCloseable {
                         new Mail(bufferBytes, node.memory(), node.platform().scratch(), scratchFailure::complete)));
     }
 
-    /** This member's way through the hops of one kind of {@link Routes}. In each it sends, awaits the others, and adds up their tallies. */
+    /**
+     * This member's way through the hops of one barrier, by one kind of {@link Routes}. In each hop it sends, awaits
+     * the others, and adds up their tallies.
+     */
     private final class Passage {
         private final Barrier barrier;
         private final Round round;
@@ -302,7 +312,10 @@ public final class Exchange implements AutoCloseable {
             return hopsLeft.isEmpty();
         }
 
-        /** Goes on in the turn that brought a frame. That spares waking the loop's thread, and then the network's again. */
+        /**
+         * Relays on the thread that has just brought a frame, if there are few messages. That spares waking the loop's
+         * thread, and then the network's again.
+         */
         void relayIfLight() {
             if (round.mail().postedBytes() <= LIGHT_MAIL_BYTES) {
                 try {
@@ -339,7 +352,8 @@ public final class Exchange implements AutoCloseable {
             for (int target : hop.targets()) {
                 byTarget.put(target, new ArrayDeque<>());
             }
-            // The grid follows then, and takes each message on from wherever it is.
+            // Send no messages through the stars if some member has too many. An exchange by the grid follows then, and
+            // takes each message on from wherever it is.
             boolean holdsBack = byStars && round.isMailHeldBack();
             if (!holdsBack && !byTarget.isEmpty()) {
                 for (Mail.Parcel parcel : round.mail().takeAll(partition -> hop.nextHolders()[partition] != self)) {

@@ -32,7 +32,10 @@ public record Frame(
             int channel,
             @Nullable Rows plain,
             @Packed @Nullable Rows packed) {
-        /** Wide rows shrink to about a third. Narrower ones take longer to pack than to send: see journal/decisions/loop/the-solver-on-200-nodes.md. */
+        /**
+         * Rows of at least this many fields are packed, which shrinks them to about a third. Narrower ones take longer
+         * to pack than to send: see journal/decisions/loop/the-solver-on-200-nodes.md.
+         */
         private static final int LEAST_PACKED_WIDTH = 7;
 
         private static final int LEAST_PACKED_ROWS = 16;

@@ -10,7 +10,10 @@ import java.util.stream.IntStream;
  * member hears from exactly one member of every other part of its block. Direct exchange is a grid with one hop.
  */
 record Grid(int members, int side, int hops) implements Routes {
-    /** A frame costs far more than the few messages that it usually holds, so more hops beat more peers. */
+    /**
+     * The most parts in a block, which limits a member's peers in one hop. A frame costs far more than the few messages
+     * that it usually holds, so more hops beat more peers.
+     */
     private static final int MAX_SIDE = 8;
 
     static Grid direct(int members) {
@@ -50,7 +53,7 @@ record Grid(int members, int side, int hops) implements Routes {
                 .toArray();
     }
 
-    /** Returns the block inside which a member makes a hop. Before hop 0 it is alone. */
+    /** Returns the block of members among which a member exchanges in a hop. Before hop 0 that is the member alone. */
     private Block block(int hop, int member) {
         Block block = new Block(0, members);
         for (int outer = hops - 1; outer > hop; outer--) {

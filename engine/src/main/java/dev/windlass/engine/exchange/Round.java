@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
-/** What one member has of one superstep: its mail, and the tallies that have come. */
+/** What one member has received in one superstep: its messages, and the other members' tallies. */
 final class Round {
     private final Mail mail;
     private final Map<Integer, Arrivals> byHop = new HashMap<>();
@@ -25,7 +25,7 @@ final class Round {
         return mail;
     }
 
-    /** Takes in a frame, unless it is a repeat or out of turn. Tells whether it was its sender's last in the hop. */
+    /** Takes in a frame, unless it is a repeat or out of order. Tells whether it was its sender's last in the hop. */
     boolean receive(Frame frame) {
         Arrivals arrivals = arrivalsIn(frame.hop());
         if (arrivals.nextIndex().getOrDefault(frame.sender(), 0) != frame.index()) {

@@ -3,10 +3,12 @@ package dev.windlass.engine.exchange;
 import java.util.stream.IntStream;
 
 /**
- * Routes for a superstep with little mail, in which most members send one frame and get one. Each hands all to the centre of its star, the
- * centres exchange among themselves, and each hands out what it then has.
+ * Routes for a superstep with few messages, in which most members send one frame and get one. The members form groups,
+ * or <em>stars</em>. Each member sends everything to its star's centre, the centres exchange among themselves, and each
+ * centre delivers to its members.
  *
- * <p>The first members are the centres. With one star the middle hop is empty. See journal/decisions/loop/the-time-of-a-superstep.md.
+ * <p>The first members are the centres. With one star the middle hop is empty. See
+ * journal/decisions/loop/the-time-of-a-superstep.md.
  */
 record Stars(int members, int stars) implements Routes {
     private static final int INWARDS = 0;

@@ -27,7 +27,10 @@ public final class Fibers {
     private static final long FIRST_PAUSE_MILLIS = 20;
     private static final long SHORT_PAUSE_MILLIS = 500;
 
-    /** Keeps the retries of a whole cluster below what its voters can serve, so that an overload of them ends. */
+    /**
+     * The longest pause between retries grows by this much for each node. That keeps a whole cluster's retries below
+     * what its voters can serve, so that an overload of them ends.
+     */
     private static final long PAUSE_MILLIS_PER_NODE = 16;
 
     private final Scheduler scheduler;
@@ -81,7 +84,10 @@ public final class Fibers {
         return rethrowing(future);
     }
 
-    /** Comes before any wait that blocks a thread. A fiber would keep its turn meanwhile, and so hang the node. */
+    /**
+     * Throws if called on a fiber. Call it before blocking a thread: only one fiber runs at a time, so a blocked one
+     * would hang the node.
+     */
     public void requireOutsideFibers() {
         if (Scope.CURRENT.isBound() || scheduler.isInTurn()) {
             throw new IllegalStateException("A fiber has made a call that is only for other threads");
@@ -105,7 +111,9 @@ public final class Fibers {
         park(new CompletableFuture<>(), millis);
     }
 
-    /** Stretches the pause between two polls by this process's {@linkplain Scheduler#crowding crowding}. */
+    /**
+     * Stretches the pause between two polls if this process is {@linkplain Scheduler#crowding short of processor time}.
+     */
     public long spaced(long usualMillis) {
         return usualMillis * scheduler.crowding();
     }
@@ -142,13 +150,13 @@ public final class Fibers {
         }
     }
 
-    /** Waits for work beside the fibers, and returns its results in order, or throws what the first to have failed did. */
+    /** Waits for work on other threads, and returns its results in order, or throws the first failure. */
     public <T> List<T> awaitAll(List<CompletableFuture<T>> work) {
         awaitDone(CompletableFuture.allOf(work.toArray(CompletableFuture<?>[]::new)), FOREVER);
         return work.stream().map(Fibers::rethrowing).toList();
     }
 
-    /** Runs work beside the fibers, and returns or throws what it does. */
+    /** Runs work on a compute thread, and returns its result or throws its exception. */
     public <T> T compute(Supplier<T> work) {
         List<T> result = new ArrayList<>(1);
         compute(1, () -> result.add(work.get()));
@@ -197,7 +205,8 @@ public final class Fibers {
     /**
      * Repeats an attempt, with pauses that grow, for as long as it throws {@link EngineException}.
      *
-     * @throws DataLoss if that is the cause. No try can succeed, and the node cannot do without it, so this stops the node
+     * @throws DataLoss if that is the cause. No try can succeed then, and the node cannot do without the data, so
+     *     this stops the node
      */
     public <T> T retry(Supplier<T> attempt, Consumer<EngineException> onFailure) {
         Backoff pauses = new Backoff(this::now, FIRST_PAUSE_MILLIS, maxPauseMillis, Backoff.NEVER_FORGETS);

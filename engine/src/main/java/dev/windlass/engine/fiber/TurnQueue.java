@@ -3,7 +3,10 @@ package dev.windlass.engine.fiber;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Runs short tasks from any thread in their order, and as many in one turn as have come while it was not to be had. */
+/**
+ * Runs short tasks from any thread in their order, with the fibers' exclusive access. Tasks that come while it waits
+ * for that access run together.
+ */
 public final class TurnQueue {
     private final Fibers fibers;
     private List<Runnable> waiting = new ArrayList<>();

@@ -2,9 +2,12 @@ package dev.windlass.engine.health;
 
 import java.util.function.LongSupplier;
 
-/** A wait that doubles with each failure, up to a limit, and starts afresh after a calm. It is in its clock's unit. */
+/**
+ * A wait that doubles with each failure, up to a limit, and starts afresh after a time without failures. Times are in
+ * the unit of its clock.
+ */
 public final class Backoff {
-    /** A calm so long that only {@link #reset} starts afresh. */
+    /** A time without failures so long that only {@link #reset} starts afresh. */
     public static final long NEVER_FORGETS = Long.MAX_VALUE;
 
     private final long first;
@@ -13,7 +16,10 @@ public final class Backoff {
     private final Timeout sinceFailure;
     private long earned;
 
-    /** {@code calm} counts from the end of the last wait, since a long wait would otherwise be its own excuse. */
+    /**
+     * {@code calm} is the time without failures after which the wait starts afresh. It counts from the end of the last
+     * wait, since no failure can happen during a wait.
+     */
     public Backoff(LongSupplier clock, long first, long max, long calm) {
         this.first = first;
         this.max = max;

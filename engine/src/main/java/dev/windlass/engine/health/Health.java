@@ -4,28 +4,33 @@ import java.util.List;
 
 /** The states of a node in the coordinator's eyes, and the table of transitions between them. */
 public enum Health {
-    /** This coordinator has not heard it yet. */
+    /** This coordinator has not heard from the node yet. */
     UNKNOWN,
-    /** It has crashed or fallen silent, and loses its work. */
+    /** The node has crashed or fallen silent, and loses its work. */
     DOWN,
-    /** It keeps any work that it has. It gets none until it has been found well, and has sat out its last failure. */
+    /**
+     * The node keeps any work that it has. It gets no more until it has been found well, and has waited out the pause
+     * after its last failure.
+     */
     RESTING,
-    /** It may be given work. */
+    /** The node may be given work. */
     FIT,
-    /** It lacks something. It keeps its work for now, and is not let in if it has none. */
+    /**
+     * The node has a {@link Lack}, such as a full disk. It keeps its work for now, and is not let in if it has none.
+     */
     AILING,
-    /** It has lacked something for too long, and loses its work. */
+    /** The node has had a {@link Lack} for too long, and loses its work. */
     UNFIT;
 
     /** What the coordinator may find. */
     public enum Event {
-        /** It has answered a new directive. */
+        /** The node has answered a new directive. */
         ANSWERED,
-        /** Its port refuses connections, or it has been silent for too long. */
+        /** The node's port refuses connections, or it has been silent for too long. */
         LOST,
-        /** It lacks nothing, but was dropped only a short while ago. */
+        /** The node has no {@link Lack}, but was dropped from a plan only a short while ago. */
         WELL,
-        /** It lacks nothing, and has sat out any failure. */
+        /** The node has no {@link Lack}, and has waited out the pause after any failure. */
         RESTED,
         LACKING,
         LACKED_TOO_LONG

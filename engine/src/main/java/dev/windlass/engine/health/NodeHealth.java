@@ -9,7 +9,10 @@ import java.util.function.ToLongFunction;
 
 /** One node's {@link Health}, and the time-outs that turn what is seen of it into events. Time is counted in rounds. */
 public final class NodeHealth {
-    /** A process that shows a pulse is busy and not gone, so its reports are awaited this many times as long. */
+    /**
+     * A process that still shows {@linkplain #notePulse signs of life} is busy and not gone, so its reports are awaited
+     * this many times as long.
+     */
     private static final int BUSY_FACTOR = 4;
 
     private static final int FIRST_REST_ROUNDS = 4;
@@ -79,7 +82,10 @@ public final class NodeHealth {
         apply(Health.Event.LOST);
     }
 
-    /** Notes that a plan has left it out. It rests for longer each time that this happens soon after the last. */
+    /**
+     * Notes that a plan has left the node out. It then gets no work for a while, which is longer each time that this
+     * happens soon after the last.
+     */
     public void noteDropped() {
         rest.fail();
         if (state.getsWork()) {
@@ -87,19 +93,19 @@ public final class NodeHealth {
         }
     }
 
-    /** Gives it up if it has been silent for more than so many rounds. */
+    /** Counts the node as down if it has been silent for more than so many rounds. */
     public void judgeSilence(long limit) {
         judgeSilence(limit, limit);
     }
 
-    /** The same, with a limit of its own for a process that shows no pulse. */
+    /** Like {@link #judgeSilence(long)}, with a separate limit for a process that shows no sign of life at all. */
     public void judgeSilence(long pulseLimit, long limit) {
         if (sincePulse.elapsed() > pulseLimit || sinceAnswer.elapsed() > BUSY_FACTOR * limit) {
             apply(Health.Event.LOST);
         }
     }
 
-    /** Takes in what it lacks now, and for how many rounds on end each lack is borne with. */
+    /** Takes in what the node lacks now, and for how many rounds in a row each lack is tolerated. */
     public void judgeLacks(Set<Lack> lacks, ToLongFunction<Lack> tolerance) {
         lacking.keySet().retainAll(lacks);
         overdue.clear();

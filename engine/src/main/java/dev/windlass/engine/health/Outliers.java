@@ -12,39 +12,51 @@ import java.util.TreeMap;
 /**
  * Finds the nodes that are far slower than the others, from all nodes' {@link Timings}.
  *
- * <p>A node's delay is what most of its watchers see, so a slow watcher or one bad link makes nobody else look slow. It is
- * compared with the worst that a typical node has lately shown. So a load that strikes the nodes in turn raises the bar
- * just as one on all of them does.
+ * <p>A node's delay is what most of the nodes that probe it measure, so one slow prober or one bad connection makes
+ * nobody else look slow. It is compared with the worst that a typical node has lately shown. So a load that hits one
+ * node after another raises the limit just as a load on all of them does.
  *
- * <p>A delay needs a wide margin, since it includes waiting, and a processor that is ten times slower hides in that margin. So
- * the CPU time of the fixed computation is compared too, to which no wait adds.
+ * <p>A delay needs a wide margin, since it includes waiting, and a processor that is ten times slower hides in that
+ * margin. So the CPU time of the fixed computation is compared too, to which no wait adds.
  */
 public final class Outliers {
     private static final int FACTOR = 5;
 
-    /** A few time slices or seeks are not worth a failover, however fast the other nodes are. */
+    /**
+     * A node is slow only if its delay is too long by this much as well. A few time slices or seeks are not worth a
+     * failover, however fast the other nodes are.
+     */
     private static final int MARGIN_MILLIS = 50;
 
-    /** Processors differ more in their instructions for the computation than in their speed, and CPU time may come in ticks of 10 ms. */
+    /**
+     * Up to this CPU time for the fixed test computation, no node counts as slow. Processors differ more in their
+     * instructions for it than in their speed, and CPU time may come in ticks of 10 ms.
+     */
     private static final int HARMLESS_CPU_MICROS = 15_000;
 
-    /** Halves a node's worst delay in about 35 rounds. */
+    /** The share of a node's remembered worst delay that is kept in each round. It halves in about 35 rounds. */
     private static final double KEPT_PER_ROUND = 0.98;
 
     private static final int MIN_WATCHERS = 2;
 
     private final Map<Integer, Double> worstMillis = new HashMap<>();
 
-    /** These need only half the margin to stay so. A narrow link's queue swings, and each dip would undo the evidence against it. */
+    /**
+     * The last round's outliers, which need only half the margin to stay outliers. The queue on a narrow connection
+     * swings, and each dip would undo the evidence against it.
+     */
     private final Set<Integer> lastOutliers = new HashSet<>();
 
-    /** Leaves a node's past out of what is typical, because it has been found slow. To return, it has the whole margin. */
+    /**
+     * Leaves a node's past out of what is typical, because it has been found slow. It is then judged with the whole
+     * margin again.
+     */
     public void forget(int node) {
         worstMillis.remove(node);
         lastOutliers.remove(node);
     }
 
-    /** Lets the past fade for rounds that were not made. */
+    /** Lets the remembered delays fade for rounds that were skipped. */
     public void skip(long rounds) {
         worstMillis.replaceAll((_, millis) -> millis * StrictMath.pow(KEPT_PER_ROUND, (double) rounds));
     }

@@ -3,11 +3,11 @@ package dev.windlass.engine.health;
 import java.util.function.LongSupplier;
 
 /**
- * Tells whether something has gone on for too long. The limit comes with the question, since most limits stretch while
- * the cluster is starved.
+ * Tells whether something has gone on for too long. The limit is passed with each check, since most limits grow while
+ * the cluster is overloaded.
  *
- * <p>The clock may count anything. One that counts its owner's own rounds stands still while the owner is paused, so that
- * the owner does not wake up and blame everybody else.
+ * <p>The clock may count anything. One that counts its owner's own rounds stands still while the owner is paused, so
+ * that the owner does not wake up and blame everybody else.
  */
 public final class Timeout {
     private final LongSupplier clock;

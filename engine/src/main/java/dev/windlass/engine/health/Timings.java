@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What one node has measured in the last few seconds, with work that is the same on every node.
  *
- * @param peers the nodes that it watches
+ * @param peers the nodes that it probes
  * @param processorMillis how long it has itself mostly taken to wake up and do a fixed computation
  * @param highProcessorMillis a time that it has needed for this more than once
  * @param highDiskMillis a time that its own disk has needed more than once to sync a small write
@@ -26,7 +26,10 @@ public record Timings(
     /** The process's stall with that number, counted from 1, which ended {@code ageMillis} ago. */
     public record Stall(int number, long millis, long ageMillis) {}
 
-    /** Says why this node's peers wait so long for it. What the node cannot see for itself is put down to its network. */
+    /**
+     * Says why this node's peers wait so long for it. A delay that its own timings do not explain is put down to its
+     * network.
+     */
     public Bottleneck explain(int seenMillis) {
         if (4 * Math.max(highProcessorMillis, highDiskMillis) < seenMillis) {
             return Bottleneck.NETWORK;

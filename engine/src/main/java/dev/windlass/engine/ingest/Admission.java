@@ -20,7 +20,9 @@ import java.util.function.ToLongFunction;
  * may have records for.
  */
 public final class Admission {
-    /** Prepared loops and messages take some multiples of the input itself. */
+    /**
+     * Waiting input gets 1/10 of the heap, since prepared loops and messages take some multiples of the input itself.
+     */
     private static final int HEAP_PER_BACKLOG_BYTE = 10;
 
     /** The next window to close may take this many times the room that all others share. */
@@ -77,7 +79,10 @@ public final class Admission {
         return NEXT_WINDOW_ROOMS * roomBytes() / PassSize.ownedPartitions(node);
     }
 
-    /** Like {@link #lastWindowInHeap}, for a partition that is being restored and would have so much in the heap. */
+    /**
+     * Like {@link #lastWindowInHeap}, for a partition that is being restored and would then have {@code heapBytes} of
+     * input in the heap.
+     */
     long lastRestoredWindowInHeap(long heapBytes) {
         return node.catalog().job().isIncremental() || heapBytes <= roomBytes() / PassSize.ownedPartitions(node)
                 ? Long.MAX_VALUE
@@ -114,7 +119,8 @@ public final class Admission {
         String key = submission.key();
         long window = parts.isEmpty() ? Refusals.NONE : firstWaitingWindow(submission, parts);
         if (screening.isOutdated(submission)) {
-            // Only its sender can have it screened again, so the node that has forwarded it must not repeat it.
+            // The batch was checked against an old deny-list. Only a retry by its sender has it checked again, so the
+            // node that forwarded it must not repeat it.
             outstanding.noteRefused(key, window, 0, parts);
             throw overloaded("got the batch only after the rules for what is denied had changed: send it again");
         }
@@ -179,8 +185,8 @@ public final class Admission {
             outstanding.noteRefused(key, window, Backlog.bytesOf(parts), parts);
             throw overloaded("is full of input that is waiting to be logged, run or published");
         }
-        // No room will come free before the next window closes or fills a pass, so later ones must not count against
-        // it.
+        // No room will come free before the next window closes or fills a pass, so later windows' input must not count
+        // against that window.
         if (next
                 && (passesLeft
                         || parts.getFirst().firstWindow() > firstOpen
@@ -196,7 +202,10 @@ public final class Admission {
         throw overloaded("is full of input for open windows, and has room again when one closes");
     }
 
-    /** A job without passes runs a window whole. So no window may get more ahead of its turn than it could get as the next one. */
+    /**
+     * Refuses a batch that would give a later window more input than the next one to close may have. It applies to jobs
+     * without passes, which run a window whole.
+     */
     private void requireRoomInLaterWindows(String key, List<Part> parts) {
         if (node.catalog().job().isIncremental()) {
             return;
@@ -206,7 +215,7 @@ public final class Admission {
         for (Part part : parts) {
             long window = part.firstWindow();
             if (window > firstOpen && sum(log -> log.backlog().bytes(window)) > limit) {
-                // It will never fit, so no window gains by waiting for it.
+                // The batch will never fit, so no window gains by waiting for it.
                 outstanding.noteNeverFits(key, window);
                 throw overloaded("has as much input for window " + window
                         + " as a job without passes can run. Raise --memory, or add nodes");

@@ -21,11 +21,11 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 
 /**
- * One partition's accepted input that is not published yet. It keeps counts for its first windows, as many as a report to the
- * coordinator lists. The input of later windows may still be bundled, and not yet divided by window.
+ * One partition's accepted input that is not published yet. It keeps counts for its first windows, as many as a report
+ * to the coordinator lists. The input of later windows may still be bundled, and not yet divided by window.
  *
- * <p>It counts all of a window's records, but may have <em>released</em> the first ones, which are then only in the journal. Input
- * that had to be accepted although it does not fit into the heap waits in scratch space.
+ * <p>It counts all of a window's records, but may have <em>released</em> the first ones, which are then only in the
+ * journal. Input that had to be accepted although it does not fit into the heap waits in scratch space.
  */
 public final class Backlog {
     /**
@@ -75,7 +75,10 @@ public final class Backlog {
         return bytes;
     }
 
-    /** Counts as released the records that a window has before a position. Nothing of it may have been added. */
+    /**
+     * Counts a window's records before a journal position as released, that is, as kept only in the journal. No input
+     * of that window may have been added yet.
+     */
     void startReleased(WindowCount count, long position) {
         WindowInput input = open(count.window());
         input.records = count.records();
@@ -84,7 +87,7 @@ public final class Backlog {
         input.countedBefore = position;
     }
 
-    /** Adds parts, and puts those on the shelf that are for later windows than the given one. */
+    /** Adds newly logged parts. Those for windows after {@code lastWindowInHeap} go to scratch space. */
     void addLogged(List<Part> parts, long position, long lastWindowInHeap) {
         for (Part part : parts) {
             if (isWanted(part, position)) {
@@ -94,7 +97,10 @@ public final class Backlog {
         unbundleFirstWindows();
     }
 
-    /** Like {@link #addLogged}, but parts that find {@code roomBytes} of the heap in use must go on the shelf, and those that would pass it go there if they can. */
+    /**
+     * Like {@link #addLogged}, for a restore. Parts must go to scratch space once {@code roomBytes} of the heap are in
+     * use, and a part that would pass that limit goes there if it can.
+     */
     void addRestored(List<Part> parts, long position, long roomBytes, long lastWindowInHeap) {
         for (Part part : parts) {
             if (isWanted(part, position)) {
@@ -137,15 +143,15 @@ public final class Backlog {
         }
     }
 
-    /** Tells whether all of a window's input after a mark is in memory. */
+    /** Tells whether all of a window's input after a given point is still held here, and not only in the journal. */
     public boolean holdsAllAfter(InputMark mark) {
         WindowInput input = windows.get(mark.window());
         return input == null || input.released <= mark.records();
     }
 
     /**
-     * Adds to a pass's input as far as there is room, unless the next rows have been released. If the shelf turns out to be
-     * damaged, it releases the whole window, which the journal still has, and returns false.
+     * Adds to a pass's input as far as there is room, unless the next rows are only in the journal. If scratch space
+     * turns out to be damaged, it drops the whole window, which the journal still has, and returns false.
      */
     public boolean fill(PassInput pass, PassSize size) {
         WindowInput input = windows.get(pass.end().window());
@@ -169,7 +175,9 @@ public final class Backlog {
         }
     }
 
-    /** Returns the parts that have all input after a window, the latest first, unless some has been released. */
+    /**
+     * Returns the parts that have all input after a window, the latest first, unless some of it is only in the journal.
+     */
     Optional<List<HeldPart>> partsAfter(long window) {
         List<HeldPart> parts = new ArrayList<>(bundles);
         for (WindowInput input : windows.tailMap(window, false).descendingMap().values()) {
@@ -277,7 +285,9 @@ public final class Backlog {
         shelf.close();
     }
 
-    /** Returns what the windows after the given one take. All bundles count as such. */
+    /**
+     * Returns what the windows after the given one take. All input that is not yet divided by window counts as theirs.
+     */
     long bytesAfter(long window) {
         long after = bytes;
         for (WindowInput input : windows.headMap(window, true).values()) {
@@ -362,7 +372,10 @@ public final class Backlog {
         }
     }
 
-    /** Rows that the shelf has lost are read from the journal once {@link #fill} comes to them. */
+    /**
+     * Divides a part that spans several windows into one for each. If scratch space has lost its rows, they are read
+     * from the journal once {@link #fill} comes to them.
+     */
     private void unbundle(HeldPart bundle) {
         try {
             bundle.part().unbundle(settings).stream()

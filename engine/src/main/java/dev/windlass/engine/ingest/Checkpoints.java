@@ -15,14 +15,18 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stores and finds an input journal's checkpoints. Each is a record of the journal itself, and counts once the journal's bookmark is on
- * it. That takes one write to the voters, where a ledger of its own would take seven.
+ * Stores and finds an input journal's checkpoints. Each is a record of the journal itself, and takes effect once the
+ * journal's {@link Bookmark} points to it. That takes one write to the voters, where a ledger of its own would take
+ * seven.
  */
 final class Checkpoints {
     /** A checkpoint, and the last window that had expired by then. */
     record Found(InputCheckpoint content, long expiredThrough) {}
 
-    /** The records before {@code position} are needed only for the windows after {@code expiredThrough}, whose spans are {@code kept}. */
+    /**
+     * What a checkpoint lets the journal drop. The records before {@code position} are needed only for the windows
+     * after {@code expiredThrough}, whose spans are {@code kept}.
+     */
     record Reach(long position, long expiredThrough, List<Span> kept) {}
 
     private record Begun(Reach reach, CompletableFuture<Span> record) {}
@@ -37,7 +41,7 @@ final class Checkpoints {
         this.journal = journal;
     }
 
-    /** Returns the size of the last one that was read or written. */
+    /** Returns the size of the last checkpoint that was read or written. */
     long lastBytes() {
         return lastBytes;
     }
@@ -51,7 +55,7 @@ final class Checkpoints {
                     InputRecord.FORMAT.decode(records.getFirst().bytes()).checkpoint(),
                     bookmark.get().window());
         }
-        // Releases before 0.5.0 attached them.
+        // Releases before 0.5.0 stored checkpoints as attachments of the journal.
         for (Attachment attachment : journal.attachments()) {
             if (attachment instanceof Attachment.Checkpoint(long window)) {
                 journal.readAttachment(attachment, records::addAll);
@@ -77,15 +81,17 @@ final class Checkpoints {
         List<Span> kept =
                 checkpoint.extents().stream().map(Extents.Extent::span).toList();
         byte[] record = fibers.compute(() -> InputRecord.FORMAT.encode(InputRecord.of(checkpoint)));
-        // Afterwards the checkpoint itself would keep the ledger that it is to free.
+        // Start a new ledger first if that is useful. Otherwise the checkpoint's own record would keep alive the ledger
+        // that it is meant to free.
         journal.prepareToTrim(checkpoint.position(), kept);
         lastBytes = record.length;
         begun = new Begun(new Reach(checkpoint.position(), expiredThrough, kept), journal.append(record));
     }
 
     /**
-     * Makes a checkpoint that has been begun count, and trims the journal to it. It is left for a later call if its record is slow to be
-     * confirmed: on full disks that waits for the room which other partitions' upkeep has to make.
+     * Puts a checkpoint that has been begun into effect, and trims the journal to it. If its record is slow to be
+     * confirmed, this is left for a later call, since on full disks the record waits for room that the upkeep of other
+     * partitions has to make.
      */
     Optional<Reach> finish() {
         Begun last = begun;

@@ -9,7 +9,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 
-/** Looks through one node's waiting input for the last window that has a covered record. */
+/**
+ * Looks through one node's waiting input for the last window with a record that a {@linkplain CoveringInput covering}
+ * submission applies to, such as a link that a retraction takes back.
+ */
 final class CoverScan {
     static final Supplier<String> PLACE = () -> "The job failed while it looked for the records that a request covers";
 
@@ -34,7 +37,10 @@ final class CoverScan {
         return Math.max(lastWindow, node.view().progress().firstOpen());
     }
 
-    /** Tells whether all parts that matter could be read. The latest should come first, since a find spares all earlier ones. */
+    /**
+     * Scans some parts, and tells whether all that matter could be read. Pass the latest first, since a match makes all
+     * earlier windows needless.
+     */
     boolean readHeld(List<HeldPart> parts) {
         List<Rows> gathered = new ArrayList<>();
         long bytes = 0;

@@ -15,32 +15,47 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps the input that a node lets in within its {@link Allowance}, so that the state that comes of it will fit. */
 public final class Credit {
-    /** Longer than a client waits before it tries again. */
+    /**
+     * For this long, a refused batch's size is reported as room that is wanted. That is longer than a client waits
+     * before it retries.
+     */
     private static final long WANT_LASTS_MILLIS = 5_000;
 
     private static final int BACKLOG_PER_FREE_BYTE = 3;
 
-    /** Later input that ranks with the next window leaves less: just enough for that window's own records to get in. */
+    /**
+     * A batch for a later window that the next window waits for must leave only 1/8 of the backlog's size free: just
+     * enough for that window's own records to get in.
+     */
     private static final int AWAITED_BACKLOG_PER_FREE_BYTE = 8;
 
-    /** The later records of the open window's batches may be half of what that window could have for its own. */
+    /**
+     * In a shortage, batches for the open window may carry records for later windows, up to half of the room that the
+     * open window could have.
+     */
     private static final int OWN_ROOM_PER_CARRIED_BYTE = 2;
 
     private final NodeContext node;
     private final Outstanding outstanding;
     private final Timeout sinceRefusal;
 
-    /** The later input that has come in past the forecast, in batches of an open window, by the last window that it is for. */
+    /**
+     * The bytes of later windows' input that batches of an open window have brought in beyond the forecast, by the last
+     * window that they are for.
+     */
     private final NavigableMap<Long, Long> carriedBytes = new TreeMap<>();
 
     private @Nullable Allowance allowance;
     private long admittedBytes;
 
-    // The largest batch that was lately turned away, and the room that it has to leave.
+    // The size of the largest batch that was lately turned away, and the room that it must leave free.
     private long refusedBytes;
     private long refusedSpareBytes;
 
-    /** The earlier windows get what they wait for whatever memory the later input may need. */
+    /**
+     * Until this window is the first open one, batches that the open window waits for are let in if the disks have
+     * room, whatever memory they may need later.
+     */
     private long onDiskBelow;
 
     Credit(NodeContext node, Outstanding outstanding) {
@@ -69,7 +84,7 @@ public final class Credit {
         admittedBytes += bytes;
     }
 
-    /** {@code isPastForecast} is what {@link #require} has returned. */
+    /** Counts accepted input against the allowance. {@code isPastForecast} is what {@link #require} has returned. */
     void spend(List<Part> parts, boolean isPastForecast) {
         admittedBytes += Backlog.bytesOf(parts);
         if (isPastForecast) {
@@ -86,8 +101,9 @@ public final class Credit {
     }
 
     /**
-     * Throws unless there is allowance for a batch. The last one may exceed this node's share if the cluster has room for it, since no share
-     * might ever be large enough. The batch ranks with {@code window}, or with the first open one if that {@linkplain QueueHeads awaits} it.
+     * Throws unless there is allowance for a batch. The last batch may exceed this node's share if the cluster has room
+     * for it, since no share might ever be large enough. The batch has the priority of {@code window}, or of the first
+     * open window if that {@linkplain QueueHeads waits for it}.
      *
      * @return whether it has room only because the later windows' input is left out of the forecast
      */
@@ -130,8 +146,8 @@ public final class Credit {
     }
 
     /**
-     * Judges a batch of the open window in a shortage. Its sender cannot leave out the records for later windows. No allowance counts
-     * those, so this node does, until their windows' turn has come.
+     * Tells whether a batch of the open window may come in during a shortage. Its sender cannot leave out the records
+     * for later windows. No allowance counts those, so this node does, until their window is the first open one.
      */
     private boolean allowsAsOwn(Allowance granted, List<Part> parts, long firstOpen) {
         carriedBytes.headMap(firstOpen, /* inclusive= */ true).clear();
@@ -146,8 +162,9 @@ public final class Credit {
     }
 
     /**
-     * Judges a batch that the open window waits for. If only that window's close would make room, each would wait for the other. Later
-     * input needs no memory until it runs, so it then comes in as far as the disks take it.
+     * Tells whether a batch that the open window waits for may come in on disk room alone. That is allowed if only the
+     * window's close would free memory, since each would then wait for the other. Later input needs no memory until it
+     * runs.
      */
     private boolean allowsOnDisk(Allowance granted, long bytes, long spareBytes, long firstOpen) {
         if (needsClose(granted, bytes, spareBytes)) {
@@ -159,7 +176,10 @@ public final class Credit {
                 && bytes + leftBytes <= granted.ownClusterBytes();
     }
 
-    /** Tells whether a close would make room for an awaited batch, and the next allowance will not. */
+    /**
+     * Tells whether only a window's close, and not the next allowance, would make room for a batch that the window
+     * waits for.
+     */
     private boolean needsClose(Allowance granted, long bytes, long spareBytes) {
         long shareBytes =
                 Math.ceilDiv(granted.nextClusterBytes(), node.view().plan().ownerNodes().length);
@@ -169,7 +189,8 @@ public final class Credit {
 
     private boolean allows(Allowance granted, long window, long bytes, long spareBytes, long backlogBytes) {
         if (window == Refusals.NONE) {
-            // Only its verdict needs room. Windows wait for it, so it must not wait for a close.
+            // A batch without accepted records needs room only for its verdict. Windows wait for it, so it must not
+            // wait for a close.
             return admittedBytes < granted.untilBytes() || granted.afterCloseBytes() > 0;
         }
         if (window <= node.view().progress().firstOpen()) {

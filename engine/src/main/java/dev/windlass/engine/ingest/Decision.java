@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * A key's verdict. Part of the stored format.
  *
  * @param decidedAt by the clock of its partition's {@link Decisions}
- * @param lastWindow the latest window that the submission added to, or {@link CarriedState#NO_WINDOW}. The verdict is kept
- *     until that one is published, so one with a turn or on covering input has {@link #FOR_GOOD}.
+ * @param lastWindow the latest window that the submission added to, or {@link CarriedState#NO_WINDOW}. The
+ *     verdict is kept until that one is published, so a verdict whose key must never expire has {@link #FOR_GOOD}.
  */
 record Decision(
         String key,
@@ -48,7 +48,9 @@ record Decision(
         return Keys.hash(bytes, 0, bytes.length);
     }
 
-    /** Of two verdicts on one key, the earlier had expired or had its turn. */
+    /**
+     * Returns the later of two verdicts on one key. The earlier had expired, or was replaced by a higher {@link Turn}.
+     */
     static Decision later(Decision one, Decision other) {
         return ORDER.compare(one, other) >= 0 ? one : other;
     }
@@ -57,7 +59,10 @@ record Decision(
         return turn == null ? Turn.NONE : turn;
     }
 
-    /** Is positive if a submission's turn is after this one. It is 0 if either has none, which leaves the key with its verdict. */
+    /**
+     * Compares a submission's {@link Turn} with this verdict's: positive if the submission's is later. It is 0 if
+     * either has none, and the key then keeps its verdict.
+     */
     int orderOf(Submission submission) {
         Turn other = submission.turn();
         return turn == null || other == null ? 0 : Long.compare(other.number(), turn.number());

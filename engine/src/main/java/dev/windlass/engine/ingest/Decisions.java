@@ -16,8 +16,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The verdicts that one partition still has to repeat. The last few thousand are in the heap, and follow from the journal's
- * checkpoint and records. All others are in {@link Runs}, which a restore does not read.
+ * The verdicts that one partition must still give again if their batches are retried. The last few thousand are in the
+ * heap, and follow from the journal's checkpoint and records. All others are in {@link Runs}, which a restore does not
+ * read.
  *
  * <p>Their age is taken from a clock of their own, since a jump of any wall clock must not expire them. It runs at the
  * monotonic rate and, after a restore, goes on from the latest decision. So it may lose time, but never gains any.
@@ -49,7 +50,10 @@ final class Decisions implements AutoCloseable {
         return node.fibers().now() + clockOffset;
     }
 
-    /** Returns a key's verdict. It may wait for reads, but not after it has last seen that the key has none. */
+    /**
+     * Returns a key's verdict, or null. It may wait for reads, but a null is still true on return, since no wait
+     * follows the last check.
+     */
     @Nullable
     Decision find(String key) {
         long hash = Decision.hashOf(key);
@@ -73,32 +77,37 @@ final class Decisions implements AutoCloseable {
 
     void add(Decision decision) {
         clockOffset += Math.max(0, decision.decidedAt() - now());
-        // This keeps them in the order of their age.
+        // Remove and put, so that the map stays in order of age.
         Decision replaced = recent.remove(decision.key());
         recent.put(decision.key(), decision);
         recentBytes += bytesOf(decision) - (replaced == null ? 0 : bytesOf(replaced));
     }
 
-    /** Lets recent verdicts expire, and moves them to a run if they are many. Tells whether it has moved them. */
+    /**
+     * Lets recent verdicts expire, and moves them to a stored {@link Run} if they are many. Tells whether it has moved
+     * them.
+     */
     boolean tidyRecent() {
         Expiry expiry = expiry();
         expireRecent(expiry);
         if (recentBytes <= room.recentBytesPerPartition()) {
             return false;
         }
-        // A run expires whole, so those that never do get their own.
+        // A stored run expires as a whole, so verdicts that never expire get a run of their own.
         Map<Boolean, List<Decision>> byKind = recent.values().stream()
                 .collect(partitioningBy(decision -> decision.lastWindow() == Decision.FOR_GOOD));
         byKind.values().stream().filter(kind -> !kind.isEmpty()).forEach(kind -> moveToRun(kind, expiry));
         return true;
     }
 
-    /** Looks after the runs until the scope is cancelled. Most partitions never have one. */
+    /**
+     * Loads, merges and expires the stored {@link Runs} until the scope is cancelled. Most partitions never have one.
+     */
     void keepRunsIn(Scope scope) {
         runs.whenAny(() -> scope.spawn(this::keepRuns));
     }
 
-    /** Returns the verdicts that no run is known to hold, oldest first. */
+    /** Returns the verdicts that no stored {@link Run} is known to hold, oldest first. */
     List<Decision> recent() {
         return List.copyOf(recent.values());
     }
@@ -115,7 +124,8 @@ final class Decisions implements AutoCloseable {
     private void moveToRun(List<Decision> moved, Expiry expiry) {
         runs.add(moved, expiry);
         for (Decision decision : moved) {
-            // A higher turn may have taken the key during the write.
+            // Remove only this very verdict, since a submission with a higher turn number may have replaced it during
+            // the write.
             if (recent.remove(decision.key(), decision)) {
                 recentBytes -= bytesOf(decision);
             }

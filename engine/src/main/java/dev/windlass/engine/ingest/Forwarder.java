@@ -35,7 +35,7 @@ final class Forwarder {
     private final Fibers fibers;
     private final Credit credit;
 
-    /** Each owner's latest group, until that has its answer. */
+    /** By owner, the latest group of submissions that share a call, until that has its answer. */
     private final Map<Integer, Group> latest = new HashMap<>();
 
     private record Pending(
@@ -141,7 +141,10 @@ final class Forwarder {
         }
     }
 
-    /** An owner may be missing, or unable to log, just because of a shortage. */
+    /**
+     * Calls the partition's owner. If that is unavailable during a shortage, the error names the shortage, which may
+     * well be the cause.
+     */
     private <R extends Record, Q extends Record & Request<R>> R call(Pending first, Q request) {
         node.view().turnAwayIfSlow(node.id());
         try {
@@ -155,8 +158,8 @@ final class Forwarder {
     }
 
     /**
-     * A node that loses its coordinator keeps a batch that it has taken, even once the client has given up. The retry may go to the
-     * very node that has fallen silent, and come back from there too late.
+     * Calls the partition's owner, and keeps trying through a change of coordinator, even once the client may have
+     * given up. The client's retry may go to the very node that has fallen silent, and so arrive too late.
      */
     private <R extends Record, Q extends Record & Request<R>> R callThroughFailover(
             int partition, Q request, long begunAt) {

@@ -35,10 +35,16 @@ public final class Gateway {
     private final TurnQueue turns;
     private final WriterRelay writers;
 
-    /** Tells a key's owner, which knows the batch's window if it has refused it before, and will see its retry. */
+    /**
+     * Tells a key's owner that its batch was refused unread. The owner knows the batch's window if it has refused it
+     * before, and will see its retry.
+     */
     record RefusedUnread(String key, @Nullable BegunEarlier moment) implements Message {}
 
-    /** Tells a key's owner since when a refused batch is owed its windows: from its first byte, and not from the refusal. */
+    /**
+     * Tells a key's owner when a refused batch began to arrive. Windows that were not due then must wait for it, even
+     * if they were due at the refusal.
+     */
     record BegunEarlier(String key, long term, long sequence, long firstNotDue) implements Message {
         static BegunEarlier of(String key, Outstanding.Beginning begun) {
             return new BegunEarlier(key, begun.since().term(), begun.since().sequence(), begun.firstNotDue());
@@ -69,7 +75,10 @@ public final class Gateway {
         return submit(new Outstanding.Call(), submission, submission.records(), Senders.PLAIN);
     }
 
-    /** Submits an ordered submission from one of the {@link Places}. */
+    /**
+     * Submits an ordered submission after reserving its {@linkplain Places place in the order}, so that it cannot
+     * overtake its client's later requests.
+     */
     public Verdict submitWhileAwaited(Submission ordered) {
         for (int lost = 0; lost < MAX_LOST_PLACES; lost++) {
             long place = node.fibers().enter(() -> node.router().withPlan(TimeLimits.ROUTING_MILLIS, this::takePlace));
@@ -160,7 +169,7 @@ public final class Gateway {
         };
     }
 
-    /** Keeps a writer from lapsing until the result is run. Neither blocks. */
+    /** Keeps a named writer from lapsing until the result is run. Neither step blocks. */
     public Runnable beginCallOf(String writer) {
         turns.add(() -> writers.beginCall(writer));
         return () -> turns.add(() -> writers.endCall(writer));
@@ -168,7 +177,8 @@ public final class Gateway {
 
     private Verdict submit(Outstanding.Call arrival, Submission submission, Rows read, String writer) {
         Supplier<Verdict> call = () -> node.fibers().join(begin(arrival, submission, read, writer));
-        // A batch that stays in this node needs no frame, and its rows are counted by the intake.
+        // A batch that stays in this node is not copied for the network, and {@link Intake} counts its rows. So do not
+        // count them twice.
         return CallMemory.current()
                 .filter(_ -> isOwn(partitionOf(submission.key())))
                 .map(memory -> memory.without(2 * node.memory().sizeOf(submission.records()), call))
@@ -195,14 +205,15 @@ public final class Gateway {
 
     private CompletableFuture<Verdict> forward(String writer, int partition, Submission submission, long[] windows) {
         long startedAt = node.fibers().now();
-        // Use the writer's mark only if the batch names no window itself. A writer of several streams does name one,
-        // since with all its batches at its mark they would crowd out the one that matters.
+        // Keep the window of the writer's mark open only if the batch names no window itself. A writer of several
+        // streams does name one, since if all its batches had the priority of its mark's window, they would crowd out
+        // the one that matters.
         Optional<Long> mark = submission.heldTime() == null ? writers.markOf(writer) : Optional.empty();
         return forwarder.send(
                 new Submit(partition, mark.map(submission::holding).orElse(submission)), verdict -> {
                     if (!verdict.repeated() && addsRecords(submission, windows, verdict)) {
-                        // Date the acceptance in the middle of the call, so that it falls on the right side of a mark
-                        // that comes just before or just after.
+                        // Date the acceptance in the middle of the call, so that it is ordered correctly with a
+                        // writer's mark that comes just before or just after.
                         admission.noteAccepted(
                                 writer,
                                 node.view().clusterTime() - (node.fibers().now() - startedAt) / 2);
@@ -211,8 +222,9 @@ public final class Gateway {
     }
 
     /**
-     * Tells whether a verdict has accepted any records. An ordered submission, such as a change of tags, has no windows and so does
-     * not count. It therefore makes no sole writer lapse.
+     * Tells whether a verdict has accepted any records. An ordered submission, such as a change of tags, has no windows
+     * and so does not count. So it does not end the protection of a writer that is kept for as long as it is the only
+     * sender.
      */
     private boolean addsRecords(Submission submission, long[] windows, Verdict verdict) {
         for (long window : windows) {

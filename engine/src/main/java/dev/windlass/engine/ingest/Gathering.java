@@ -4,7 +4,10 @@ import dev.windlass.engine.Limit;
 import dev.windlass.engine.Submission;
 import dev.windlass.engine.Tuning;
 
-/** Which submissions share a call to their owner and a record of its journal. All work on them is done in a fiber's turn. */
+/**
+ * Which submissions share a call to their owner and a record of its journal. All work on them is done on a fiber,
+ * without a compute thread.
+ */
 final class Gathering {
     /** The largest submission that counts as small. Up to this size, the work on its rows costs less than handing it to another thread. */
     private static final int MAX_SUBMISSION_BYTES = 16 << 10;
@@ -24,8 +27,8 @@ final class Gathering {
     private Gathering() {}
 
     /**
-     * Tells whether a submission may be gathered with others. One with a turn may not, since its key has mostly been used before.
-     * Nor may an ordered one, which the job gets as a batch of its own.
+     * Tells whether a submission may be gathered with others. One with a {@link dev.windlass.engine.Turn} may not,
+     * since its key has mostly been used before. Nor may an ordered one, which the job gets as a batch of its own.
      */
     static boolean takes(Submission submission, Tuning tuning) {
         return submission.turn() == null

@@ -10,12 +10,18 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 
-/** Judges a group of small submissions in one turn. Any that would make the others wait, for a read or a restore, is sent back. */
+/**
+ * Gives verdicts on a group of small submissions in one go. Any that would make the others wait, for a read or a
+ * restore, is sent back to be submitted alone.
+ */
 public final class GroupJudge {
     private static final CompletableFuture<Submits.Outcome> SENT_BACK =
             CompletableFuture.completedFuture(Submits.Outcome.SEND_ALONE);
 
-    /** Then those whose journal has stalled wait by themselves. Sooner, a merely busy node would be given more work. */
+    /**
+     * After this long, submissions whose journal has stalled are sent back to wait by themselves. Doing that sooner
+     * would give more work to a node that is merely busy.
+     */
     private static final long STRAGGLER_MILLIS = 250;
 
     private final NodeContext node;

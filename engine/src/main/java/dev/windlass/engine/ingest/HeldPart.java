@@ -14,12 +14,13 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
- * A {@link Part} in a backlog, whose rows are in the heap or on a shelf.
+ * A {@link Part} in a backlog, whose rows are in the heap or in scratch space (an {@link InputShelf}).
  *
  * @param position that of the part's record in the journal
  * @param firstRow where its rows begin among the window's in that record, if they are a piece of those
  * @param heapBytes what its rows take in the heap, which is 0 if they are on a shelf
- * @param counts for a bundle on a shelf, packed rows of its windows and their numbers of records, in about two bytes each
+ * @param counts for a bundle on a shelf, packed rows of its windows and their numbers of records, in about two
+ *     bytes each
  */
 @SuppressWarnings("ArrayRecordComponent") // It is never compared or changed.
 record HeldPart(
@@ -36,7 +37,10 @@ record HeldPart(
 
     private static final int SHELF_PIECE_BYTES = 256 << 10;
 
-    /** Below this, a copy costs more than the room that it saves is worth. */
+    /**
+     * Rows are split into pieces if they take this many times their size in the heap. Below that, the copy costs more
+     * than the room is worth.
+     */
     private static final double TOLERATED_WASTE = 1.3;
 
     HeldPart(
@@ -71,7 +75,10 @@ record HeldPart(
         return pieces;
     }
 
-    /** Large rows go in pieces, since a pass may take few of them. If the disk refuses any, it throws and keeps none. */
+    /**
+     * Puts a part into scratch space. Large rows go in pieces, since a pass may take only some of them. If the disk
+     * refuses any, it throws and keeps none.
+     */
     static List<HeldPart> onShelf(long position, Part part, InputShelf shelf, EngineSettings settings) {
         if (part.isBundle() || part.rows().encodedBytes() < SHELF_PIECE_BYTES) {
             return List.of(of(
@@ -97,7 +104,10 @@ record HeldPart(
         }
     }
 
-    /** Returns a part for each window of a bundle whose shelf is damaged. They count its records, and fail when they are read. */
+    /**
+     * Divides a part that spans several windows, and whose scratch space is damaged, into one for each window. They
+     * know their numbers of records, and fail when they are read.
+     */
     List<HeldPart> unbundleUnread(UncheckedIOException damage) {
         Rows windows = Rows.readFrom(ByteBuffer.wrap(counts).order(ByteOrder.nativeOrder()));
         return IntStream.range(0, windows.size())

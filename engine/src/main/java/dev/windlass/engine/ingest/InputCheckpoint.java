@@ -6,7 +6,7 @@ import dev.windlass.engine.wire.StoredFormat;
 import java.util.List;
 
 /**
- * What the records of an input journal before a position come to, apart from the input itself.
+ * The state that the records of an input journal before a position add up to, apart from the input itself.
  *
  * @param unpublished how many records the first windows have that were not published then
  */

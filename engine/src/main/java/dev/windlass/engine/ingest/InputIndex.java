@@ -13,30 +13,50 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/** Finds each kept window's input in a journal. Bundled windows have no entry of their own: see {@link Part}. */
+/**
+ * Finds each kept window's input in a journal. Windows that share a {@link Part}, called a bundle, have no entry of
+ * their own.
+ */
 final class InputIndex {
-    /** Together these keep a checkpoint small. Past them, a window keeps what lies between its records. */
+    /**
+     * Limits on the windows whose records are indexed in separate pieces, which keep a checkpoint small. Past them, a
+     * window also keeps the ledgers between its records.
+     */
     private static final int MAX_SCATTERED_WINDOWS = 16;
 
     private static final int MAX_STRETCHES = 1_024;
 
-    /** Input seldom comes further ahead than this, and a ledger that such input keeps soon goes by itself. */
+    /**
+     * Input seldom comes more windows ahead than this. A ledger that only such input keeps alive is soon freed anyway.
+     */
     private static final int USUAL_LEAD_WINDOWS = 2 * EngineSettings.DEFAULT_FUTURE_WINDOWS;
 
-    /** A bundle counts under its last window, which keeps it in the journal for as long as it is needed. */
+    /**
+     * The stretch of the journal that holds each window's input. A part that spans several windows counts under its
+     * last, which keeps it for as long as it is needed.
+     */
     private final Extents extents = new Extents(this::noteJoined);
 
     private final List<Bundles> bundles = new ArrayList<>();
 
-    /** The pieces of those extents that have whole ledgers between their records, as a window far ahead does. */
+    /**
+     * By window, the separate stretches of input that have whole ledgers between them, as happens for a window far
+     * ahead.
+     */
     private final NavigableMap<Long, List<Extents.Extent>> scattered = new TreeMap<>();
 
-    /** Where the records of the last windows to expire ended. Empty windows do not count, or a gap would make all input seem far ahead. */
+    /**
+     * The journal positions at which the input of the last expired windows ended. Empty windows do not count, or a gap
+     * would make all input seem far ahead.
+     */
     private final Deque<Long> expiredEnds = new ArrayDeque<>();
 
     private long longExpiredEnd;
 
-    /** The range of windows that one record has in bundles, or that share an extent. Part of the stored format. */
+    /**
+     * A range of windows whose input is found together, in one record or one joined stretch of the journal. Part of the
+     * stored format.
+     */
     record Bundles(long firstWindow, long lastWindow, Span span) {}
 
     void restore(InputCheckpoint checkpoint) {
@@ -121,7 +141,10 @@ final class InputIndex {
         }
     }
 
-    /** Windows whose extents have been joined are found like those of a bundle, which takes in the bundles that end among them. */
+    /**
+     * Notes that {@link Extents} has joined several windows' stretches. They are then indexed as one range, which
+     * absorbs the ranges that end among them.
+     */
     private void noteJoined(Extents.Extent joined, long firstWindow) {
         scattered.subMap(firstWindow, true, joined.window(), true).clear();
         Predicate<Bundles> endsWithin =

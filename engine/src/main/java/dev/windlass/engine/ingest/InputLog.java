@@ -55,7 +55,10 @@ public final class InputLog implements AutoCloseable {
     /** How long without input counts as quiet. A bulk load pauses for less than this between its windows. */
     private static final long QUIET_MILLIS = 3_000;
 
-    /** Rows that repeat take next to nothing in the journal, so one read of it may unpack to more than the heap. */
+    /**
+     * How much of a journal is unpacked at once. Rows that repeat take next to nothing there, so one read of it may
+     * unpack to more than the heap.
+     */
     private static final int UNPACKED_BYTES = 1 << 20;
 
     // About the most that one batch's rows take.
@@ -101,8 +104,9 @@ public final class InputLog implements AutoCloseable {
     }
 
     /**
-     * Reads the last checkpoint, the records after it, and any earlier ones whose windows are not published. Of the window that
-     * passes may have taken from, it needs only the count, and holds no more than one pass's input.
+     * Reads the last checkpoint, the records after it, and any earlier ones whose windows are not published. For the
+     * next window, which passes may have begun, it needs only the count of records, and holds no more than one pass's
+     * input.
      */
     public void restore(int partition) {
         long start = node.fibers().now();
@@ -114,7 +118,8 @@ public final class InputLog implements AutoCloseable {
                 .findFirst();
         counted.ifPresent(count -> backlog.startReleased(count, checkpoint.position()));
         if (counted.isPresent() && partition == LoopContext.ORDERED_PARTITION) {
-            // This window's records are not read back, so assume that they include a covering submission.
+            // This window's records are not read back, so assume that they include a covering submission, such as a
+            // retraction.
             orderedWindows.noteCovering(next);
         }
         long from = index.extents().firstPositionAfter(counted.isPresent() ? next : next - 1, checkpoint.position());
@@ -149,7 +154,7 @@ public final class InputLog implements AutoCloseable {
         decisions.keepRunsIn(scope);
     }
 
-    /** Adds to a pass's input as far as there is room. What has been released is read from the journal. */
+    /** Adds to a pass's input as far as there is room. Input that is no longer in memory is read from the journal. */
     public void fill(PassInput pass, PassSize size) {
         long window = pass.end().window();
         if (!backlog.holdsAllAfter(pass.end())) {
@@ -179,7 +184,8 @@ public final class InputLog implements AutoCloseable {
         Decision decision = decisions.find(submission.key());
         if (decision != null && decision.orderOf(submission) == 0) {
             if (decision.turn() != null) {
-                // Other verdicts are final, but a successor may have given this key to a later turn.
+                // Check that this node still owns the journal. Other verdicts are final, but a later owner may have
+                // replaced this one for a higher turn number.
                 journal.requireOwnership();
             }
             admission.outstanding().noteRepeated(submission);
@@ -210,7 +216,10 @@ public final class InputLog implements AutoCloseable {
         return isNew ? decision.verdict() : decision.verdict().asRepeated();
     }
 
-    /** Takes a small submission if its key is surely new. It does not wait, and must be followed by a {@link #flush} in the same turn. */
+    /**
+     * Takes a small submission if its key is surely new. It does not wait, and {@link #flush} must be called before the
+     * fiber next waits.
+     */
     Optional<CompletableFuture<Decision>> gatherIfNew(Submission submission) {
         String key = submission.key();
         return Gathering.takes(submission, node.tuning())
@@ -267,7 +276,10 @@ public final class InputLog implements AutoCloseable {
         return new InputWindows(backlog.firstWindow(), backlog.lastWindow());
     }
 
-    /** Shows a scan all input that could move it on. What memory lacks is read from the journal. */
+    /**
+     * Gives a scan all input of the windows after the last one that it has found. What memory lacks is read from the
+     * journal.
+     */
     void scan(CoverScan scan) {
         if (backlog.partsAfter(scan.lastWindow()).filter(scan::readHeld).isEmpty()) {
             long start = index.extents().firstPositionAfter(scan.lastWindow(), journal.end());
@@ -354,7 +366,7 @@ public final class InputLog implements AutoCloseable {
     /** Forgets what has expired, up to a window that is being backed up. Writes a checkpoint if that frees enough, or shortens a restore enough. */
     public void tidy(long backedUp) {
         index.expireThrough(Math.min(backedUp, Math.min(node.view().kept().firstInput(), published()) - 1));
-        // This comes first, because on full disks nothing can be written until it has made room.
+        // Delete unused ledgers first, because on full disks nothing can be written until that has made room.
         journal.collectGarbage();
         finishCheckpoint();
         if (!checkpoints.isUnderWay() && (decisions.tidyRecent() || isCheckpointDue())) {
@@ -400,7 +412,7 @@ public final class InputLog implements AutoCloseable {
         return backlog.bytes() + inFlightBytes;
     }
 
-    /** Counts input as the heap that it takes, or would take if it were not on a shelf. */
+    /** Returns the heap that this partition's input takes, or would take if none were in scratch space. */
     long roomTaken() {
         return Math.max(backlog.bytes(), backlog.heapBytes()) + inFlightBytes;
     }
@@ -432,7 +444,8 @@ public final class InputLog implements AutoCloseable {
         try {
             places.use(submission, isSmall, firstOpen, logged);
             parts = isSmall ? partsOf(submission, verdict) : partsOfLarge(submission, verdict);
-            // A restore begins once no node holds input, and nothing has counted this batch until now.
+            // Refuse the batch if a restore has begun meanwhile. A restore needs only that no node holds input, and
+            // this batch was not counted until now.
             if (node.view().progress().isRestoring()) {
                 throw EngineException.unavailable("The cluster is being restored from a backup");
             }
@@ -485,7 +498,10 @@ public final class InputLog implements AutoCloseable {
                 node.settings());
     }
 
-    /** Rows are copied beside the fibers, or that would hold up this node's reports. */
+    /**
+     * Divides a large submission's accepted records by window. Any copying is done on a compute thread, or it would
+     * hold up this node's reports.
+     */
     private List<Part> partsOfLarge(Submission submission, Verdict verdict) {
         return Optional.of(submission.records())
                 .filter(rows -> rows.size() <= MAX_TIMES_IN_TURN)
@@ -524,8 +540,8 @@ public final class InputLog implements AutoCloseable {
     }
 
     /**
-     * Enters a durable record in the index and the backlog. A record whose append fails stays in flight for good: it may be in the
-     * journal, so its window is not sealed.
+     * Enters a durable record in the index and the backlog. A record whose append fails stays in flight for good: it
+     * may be in the journal, so its window is never reported as complete.
      */
     private void noteLogged(List<InputWriter.Judged> submissions, InputRecord record, Span span, int length) {
         index(record, span, length);

@@ -22,7 +22,10 @@ record InputRecord(Decision decision, List<Part> accepted, List<Decision> furthe
     private static final Decision NO_DECISION =
             new Decision("", 0, 0, 0, new Verdict(0, 0, new byte[0], Verdict.NO_READING), null);
 
-    /** Keeps only the input after a window. It is for records before a checkpoint, whose verdicts nobody reads there any more. */
+    /**
+     * Returns a filter for journal records that keeps only the input after a window. It is for records before a
+     * checkpoint, whose verdicts are no longer read from there.
+     */
     static Sieve sieveAfter(long window) {
         return new Sieve(
                 bytes -> inputAfter(window, bytes),

@@ -24,7 +24,10 @@ public final class InputSearch {
     /** The copies of a request that are under way take at most the heap divided by this, so a large request goes to few nodes at a time. */
     private static final int HEAP_PER_SENT_BYTE = 32;
 
-    /** How far beyond the future windows a covering submission may be dated. All later ones would have to wait for it. */
+    /**
+     * How far beyond the windows that take input a covering submission, such as a retraction, may be dated. All later
+     * ones would have to wait for it.
+     */
     private static final Duration MAX_LEAD = Duration.ofDays(1);
 
     private final NodeContext node;
@@ -111,8 +114,8 @@ public final class InputSearch {
         }
 
         /**
-         * Returns the last window that has a record which some rows cover. Mostly no node has input beyond the first open window,
-         * and the rows need not be sent anywhere.
+         * Returns the last window with a record that the {@code covering} rows apply to, such as a link that they
+         * retract. Mostly no node has input beyond the first open window, and the rows need not be sent anywhere.
          */
         long lastCoveredBy(Rows covering) {
             Permits atOnce = new Permits(

@@ -11,8 +11,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A backlog's scratch space. A {@link Shelf} is freed only as a whole, and a backlog may never be empty. So once half of a shelf is
- * free, a second takes the new rows, and with each batch of them as much of what is left on the first.
+ * A backlog's scratch space. A {@link Shelf} is freed only as a whole, and a backlog may never be empty. So once half
+ * of a shelf is free, new rows go to a second one, and each batch of them moves as many bytes over from the first.
  */
 final class InputShelf {
     private Board current;

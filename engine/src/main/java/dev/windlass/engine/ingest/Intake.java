@@ -8,16 +8,20 @@ import dev.windlass.engine.protocol.NodeContext;
 import java.util.List;
 
 /**
- * Bounds the submissions that wait in their owner: for a turn, for their partition to be restored, or for its journal.
- * {@link Admission} counts only those that it has let in, while every other node may send its own, and send them again.
+ * Limits the memory of submissions that wait in their owner: for earlier ones, for their partition to be restored, or
+ * for its journal. {@link Admission} counts only those that it has let in, while every other node may send its own, and
+ * send them again.
  */
 public final class Intake {
-    /** A batch that is being logged is there as rows, as its journal's record, and as that record's entries. */
+    /**
+     * A batch that is being logged is in memory three times: as rows, as its journal's record, and as that record's
+     * ledger entries.
+     */
     private static final int COPIES = 3;
 
     private static final String FULL = "is full of batches that are waiting for a verdict";
 
-    /** The fiber that waits for the verdict. */
+    /** About the memory of the fiber that waits for the verdict. */
     private static final int CALL_BYTES = 2 << 10;
 
     private final NodeContext node;
@@ -28,7 +32,10 @@ public final class Intake {
         this.outstanding = outstanding;
     }
 
-    /** The rows are here already, so they are counted at once. They stay if they are alone, or few enough to be logged soon. */
+    /**
+     * Counts submissions that have just arrived, or refuses them. They are taken if no others are waiting, or if there
+     * is room to log them soon.
+     */
     public Reservation enter(List<Submit> requests) {
         MemoryAccount memory = node.memory();
         long bytes = 0;
@@ -53,7 +60,8 @@ public final class Intake {
             bytes += node.memory().sizeOfArray(recordBytes) + recordBytes + restampedBytes;
         }
         if (!room.canEverHave(bytes)) {
-            // Even this is refused only for now, since a larger node may have accepted the batch before.
+            // Refuse it as temporary although it can never fit here, since a node with more memory may have accepted
+            // the batch before.
             throw refusal(requests, "needs more --memory for a batch of this size");
         }
         if (!room.tryResize(bytes) && !node.fibers().awaitDone(room.growWhenFree(bytes), MemoryAccount.WAIT_MILLIS)) {
@@ -61,7 +69,10 @@ public final class Intake {
         }
     }
 
-    /** Rows that wait while others hold the pool are beyond the account, and so may take only a small part of the limit. */
+    /**
+     * Tells whether more rows may wait here. While other submissions are waiting for memory, these may take only a
+     * small part of the limit, since they are in the heap already.
+     */
     private boolean hasRoomFor(long bytes) {
         long limitBytes = node.memory().limitBytes(Use.INTAKE);
         long reservedBytes = node.memory().reservedBytes(Use.INTAKE);

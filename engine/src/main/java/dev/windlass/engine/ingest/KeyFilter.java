@@ -61,7 +61,10 @@ final class KeyFilter implements AutoCloseable {
         words.close();
     }
 
-    /** Probes count from 1, since the keys of a partition share the high bits of their hash's own mix. */
+    /**
+     * Returns the bit that one probe checks for a hash. The probe is numbered from 1 before mixing, since the plain mix
+     * of the hash picks the partition, and so has the same high bits for all keys here.
+     */
     private long bitOf(long hash, int probe) {
         return Math.unsignedMultiplyHigh(Keys.mix(hash + (probe + 1) * 0x9e3779b97f4a7c15L), bytes * Byte.SIZE);
     }

@@ -3,16 +3,17 @@ package dev.windlass.engine.ingest;
 import java.util.function.LongSupplier;
 
 /**
- * Limits the new idempotency keys that a node takes, with a token bucket. A limit on their number would stay reached for as
- * long as keys are kept, whereas this one lets go as soon as a flood ends.
+ * Limits the new idempotency keys that a node takes, with a token bucket. A limit on their number would stay reached
+ * for as long as keys are kept, whereas this one lets go as soon as a flood ends.
  *
- * <p>The larger a batch, the deeper it may reach into the bucket. So a flood of small batches leaves the tokens of larger ones.
+ * <p>The larger a batch, the further it may empty the bucket. So a flood of small batches leaves tokens for larger
+ * ones.
  */
 final class KeyRate {
-    /** Batches of one record may take this many seconds' keys at once. */
+    /** Batches of one record may use up this many seconds' worth of keys in a burst. */
     private static final int BURST_SECONDS = 60;
 
-    /** Each doubling of a batch adds this many. */
+    /** Each doubling of a batch's size allows this many more seconds' worth of keys in a burst. */
     private static final int SECONDS_PER_DOUBLING = 4;
 
     private final LongSupplier monotonicMillis;

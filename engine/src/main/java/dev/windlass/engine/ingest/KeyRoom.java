@@ -10,13 +10,22 @@ final class KeyRoom {
     private static final int PAGE_BYTES_PER_FILTER_BYTE = 4;
     private static final int HEAP_PER_RECENT_BYTE = 8;
 
-    /** Recent verdicts move to runs well before they fill their room, because that takes time. */
+    /**
+     * Recent verdicts are moved from the heap to a stored {@link Run} once they fill a quarter of their room, because
+     * moving takes time.
+     */
     private static final int ROOM_PER_MOVED_BYTE = 4;
 
-    /** About 2,000 verdicts by default. A restore reads a record for each. */
+    /**
+     * A partition also moves its recent verdicts to storage once they take 1/32 of a journal segment: about 2,000 by
+     * default. A restore reads a record for each that is not moved.
+     */
     private static final int SEGMENT_PER_MOVED_BYTE = 32;
 
-    /** A key's 2.5 bytes of filter, with allowance for runs that outlive it, part-filled pages and a lost node's share. */
+    /**
+     * The memory that is planned for each key: 2.5 bytes of Bloom filter, and as much again for runs that outlive the
+     * key, part-filled pages and a lost node's share.
+     */
     private static final int BYTES_PER_KEY = 5;
 
     private static final long MIN_KEYS_PER_SECOND = 500;
@@ -57,7 +66,7 @@ final class KeyRoom {
         return node.settings().memoryBytes() / HEAP_PER_RECENT_BYTE;
     }
 
-    /** Returns how much a partition gathers for a run. */
+    /** Returns how many bytes of recent verdicts a partition gathers before it stores them as a {@link Run}. */
     long recentBytesPerPartition() {
         return Math.min(
                 node.tuning().segmentBytes() / SEGMENT_PER_MOVED_BYTE,

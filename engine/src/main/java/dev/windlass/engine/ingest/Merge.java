@@ -9,14 +9,23 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 
-/** Runs of one level that are to become one. Every new key is looked for in every run, so there must be few. */
+/**
+ * {@link Run}s of verdicts that have been merged equally often, and are to become one. Every new key is looked for in
+ * every run, so there must be few.
+ */
 record Merge(List<Run> runs) {
     private static final int RUNS = 8;
 
-    /** A run expires with its last verdict. So it spans at most this share of the time for which keys are kept. */
+    /**
+     * A run expires with its last verdict, so a merged one may span at most a quarter of the time for which keys are
+     * kept.
+     */
     private static final int SPAN_DIVISOR = 4;
 
-    /** Prefers the lowest level. Old runs, which wait for their windows, and lasting ones are merged whatever time they span. */
+    /**
+     * Chooses runs to merge, preferring those that have been merged least. Runs that never expire, or that only wait
+     * for their windows to be published, are merged whatever time they span.
+     */
     static Optional<Merge> choose(Collection<Run> all, long retentionMillis, Expiry expiry) {
         List<Run> sorted = all.stream()
                 .filter(Run::isLoaded)
@@ -57,7 +66,10 @@ record Merge(List<Run> runs) {
         return runs.stream().anyMatch(run -> run.name().equals(attachment));
     }
 
-    /** Hands over all verdicts, in ascending ranges of hashes. The blocks mark the ranges, so that skew does not swell one. */
+    /**
+     * Hands over all verdicts, in ascending ranges of hashes. The ranges end where the runs' blocks do, so that uneven
+     * hashes make none too large.
+     */
     void forEachSlice(int sliceBytes, Consumer<List<Decision>> consumer) {
         long[] marks = runs.stream()
                 .flatMapToLong(run -> Arrays.stream(run.index().firstHashes()))

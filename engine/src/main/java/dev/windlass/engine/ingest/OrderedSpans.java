@@ -9,7 +9,7 @@ import java.util.List;
 final class OrderedSpans {
     private static final int MAX_STRETCHES = 256;
 
-    /** Each has such records up to its window. They are in order. */
+    /** Stretches of the journal, in order. Each has records of ordered submissions for windows up to its own. */
     private final List<Extents.Extent> stretches = new ArrayList<>();
 
     void add(long lastWindow, Span span) {

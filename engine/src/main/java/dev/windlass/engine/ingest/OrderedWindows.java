@@ -14,7 +14,10 @@ final class OrderedWindows {
     /** A node's clock that is more than this ahead of the cluster's time is taken to be wrong, and not just more up to date. */
     private static final long MAX_LEAD_MILLIS = 10_000;
 
-    /** Up to this doubt about the cluster's time, the later time counts. At worst, changes then show that much later. */
+    /**
+     * If the clocks leave the cluster's time in doubt by up to this much, the later time is used. At worst, a change
+     * then shows that much later.
+     */
     private static final long MAX_DOUBT_MILLIS = 300_000;
 
     /** A jump of most voters' clocks is in the directives after this long. */
@@ -32,8 +35,8 @@ final class OrderedWindows {
     }
 
     /**
-     * Refuses a submission that gets the present window while a jump of the clocks is in doubt. By the old time it might show in the
-     * past, and by the new one it might hold back all later ones for years.
+     * Refuses an ordered submission while the clocks have jumped and it is unclear which time is right. By the old time
+     * it might show in the past, and by the new one it might hold back all later submissions for years.
      */
     void requireKnownPresent(Submission submission) {
         if (!Submission.isOrdered(submission.key())

@@ -36,7 +36,10 @@ import org.jspecify.annotations.Nullable;
  * that may be queued behind the last ones. The coordinator keeps their windows open.
  */
 public final class Outstanding {
-    /** A call or a batch that has waited this long has been delayed. What a node has seen stays in its reports for as long. */
+    /**
+     * A call or a batch that has waited this long counts as delayed. A node also keeps what it has seen in its reports
+     * for this long.
+     */
     public static final long DELAY_MILLIS = 1_000;
 
     /** The window number used for a batch that has not been parsed yet, and so may have records for any window. */
@@ -45,7 +48,10 @@ public final class Outstanding {
     /** A call that takes less than this is ordinary latency, which the grace period covers. */
     private static final long HICCUP_MILLIS = 200;
 
-    /** So few records hardly move a batch's median. */
+    /**
+     * The owner judges a batch's age if no more than one record in so many was left out on the way to it, since so few
+     * hardly move the median.
+     */
     private static final int RECORDS_PER_UNSEEN = 10;
 
     private static final long NOT_READ = Long.MAX_VALUE;
@@ -63,15 +69,18 @@ public final class Outstanding {
     private final Map<Long, Report.Queued> queued = new TreeMap<>();
     private final Map<Long, Report.Queued> repeated = new TreeMap<>();
 
-    /** Until when each window may get a batch that was sent to other nodes. */
+    /** By window, until when to expect the retry of a batch that this node has sent away to other nodes. */
     private final NavigableMap<Long, Long> diverted = new TreeMap<>();
 
-    /** Until when each window waits for a retry that no key's owner holds it for. The nodes are then asked anew. */
+    /**
+     * By window, until when to wait for a retry that no key's owner is waiting for. After that the coordinator asks all
+     * nodes again.
+     */
     private final NavigableMap<Long, Long> awaited = new TreeMap<>();
 
     /**
-     * For the batches that this node refused without parsing them, by the moment of the first refusal: until when this node reports
-     * them as pending. After that, their partitions' owners report them.
+     * By the moment at which this node refused some batches unread, until when it reports them as pending. After that,
+     * their partitions' owners report them.
      */
     private final Map<Refusals.Since, Long> handedOn = new LinkedHashMap<>();
 
@@ -133,8 +142,9 @@ public final class Outstanding {
     }
 
     /**
-     * Notes the end of a call's request. If a window may be waiting for a call that has got no verdict, it goes on waiting for the
-     * retry, and this returns when the call began. Whoever has refused the batch knows only when that was.
+     * Notes the end of a call's request. If the call got no verdict and a window may be waiting for it, the window goes
+     * on waiting for the retry. This then returns when the call began, for the node that refused the batch, which knows
+     * only the time of the refusal.
      */
     Optional<Beginning> endArrival(Call call) {
         call.hasBegun = true;
@@ -159,7 +169,10 @@ public final class Outstanding {
         refusals.backdate(key, beginning.since(), beginning.firstNotDue());
     }
 
-    /** Makes a client's call, for a batch that was read as those records, in those windows. It must end in a turn. */
+    /**
+     * Runs {@code submit} for a client's call and tracks it, given the batch's records and their windows. The future
+     * must complete on a fiber.
+     */
     CompletableFuture<Verdict> during(
             Call call, Submission batch, Rows read, long[] windows, Supplier<CompletableFuture<Verdict>> submit) {
         boolean isClients = (call.hasBegun || windows.length > 0) && !Submission.isOrdered(batch.key());
@@ -169,7 +182,8 @@ public final class Outstanding {
         call.firstWindow = firstFrom(firstOpen, windows);
         call.isLate = call.firstWindow == NONE;
         call.age = windows.length == 0 ? null : BatchAge.of(List.of(read));
-        // The bound may have closed the windows of a batch that is stuck, but not those of the queue behind it.
+        // A stuck batch's own windows may have closed at their time limit. The batches queued behind it in its client
+        // still need the first open one.
         call.firstWindow = call.isLate ? firstOpen : call.firstWindow;
         long windowIfRefused = call.firstWindow;
         if (call.age != null && isOnWallClock()) {
@@ -177,7 +191,8 @@ public final class Outstanding {
             call.firstWindow = Math.clamp(call.firstNotDue, firstOpen, windowIfRefused);
         }
         tellIfReported(call);
-        // One that has lost contact may be reading requests whose senders have long gone elsewhere.
+        // A node that has lost contact with the coordinator may be reading requests whose senders have long gone
+        // elsewhere.
         boolean isFresh = node.view().isInContact();
         long refusedFor = windowIfRefused;
         boolean mayBeAbandoned = pauses.hasJustWoken() && !call.isLate;
@@ -186,16 +201,19 @@ public final class Outstanding {
                 noteQueued(NONE, /* overdue= */ false, /* isRepeat= */ false);
             }
             if (mayBeAbandoned && failure == null && verdict.repeated()) {
-                // Its owner takes no further repeat for the head of a queue, but its sender may still lack the verdict.
+                // Wait for one more retry. The key's owner ignores further repeats as a sign of a backlog, but the
+                // sender may still lack the verdict.
                 awaited.merge(refusedFor, now() + RETRY_MILLIS, Math::max);
             }
             EngineException.Reason reason = failure instanceof EngineException refusal ? refusal.reason() : null;
             if (failure == null && isFresh && !isHeldUp(call)) {
-                // Only the owner sees every repeat of a batch, so it judges any that it gets nearly whole.
+                // Note the batch's age here only if many of its records were left out. Otherwise the owner does, since
+                // only it sees every repeat.
                 if (read.size() - batch.records().size() > read.size() / RECORDS_PER_UNSEEN) {
                     noteUnlogged(batch.key(), call.age, /* isRepeat= */ false);
                 } else if (call.isReported) {
-                    // The report that drops the call may overtake the owner's.
+                    // Report the batch's age from here too, since this node's report without the call may arrive before
+                    // the owner's report with it.
                     queuedAge(call.age).ifPresent(age -> noteAge(age, /* mayBeOverdue= */ false));
                 }
             }
@@ -212,7 +230,10 @@ public final class Outstanding {
         });
     }
 
-    /** Tells whether a batch is invalid, late or from a fast clock. It may then have waited in its client for any time. */
+    /**
+     * Tells whether a batch's times say nothing of its age, because it is invalid, late or from a fast clock. It may
+     * then have waited in its client for any time.
+     */
     private boolean hidesAge(@Nullable BatchAge age, Verdict verdict) {
         return isOnWallClock()
                 && (age == null
@@ -227,7 +248,10 @@ public final class Outstanding {
         afterCloseBytes = latest.afterCloseBytes();
     }
 
-    /** Notes that this node has just turned a batch away unread, and is about to tell its owner. Returns the present. */
+    /**
+     * Notes that this node has just turned a batch away unread, and is about to tell its owner. Returns the present
+     * moment, for that message.
+     */
     Beginning noteHandedOn() {
         handedOn.values().removeIf(until -> until <= now());
         handedOn.put(since(), now() + 2 * Directive.roundMillis(node.lineup()));
@@ -239,7 +263,10 @@ public final class Outstanding {
         diverted.put(ANY_WINDOW, now() + RETRY_MILLIS);
     }
 
-    /** Notes that this node, as a batch's owner, has no room for it. The retry ends the wait, which can thus be generous. */
+    /**
+     * Notes that this node, as a batch's owner, has no room for it. Windows may wait long for the retry, since its
+     * arrival ends the wait.
+     */
     void noteRefused(String key, long window, long bytes, List<Part> parts) {
         queueHeads.noteRefused(key, parts);
         // A batch with no record to accept has no age here, and so counts from its first refusal.
@@ -256,14 +283,17 @@ public final class Outstanding {
         refusals.add(key, window, DETOUR_MILLIS);
     }
 
-    /** Notes that some node has turned a batch away without reading it. Its retry may also meet a silent node. */
+    /**
+     * Notes that some node has turned a batch away without reading it. The wait allows for the retry going to a silent
+     * node first.
+     */
     void noteUnread(String key) {
         refusals.addUnread(key, queueHeads.firstNotDueAt(node.view().clusterTime()), RETRY_MILLIS + DETOUR_MILLIS);
     }
 
     /**
-     * Notes that this node has logged a batch, or found it logged. If that had been turned away, its sender has time to send the
-     * next. And if most of it is old, it has waited in its client, and so may others.
+     * Notes that this node has logged a batch, or found it logged. If the batch was refused before, its sender gets
+     * time to send the next one. If most of its records are old, it has waited in its client, and more may follow.
      */
     void noteLogged(String key, List<Part> parts, Optional<BatchAge> age) {
         if (!isOnWallClock()) {
@@ -293,7 +323,10 @@ public final class Outstanding {
                 .ifPresent(age -> noteAge(age, /* mayBeOverdue= */ true, isRepeat));
     }
 
-    /** Notes a batch that this node has only passed on. If it is no repeat, its owner says so. */
+    /**
+     * Notes the age of a batch that this node has only forwarded. It counts as a repeat here, since its owner reports
+     * it if it is new.
+     */
     private void noteAge(BatchAge age, boolean mayBeOverdue) {
         noteAge(age, mayBeOverdue, /* isRepeat= */ true);
     }
@@ -313,7 +346,7 @@ public final class Outstanding {
     private void noteQueued(long window, boolean overdue, boolean isRepeat) {
         Map<Long, Report.Queued> byWindow = isRepeat ? repeated : queued;
         Report.Queued known = byWindow.get(window);
-        // An overdue batch stays until it has been reported.
+        // Replace an overdue batch only by another overdue one, since it must still be reported.
         if (overdue || known == null || !known.overdue()) {
             byWindow.put(window, new Report.Queued(window, now() - startedAt, overdue, isRepeat));
         }
@@ -372,11 +405,15 @@ public final class Outstanding {
                 .toList();
     }
 
-    /** A client that has timed out retries whatever the outcome. One that is refused promptly has only to ask another node. */
+    /**
+     * Ends a call, and notes whether to wait for its retry. A client that has timed out retries whatever the outcome.
+     * One that was refused promptly only has to ask another node.
+     */
     private void end(Submission batch, Call call, boolean unavailable) {
         long tookMillis = now() - call.readAt;
         if (tookMillis >= HICCUP_MILLIS && !isHeldUp(call) && call.listedUntil == Long.MAX_VALUE) {
-            // It is not reported as slow, but what has queued up behind it gets as long again.
+            // The call was too quick to be reported as slow. Keep it listed for as long again, for the batches that
+            // have queued behind it.
             call.listedUntil = now() + tookMillis;
         }
         if (call.listedUntil == Long.MAX_VALUE) {
@@ -387,14 +424,15 @@ public final class Outstanding {
             if (tookMillis < DETOUR_MILLIS && (unavailable || tookMillis >= TIMEOUT_MILLIS)) {
                 refusals.add(batch.key(), call.firstWindow, Math.min(RETRY_MILLIS, DETOUR_MILLIS - tookMillis));
             }
-            // The report that drops the call must show the queue behind it. The owner's may come too late.
+            // Note the batch's age now, so that the first report without this call shows the backlog behind it. The
+            // owner's report may come too late.
             if (tookMillis < TIMEOUT_MILLIS) {
                 noteAgeOf(call);
             }
         } else if (unavailable && !call.isLate) {
             diverted.put(call.firstWindow, now() + RETRY_MILLIS);
-            // Its sender may stay with this node. One that has lost contact is absent, and may be reading stale
-            // requests.
+            // Note the batch's age, since its sender may go on with this node. Skip that if the node has lost contact,
+            // since the request may be stale.
             if (node.view().isInContact()) {
                 noteAgeOf(call);
             }
@@ -405,8 +443,10 @@ public final class Outstanding {
     }
 
     /**
-     * Returns a batch's age if that shows a queue. An owner sees only the records that it logs, but a queue goes on whatever its verdicts are. A batch that has no time, or is
-     * mostly for closed windows, shows no queue here: its sender never moves on, and would hold the first open window for all of the setback. See {@link #hidesAge}.
+     * Returns a batch's age if that shows a backlog in its client. An owner sees only the records that it logs, but a
+     * backlog goes on whatever its verdicts are. A batch that has no time, or is mostly for closed windows, shows none
+     * here: its sender never catches up, and would keep the first open window open for as long as is allowed. See
+     * {@link #hidesAge}.
      */
     private Optional<BatchAge> queuedAge(@Nullable BatchAge age) {
         long firstOpen = node.view().progress().firstOpen();

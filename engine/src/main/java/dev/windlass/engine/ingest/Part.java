@@ -15,7 +15,8 @@ import java.util.stream.LongStream;
  * A batch's records for one window, or for a range of windows. Part of the stored format.
  *
  * <p>Keeping a window apart costs as much as ten records, and a batch of sparse history has one record in each. So only
- * a batch's first windows get a part of their own. The others stay <em>bundled</em> until their turn is near.
+ * a batch's first windows get a part of their own. The others stay <em>bundled</em>, many to a part, until they are
+ * about to be run.
  */
 record Part(long firstWindow, long lastWindow, @Packed Rows rows) {
     /** How many windows of a batch get a part of their own, and how many share each later part. */
@@ -95,7 +96,8 @@ record Part(long firstWindow, long lastWindow, @Packed Rows rows) {
 
     private static long[] windowsOf(Rows records, LongPredicate accepted, EngineSettings settings) {
         LongStream.Builder changes = LongStream.builder();
-        // Without these, times in no order would leave a window for each record to sort. None starts in its own place.
+        // A small cache of the windows seen, without which unordered times would leave a window for each record to
+        // sort. No slot starts with a window that maps to it.
         long[] seen = new long[SEEN_WINDOWS];
         seen[0] = 1;
         long from = 0;
@@ -130,7 +132,7 @@ record Part(long firstWindow, long lastWindow, @Packed Rows rows) {
         return isBundle() ? split(rows, Long.MIN_VALUE, Long.MAX_VALUE, settings) : List.of(this);
     }
 
-    /** Returns the part that holds a batch's window of that rank. */
+    /** Returns the number of the part that holds a batch's n-th window. */
     private static int partOf(int rank) {
         return rank < BUNDLE_WINDOWS ? rank : BUNDLE_WINDOWS - 1 + rank / BUNDLE_WINDOWS;
     }

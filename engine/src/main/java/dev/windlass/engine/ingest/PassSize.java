@@ -31,8 +31,8 @@ public record PassSize(long bytes, long weight, long leastRecords) {
     }
 
     /**
-     * Returns the size of a pass that finds some records waiting, and may take a {@link #shareOf share}. It is larger if the window's
-     * passes would not do otherwise.
+     * Returns the size of a pass that finds some records waiting, and may take a {@link #shareOf share} of the node's
+     * room. It is made larger if the window would otherwise run out of passes.
      */
     public static PassSize of(NodeContext node, long share, int pass, long waitingRecords) {
         long bytes = node.catalog().job().isIncremental() ? node.tuning().passBytes() : Long.MAX_VALUE;
@@ -43,8 +43,9 @@ public record PassSize(long bytes, long weight, long leastRecords) {
     }
 
     /**
-     * Returns the weight that each of a node's partitions may take, given what each has waiting. Requests fall on partitions at random, so
-     * with equal shares the fullest partition of the cluster would set the number of passes. Ordered records even all fall on one.
+     * Returns the weight that each of a node's partitions may take, given what each has waiting. Requests fall on
+     * partitions at random, so with equal shares the fullest partition of the cluster would set the number of passes.
+     * Ordered records all fall on one partition.
      */
     public static long shareOf(NodeContext node, long[] waiting) {
         return level(bytesForNode(node), waiting);
@@ -73,7 +74,10 @@ public record PassSize(long bytes, long weight, long leastRecords) {
         return bytesForNode(node) / ownedPartitions(node);
     }
 
-    /** Returns how much input one of this node's partitions may prepare ahead, which is a pass's even for a job without passes. */
+    /**
+     * Returns how much input one of this node's partitions may prepare ahead, which is about one pass's worth, even for
+     * a job without passes.
+     */
     public static long preparedBytes(NodeContext node) {
         return Math.min(bytesForNode(node), node.settings().memoryBytes() / HEAP_PER_INPUT_BYTE)
                 / ownedPartitions(node);

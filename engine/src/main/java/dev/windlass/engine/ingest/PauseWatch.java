@@ -15,7 +15,7 @@ import dev.windlass.engine.protocol.Retries;
 final class PauseWatch {
     private static final long TICK_MILLIS = 50;
 
-    /** A shorter one is latency, which the grace is for. */
+    /** The shortest pause that counts. A shorter one is ordinary latency, which the grace covers. */
     private static final long PAUSE_MILLIS = 200;
 
     private static final long CATCH_UP_MILLIS = 100;
@@ -53,7 +53,8 @@ final class PauseWatch {
         long pausedMillis = fibers.now() - Math.min(fibers.now(), tickedAt);
         if (pausedMillis >= PAUSE_MILLIS) {
             tickedAt = fibers.now();
-            // The coordinator has missed a node that was away for two rounds, and waits by itself.
+            // Report only a short pause. The coordinator notices one of more than two rounds by itself, and waits for
+            // the node's clients.
             if (pausedMillis <= 2 * Directive.roundMillis(node.lineup()) + TICK_MILLIS) {
                 behindUntil = tickedAt + CATCH_UP_MILLIS;
             }

@@ -13,13 +13,15 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * The line of ordered submissions whose clients have no key, and so cannot find out what became of one that they gave up.
+ * Keeps ordered submissions in order when their clients have no idempotency key, and so cannot find out what became of
+ * one that they gave up on.
  *
- * <p>Such a submission takes a place, sees that its {@link Requester} still waits, and only then is sent. So whatever its client sends
- * later arrives behind that place. It waits there for a while, and then takes the place away.
+ * <p>Such a submission takes a <em>place</em> in a line, checks that its {@link Requester} still waits, and only then
+ * is sent. So whatever its client sends later is behind that place. A later submission waits a while for an earlier
+ * place to be used, and then cancels it.
  */
 final class Places {
-    /** A place whose node has died, or whose client has left, holds the others up for this long. */
+    /** A place in the line whose node has died, or whose client has left, holds later submissions up for this long. */
     private static final long PATIENCE_MILLIS = 1_000;
 
     private record Place(long takenAt, long firstOpen) {}
@@ -38,14 +40,14 @@ final class Places {
     }
 
     long take(long firstOpen) {
-        // An earlier owner's place must not pass for one of these.
+        // Start at a random number, so that a place given by an earlier owner is not taken for one of this owner's.
         last = last == 0 ? fibers.random().nextLong(1, Long.MAX_VALUE / 2) : last + 1;
         taken.values().removeIf(place -> fibers.now() - place.takenAt() > TimeLimits.ROUTING_MILLIS);
         taken.put(last, new Place(fibers.now(), firstOpen));
         return last;
     }
 
-    /** Tells whether a small submission may be judged without {@link #awaitTurn}. */
+    /** Tells whether a small submission may get its verdict now, without waiting in {@link #awaitTurn}. */
     boolean isTurnOf(Submission small) {
         return !Submission.isOrdered(small.key()) || (before(small).isEmpty() && overtakenBy(true).length == 0);
     }
@@ -67,14 +69,18 @@ final class Places {
         }
     }
 
-    /** Uses up the place of a submission that is being judged, if it has one. Throws if that has been lost. */
+    /**
+     * Uses up a submission's reserved place in the order, if it has one, as it gets its verdict. Throws if the place
+     * has been cancelled.
+     */
     void use(Submission submission, boolean isSmall, long firstOpen, CompletableFuture<?> logged) {
         if (submission.place() == 0) {
             return;
         }
         Place place = taken.remove(submission.place());
         freed.raise();
-        // In a later window it would also cover input that its client sent after giving it up.
+        // Refuse a covering submission, such as a retraction, whose window has closed meanwhile. In a later one it
+        // would also cover input that its client sent after giving up.
         if (place == null
                 || (Submission.isCovering(submission.key())
                         && firstOpen > Math.max(place.firstOpen(), submission.notBefore()))) {
@@ -83,13 +89,16 @@ final class Places {
         logging.add(new Logging(logged, isSmall));
     }
 
-    /** One that has lost its place waits for nothing. */
+    /** Returns the places in the line before a submission's. One whose place was cancelled has none to wait for. */
     private NavigableMap<Long, Place> before(Submission submission) {
         long place = submission.place();
         return taken.headMap(place == 0 ? last + 1 : taken.containsKey(place) ? place : 0, false);
     }
 
-    /** Only small submissions reach the journal in the order in which they were judged. */
+    /**
+     * Returns the submissions being logged that a new one could overtake. Only small ones are sure to reach the journal
+     * in the order of their verdicts.
+     */
     private CompletableFuture<?>[] overtakenBy(boolean isSmall) {
         logging.removeIf(each -> each.ended().isDone());
         return logging.stream()

@@ -12,8 +12,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps trying the client port of the next node that is up. A node that is cut off only there goes on reporting, and sees nothing of the
- * requests that it delays.
+ * Keeps trying the client port of the next node that is up. If only that port is cut off, its node goes on reporting,
+ * and sees nothing of the requests that it delays.
  */
 final class PortWatch {
     private static final long INTERVAL_MILLIS = 1_000;
@@ -52,13 +52,16 @@ final class PortWatch {
                 .findFirst();
     }
 
-    /** Only a try after the ping counts. The one before may have been lost in a failure of either node that has just ended. */
+    /**
+     * Returns another node's client port if it is closed although the node answers pings. The port is tried again after
+     * the ping, since the first try may have been lost in a failure that has just ended.
+     */
     private Report.@Nullable ClosedPort check(int other) {
         if (tryPort(other, Rpc.PING_MILLIS) == PortState.ACCEPTS) {
             return null;
         }
         if (!answersPing(other)) {
-            // A port that stays closed must not seem to be cut anew at each stutter.
+            // Keep an earlier finding, so that a closed port does not seem newly closed after each missed ping.
             return closed != null && closed.node() == other ? closed : null;
         }
         PortState state = tryPort(other, INTERVAL_MILLIS / 2);
@@ -70,7 +73,10 @@ final class PortWatch {
         return fibers.awaitDone(attempt, patienceMillis) ? attempt.resultNow() : PortState.SILENT;
     }
 
-    /** If it does not, either it is absent, or only the line between these two nodes is broken. */
+    /**
+     * Tells whether a node answers a ping. If not, either it is down, or only the connection between these two nodes is
+     * broken.
+     */
     private boolean answersPing(int other) {
         long askedAt = fibers.now();
         node.rpc().ping(other);

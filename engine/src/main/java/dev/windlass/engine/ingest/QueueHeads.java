@@ -13,15 +13,19 @@ import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
- * A batch may have records queued behind it for every window that was not due when it was begun, so those wait for it. It can
- * therefore not be kept out until the first open window closes. A first refusal still slows a burst down, but once a
- * sender shows by a retry that it is stuck, all such batches rank with that window.
+ * Decides when a refused batch gets the priority of the first open window. The batch may be the <em>head</em> of a
+ * queue in its client, with records behind it for every window that was not due when it was begun. Those windows wait
+ * for it, so it cannot be kept out until they close. A first refusal still slows a burst down, but once a retry shows
+ * that a sender is stuck, all such batches get that priority.
  */
 final class QueueHeads {
-    /** With this many waiting, some sender is surely stuck. */
+    /** With this many refused batches waiting, some sender is surely stuck. */
     private static final int MAX_KEYS = 1_000;
 
-    /** To find out again that the heads do not fit takes some seconds, and the cluster has to catch up in between. */
+    /**
+     * For how long to rely on a finding that the batches which windows wait for do not fit. Finding that out again
+     * takes some seconds, and the cluster has to catch up in between.
+     */
     private static final long CATCHING_UP_MILLIS = 30_000;
 
     private final NodeContext node;
@@ -30,7 +34,10 @@ final class QueueHeads {
     private long window = Long.MIN_VALUE;
     private boolean isAnyStuck;
 
-    /** The earlier windows wait only for batches that have records for them. */
+    /**
+     * Windows before this one wait only for batches that have records for them, and not for what may be queued behind
+     * others.
+     */
     private long givenUpBelow;
 
     QueueHeads(NodeContext node) {
@@ -60,24 +67,30 @@ final class QueueHeads {
         }
     }
 
-    /** Tells whether a batch ranks with the first open window. */
+    /** Tells whether the first open window waits for a batch, which then gets that window's priority for room. */
     boolean isAwaited(String key, List<Part> parts) {
         followWindow();
         isAnyStuck |= refusedKeys.contains(key) || refusedKeys.size() >= MAX_KEYS;
         return isAnyStuck && isNeededSoon(parts);
     }
 
-    /** Notes that even the disks have room for an awaited batch only once the first open window has closed, which would wait in vain. */
+    /**
+     * Stops windows from waiting for queued batches for a while. It is called when even the disks have room for such a
+     * batch only after the first open window has closed.
+     */
     void giveUp() {
         givenUpBelow = endOfCatchingUp();
     }
 
-    /** Returns the window until which to go by what has just been found out about the room for the heads. */
+    /** Returns the window until which a new finding about the room for awaited batches holds. */
     long endOfCatchingUp() {
         return settings.windowOf(settings.startOf(firstOpen()) + CATCHING_UP_MILLIS) + 1;
     }
 
-    /** Letting the heads in takes a retry or two. Short windows have to close several at a time to make up for that. */
+    /**
+     * Returns the last window that should close together with the first open one. Letting the awaited batches in takes
+     * a retry or two, so short windows must close several at a time.
+     */
     long lastClosedTogether() {
         return settings.windowOf(settings.startOf(firstOpen()) + DETOUR_MILLIS);
     }

@@ -15,7 +15,10 @@ final class Refusals {
     /** Stands for no window. */
     static final long NONE = Report.Delayed.NONE;
 
-    /** Further batches are remembered together, as one that has not been read. A key takes about 300 bytes. */
+    /**
+     * One refused key is remembered for each this many bytes of heap, and takes about 300 bytes. Further batches are
+     * remembered together, as one that has not been read.
+     */
     private static final int HEAP_BYTES_PER_KEY = 16 << 10;
 
     private static final int LEAST_KEYS = 1 << 12;
@@ -29,6 +32,8 @@ final class Refusals {
     private final NavigableMap<Long, Long> bytesByWindow = new TreeMap<>();
 
     /**
+     * One refused batch.
+     *
      * @param window the first that the batch needs, or {@link #NONE} if nobody has read it
      * @param unreadSince when it was first turned away, unless somebody has read it
      * @param firstNotDue the first window that the queue behind it may need
@@ -77,7 +82,7 @@ final class Refusals {
         }
     }
 
-    /** What an earlier refusal has shown of the batch still holds. */
+    /** Adds a batch that was refused unread. What an earlier refusal has shown of the batch is kept. */
     void addUnread(String key, long firstNotDue, long waitMillis) {
         String kept = hasRoomFor(key) ? key : ALL_OTHERS;
         Refusal known = byKey.getOrDefault(kept, new Refusal(NONE, present.get(), NONE, 0, 0));
@@ -91,7 +96,10 @@ final class Refusals {
                         monotonicMillis.getAsLong() + waitMillis));
     }
 
-    /** Has a batch that nobody has read count from an earlier moment. The news of its refusal may be just behind. */
+    /**
+     * Dates a batch that nobody has read back to an earlier moment. It adds the batch if it is unknown, since the news
+     * of its refusal may be about to arrive.
+     */
     void backdate(String key, Since since, long firstNotDue) {
         String kept = hasRoomFor(key) ? key : ALL_OTHERS;
         Refusal known = byKey.get(kept);
@@ -109,13 +117,18 @@ final class Refusals {
         }
     }
 
-    /** Returns the first window that a refused batch, or the queue behind it, is known to be owed. */
+    /**
+     * Returns the first window that is known to wait for a refused batch, or for those queued behind it in its client.
+     */
     long windowOf(String key) {
         Refusal known = byKey.get(key);
         return known == null ? NONE : known.firstOwed();
     }
 
-    /** Tells whether a batch was refused and has had no verdict since. A repeat after that, or its key's next turn, is no retry. */
+    /**
+     * Tells whether a batch was refused and has had no verdict since. Once it has one, another batch with its key does
+     * not count as a retry.
+     */
     boolean awaitsRetry(String key) {
         Refusal known = byKey.get(key);
         return known != null && !known.isAnswered();
@@ -139,7 +152,10 @@ final class Refusals {
                 .forEach(this::giveUp);
     }
 
-    /** An unread batch may still be arriving at some node. To report its window for a moment has all nodes asked anew. */
+    /**
+     * Stops waiting for a batch's retry. An unread batch may still be arriving at some node, so its window is reported
+     * for a moment longer, which makes the coordinator ask all nodes again.
+     */
     private void giveUp(String key) {
         Refusal refusal = byKey.remove(key);
         release(refusal);
@@ -149,12 +165,12 @@ final class Refusals {
         }
     }
 
-    /** Tells whether no batch is known to have been refused. */
+    /** Tells whether no batch is known to be waited for after a refusal. */
     boolean isEmpty() {
         return byKey.values().stream().allMatch(refusal -> refusal.firstOwed() == NONE);
     }
 
-    /** Leaves out the {@link #unread} batches. */
+    /** Returns the first window that waits for a refused batch, leaving out the {@link #unread} ones. */
     long firstWindow() {
         return byKey.values().stream()
                 .filter(refusal -> refusal.unreadSince() == null)
@@ -162,7 +178,7 @@ final class Refusals {
                 .reduce(NONE, Math::min);
     }
 
-    /** Like {@link #firstWindow}, for the batches that need more room here than that. */
+    /** Like {@link #firstWindow}, for the batches that need more than {@code bytes} of room here. */
     long firstNeedingMoreThan(long bytes) {
         return byKey.values().stream()
                 .filter(refusal -> refusal.bytes() > bytes)

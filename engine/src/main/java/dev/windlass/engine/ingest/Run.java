@@ -69,7 +69,7 @@ final class Run implements AutoCloseable {
         }
     }
 
-    /** Does not wait. */
+    /** Tells whether this run may have a key with that hash. It does not wait. */
     boolean mayHold(long hash) {
         return filter == null || filter.mayHold(hash);
     }

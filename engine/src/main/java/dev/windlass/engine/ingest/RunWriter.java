@@ -33,7 +33,7 @@ final class RunWriter {
 
     private record Hashed(long hash, Decision decision) {}
 
-    /** Fills an empty filter on the way. */
+    /** Creates a writer that adds every key it writes to {@code filter}, which must be empty. */
     RunWriter(Fibers fibers, Tuning tuning, KeyFilter filter) {
         this.fibers = fibers;
         this.blockBytes = tuning.limit(Limit.VERDICT_BLOCK_BYTES);
@@ -60,7 +60,10 @@ final class RunWriter {
         return new Written(new Attachment.Verdicts(id, level, keys, oldestAt, newestAt, lastWindow, place), index);
     }
 
-    /** A key is in two runs if its owner failed between writing a run and the checkpoint after it. */
+    /**
+     * Sorts verdicts by hash, and keeps each key's latest unless it has expired. A key is in two runs if its owner
+     * failed between writing a run and the checkpoint after it.
+     */
     private static List<Hashed> sort(List<Decision> decisions, Expiry expiry) {
         Map<String, Decision> byKey = LinkedHashMap.newLinkedHashMap(decisions.size());
         decisions.forEach(decision -> byKey.merge(decision.key(), decision, Decision::later));

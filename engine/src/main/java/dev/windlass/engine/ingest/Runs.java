@@ -33,7 +33,7 @@ final class Runs implements AutoCloseable {
     private final CompletableFuture<Void> firstRun = new CompletableFuture<>();
     private boolean closed;
 
-    /** Reads nothing. */
+    /** Lists the journal's runs, without reading any. */
     Runs(NodeContext node, Journal journal, KeyRoom room) {
         this.node = node;
         this.fibers = node.fibers();
@@ -53,7 +53,7 @@ final class Runs implements AutoCloseable {
         var _ = firstRun.thenRun(action);
     }
 
-    /** Returns a run that may hold a hash, apart from some. Does not wait. */
+    /** Returns a run that may hold a hash and is not among those {@code searched}, or null. It does not wait. */
     @Nullable
     Run candidate(long hash, List<Run> searched) {
         if (closed) {
@@ -67,7 +67,10 @@ final class Runs implements AutoCloseable {
         return null;
     }
 
-    /** Finds nothing in a run that has been dropped meanwhile. What it held has expired, or is in a new candidate. */
+    /**
+     * Looks for a key's verdict in one run. A run that was dropped meanwhile gives nothing: its verdicts have expired,
+     * or are in a new run that {@link #candidate} returns.
+     */
     Optional<Decision> search(Run run, String key, long hash) {
         if (!changed.await(() -> run.isLoaded() || run.isClosed(), TimeLimits.RESEND_MILLIS)) {
             throw EngineException.unavailable("Node " + node.id() + " is still reading earlier idempotency keys");
@@ -82,7 +85,7 @@ final class Runs implements AutoCloseable {
         }
     }
 
-    /** Stores verdicts as a new run, which is a candidate by the time that this returns. */
+    /** Stores verdicts as a new run, which {@link #candidate} finds by the time that this returns. */
     void add(List<Decision> decisions, Expiry expiry) {
         write(0, decisions.size(), consumer -> consumer.accept(decisions), expiry, _ -> false);
     }
@@ -159,7 +162,10 @@ final class Runs implements AutoCloseable {
         }
     }
 
-    /** The manifest decides which runs there are, since a change of it that has failed may take effect later. */
+    /**
+     * Brings the list of runs in line with the journal's manifest. The manifest decides, since a change of it that
+     * seemed to fail may take effect later.
+     */
     private void followJournal() {
         List<Attachment> attached = closed ? List.of() : journal.attachments();
         byName.values().stream().filter(run -> !attached.contains(run.name())).forEach(Run::close);

@@ -8,10 +8,11 @@ import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.wire.StoredFormat;
 
 /**
- * The least {@linkplain Submission#screening edition} of the rules by which a node's new input must have been screened.
+ * The oldest {@linkplain Submission#screening edition} of the rules for rejecting input, such as a deny-list, that a
+ * node's new input may have been checked against.
  *
- * <p>An {@link InputSearch} stores it with the voters, and then tells the owners of the latest plan. An owner under any later plan reads it
- * there before it takes input.
+ * <p>An {@link InputSearch} stores it with the voters, and then tells the owners of the latest plan. An owner under any
+ * later plan reads it there before it takes input.
  */
 public final class Screening {
     private static final String KEY = "screening";
@@ -44,7 +45,10 @@ public final class Screening {
         least = Math.max(least, edition);
     }
 
-    /** Comes before a partition that a plan has brought takes input. All of that plan's share one read. */
+    /**
+     * Reads the required edition from the voters, once for each epoch. Call it before a newly owned partition takes
+     * input.
+     */
     public void catchUp(long epoch) {
         oneReader.hold(() -> {
             if (readUnderEpoch < epoch) {

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Carries small submissions to the node that owns all their partitions. */
 public record Submits(List<Submit> all) implements Request<Submits.Outcomes> {
-    /** One for each submission, in their order. */
+    /** An outcome for each submission, in their order. */
     public record Outcomes(List<Outcome> all) {}
 
     /** With neither a verdict nor a refusal for want of room, the submission is to be sent again by itself. */

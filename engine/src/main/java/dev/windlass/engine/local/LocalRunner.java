@@ -87,7 +87,8 @@ public final class LocalRunner implements AutoCloseable {
     }
 
     /**
-     * Runs a window that is not negative, and later than all before it. The batches go to the partitions in turn.
+     * Runs a window that is not negative, and later than all before it. The batches are dealt to the partitions one by
+     * one.
      *
      * @throws EngineException if the job fails, in which case the window has changed nothing
      */
@@ -192,7 +193,7 @@ public final class LocalRunner implements AutoCloseable {
         });
     }
 
-    /** Sets the room that later passes are told they have. */
+    /** Sets the spare memory, disk and time that later passes are told they have. */
     public void setSpare(PassHeadroom next) {
         spare = next;
     }
@@ -397,12 +398,14 @@ public final class LocalRunner implements AutoCloseable {
     /**
      * How a job is run.
      *
-     * @param restoreAtEverySuperstep saves the loop before each step, drops it and restores it, as a crash would. That finds
-     *     state which a job keeps in the wrong place. It is off because of the copying, which was not measured: turn it on in
-     *     tests. See journal/bugs/loop/cache-lost-in-a-cut.md.
+     * @param restoreAtEverySuperstep saves the loop before each step, drops it and restores it, as a crash would.
+     *     That finds state which a job keeps in the wrong place. It is off because of the copying, which was not
+     *     measured: turn it on in tests. See journal/bugs/loop/cache-lost-in-a-cut.md.
      * @param keptWindows how many of the latest windows can be read
-     * @param pageBytes the most that the state may take; past that a window fails, and the runner can only be closed
-     * @param threads each combines its own messages, so with several the count of messages differs from run to run
+     * @param pageBytes the most that the state may take; past that a window fails, and the runner can only be
+     *     closed
+     * @param threads each combines its own messages, so with several the count of messages differs from run to
+     *     run
      */
     public record Options(
             int partitions,

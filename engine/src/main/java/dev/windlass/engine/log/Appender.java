@@ -34,7 +34,10 @@ final class Appender {
     private long segmentBytes;
     private boolean rollWanted;
 
-    /** All partitions fill at one pace. A first ledger of random size keeps them from rolling at the same moment. */
+    /**
+     * A journal's first ledger gets a random size. All partitions fill at one pace, and would otherwise start new
+     * ledgers at the same moment.
+     */
     private boolean isFirstSegment = true;
 
     private String trouble = "is opening a ledger";
@@ -120,7 +123,8 @@ final class Appender {
             try {
                 fibers.await(oldest.synced());
             } catch (EngineException e) {
-                // Every node that starts seals the ledgers that it holds. Those are replaced like full ones.
+                // A sealed ledger is no trouble, and is replaced like a full one. Every node that starts seals the
+                // ledgers that it holds.
                 if (!(e.getCause() instanceof LedgerSealed)) {
                     setTrouble("cannot append: " + e.getMessage());
                 }
@@ -129,7 +133,8 @@ final class Appender {
                 }
                 return;
             }
-            // An append that has found the journal taken over during the wait has failed all records.
+            // The queue is empty if, during the wait, another append found the journal taken over and failed all
+            // records.
             if (unconfirmed.poll() == null) {
                 return;
             }

@@ -9,7 +9,8 @@ public sealed interface Attachment {
     record Checkpoint(long window) implements Attachment {}
 
     /**
-     * Stands in for the runs of sets in the journal's records about the windows up to the given one.
+     * A merged copy of the job's stored sets, which replaces their sorted runs in the journal's records for the windows
+     * up to the given one.
      *
      * @param bytes about how large it is
      * @param replaces where the records are that may still have such runs
@@ -23,7 +24,7 @@ public sealed interface Attachment {
         }
     }
 
-    /** A window's loop, as an attempt in some epoch saved it after that many barriers. */
+    /** A window's loop, as it was saved part-way in some epoch, after that many supersteps. */
     record Cut(long epoch, long window, int barriers) implements Attachment {}
 
     /**

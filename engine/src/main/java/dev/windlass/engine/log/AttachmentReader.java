@@ -50,7 +50,7 @@ public final class AttachmentReader implements AutoCloseable {
         }
     }
 
-    /** Reads that have begun go on. */
+    /** Closes the reader. Reads that have begun go on. */
     @Override
     public void close() {
         closed = true;

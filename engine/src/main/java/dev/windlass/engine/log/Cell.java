@@ -20,7 +20,7 @@ public final class Cell<T> {
     private T value;
     private int version;
 
-    /** A value whose write has begun and may yet land. It must be settled before any other is written. */
+    /** A value whose write has begun and may yet succeed. That must be settled before any other value is written. */
     private @Nullable T inDoubt;
 
     private boolean lost;
@@ -40,7 +40,10 @@ public final class Cell<T> {
         return of(fibers.await(metadata.read(key)), fibers, metadata, key, format, initial);
     }
 
-    /** Like {@link #read}, by a {@linkplain Metadata#glance glance}. If that is old, the cell counts as lost at its first update. */
+    /**
+     * Like {@link #read}, by a {@linkplain Metadata#glance cheap read that may be stale}. If it was stale, the cell
+     * counts as {@linkplain #isLost lost} at its first update.
+     */
     public static <T> Cell<T> glance(Fibers fibers, Metadata metadata, String key, StoredFormat<T> format, T initial) {
         return of(fibers.await(metadata.glance(key)), fibers, metadata, key, format, initial);
     }
@@ -95,7 +98,7 @@ public final class Cell<T> {
         return !lost;
     }
 
-    /** Finishes any write that a cancelled fiber began, so that {@link #value} is the last word. */
+    /** Finishes any write that a cancelled fiber began, so that {@link #value} is what is stored. */
     void settle() {
         oneWriter.hold(this::finishWrite);
     }
@@ -116,7 +119,10 @@ public final class Cell<T> {
         }
     }
 
-    /** A refused write may have been refused because an earlier try of its own has landed. */
+    /**
+     * Writes the value, and tells whether it is stored. After a refusal it checks whether an earlier try of this same
+     * write has succeeded.
+     */
     private boolean tryWrite(byte[] bytes) {
         return fibers.await(metadata.compareAndSet(key, version, bytes))
                 || fibers.await(metadata.read(key))

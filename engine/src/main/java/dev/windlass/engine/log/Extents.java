@@ -15,18 +15,18 @@ import java.util.function.ObjLongConsumer;
  * records stay until that one expires.
  */
 public final class Extents {
-    /** A checkpoint is not worth writing to free less than this share of a segment. */
+    /** A checkpoint is not worth writing to free less than 1/256 of a segment. */
     private static final int MIN_GARBAGE_DIVISOR = 256;
 
     private static final int LIVE_BYTES_PER_GARBAGE_BYTE = 8;
 
-    /** More than a day of minutes. */
+    /** The most extents that are kept apart. That is more than a day of one-minute windows. */
     private static final int MAX_EXTENTS = 2_048;
 
-    /** The last windows are still being written, or lie far ahead. */
+    /** This many of the last windows are never joined, since they are still being written, or lie far ahead. */
     private static final int NEVER_JOINED = 256;
 
-    /** A joined extent has at most this share of the bytes, and of the range of windows. */
+    /** A joined extent has at most 1/256 of the bytes, and of the range of windows. */
     private static final int SHARES = 256;
 
     private final ObjLongConsumer<Extent> onJoined;
@@ -87,7 +87,10 @@ public final class Extents {
         return expiredBytes;
     }
 
-    /** Comes after {@link #markCompacted}. What has expired in that position's own ledger is still there, and counts again. */
+    /**
+     * Notes that the journal was trimmed to a position, after {@link #markCompacted}. Expired records in that
+     * position's own ledger are still there, and count as garbage again.
+     */
     public void noteTrimmedTo(long position) {
         expiredBytes += Span.segmentOf(position) == expiringSegment ? expiredInSegment : 0;
     }

@@ -18,10 +18,13 @@ import java.util.function.Predicate;
 final class Fragments {
     private static final byte LAST = 1;
 
-    /** Entries are there as they arrive, joined into records, and unpacked by whoever reads them. */
+    /**
+     * The heap that a read takes for each byte. Entries are held as they arrive, joined into records, and unpacked by
+     * whoever reads them.
+     */
     private static final int HEAP_PER_READ_BYTE = 4;
 
-    /** So many can wait for their first entries at once, however small the heap is. */
+    /** At least this many readers can wait for their first entries at once, however small the heap is. */
     private static final int LEAST_READERS = 32;
 
     private Fragments() {}
@@ -78,7 +81,8 @@ final class Fragments {
             awaitRoom(storage, room, readBytes + HEAP_PER_READ_BYTE * heldBytes);
             next = readAhead(ledger, entry + entries.size(), end, storage.readBytes());
             if (spansManyReads) {
-                // Such a record must stop while there is room, and joining it takes as much again.
+                // Reserve memory as a large record's pieces come in, so that the read fails before the heap is full.
+                // Joining them takes as much again.
                 var _ = storage.memory().unpack(room, heldBytes, () -> true);
             }
             List<Logged> records = new ArrayList<>();

@@ -74,7 +74,10 @@ public final class Journal {
         return new Journal(storage, name, manifest, end, onChange);
     }
 
-    /** A read that is sure to be current is a write to the voters. The claim itself shows whether a glance was current. */
+    /**
+     * Writes this epoch into the manifest. It first tries with a cheap read that may be stale, since a sure read costs
+     * the voters a write, and the claim fails anyway if the read was stale.
+     */
     private static Cell<Manifest> claim(Storage storage, String name, long epoch) {
         UnaryOperator<Manifest> opening =
                 current -> current.openedIn(epoch, storage.fibers().random());
@@ -115,7 +118,10 @@ public final class Journal {
         return appender.end();
     }
 
-    /** Has the open ledger end soon, so that it can be {@linkplain #thin thinned}, and returns a position after all of it. */
+    /**
+     * Has the open ledger end soon, so that {@link #thin} can drop its needless records, and returns a position after
+     * all of it.
+     */
     public long endSegment() {
         appender.requestRoll();
         return Span.position(Span.segmentOf(end()) + 1, 0);
@@ -131,7 +137,7 @@ public final class Journal {
         return Manifest.Segment.stampOf(record, manifest.value().segments());
     }
 
-    /** Tells whether the journal has so many ledgers that it should take no record which can be refused. */
+    /** Tells whether the journal has so many ledgers that new input should be refused. */
     public boolean isNearlyFull() {
         return manifest.value().isNearlyFull();
     }
@@ -184,7 +190,7 @@ public final class Journal {
         view().readAttachment(attachment, handler);
     }
 
-    /** Does not wait. The caller closes the reader. */
+    /** Opens an attachment for reading, without waiting. The caller closes the reader. */
     public AttachmentReader openAttachment(Attachment attachment) {
         return new AttachmentReader(storage, view().find(attachment));
     }
@@ -207,7 +213,7 @@ public final class Journal {
         return bytes[0];
     }
 
-    /** Stores an attachment in the same way, for a caller that can name it only once it has written it. */
+    /** Stores an attachment like the method above, for a caller that can name it only once it has written it. */
     public <A extends Attachment> A attach(Function<AttachmentWriter, A> write, Predicate<Attachment> obsolete) {
         Ledgers.Writer ledger = owned.createDraft();
         try {
@@ -266,8 +272,8 @@ public final class Journal {
     }
 
     /**
-     * Sifts the ledgers within a span, and replaces those of which little enough is needed. It stops after about two full ones.
-     * Call it on the fiber that trims.
+     * Runs a sieve over the ledgers within a span, and replaces those of which little is needed by smaller copies. It
+     * stops after about two full ledgers. Call it on the fiber that trims.
      *
      * @return the position from which to go on
      */
@@ -288,7 +294,10 @@ public final class Journal {
         return reached;
     }
 
-    /** Returns how large the segment was. The old ledger counts until one change of the manifest names its whole copy. */
+    /**
+     * Replaces one segment by a copy of what is needed, if that is worthwhile, and returns its former size. The old
+     * ledger stays in use until one change of the manifest names the finished copy.
+     */
     private long thin(Manifest.Segment segment, Sieve sieve) {
         SegmentCopy measured = new SegmentCopy(storage, sieve, null);
         read(segment.span(), measured::add);
@@ -323,7 +332,10 @@ public final class Journal {
         owned.collectGarbage();
     }
 
-    /** The manifest names a new segment a moment before the appender moves on to it. */
+    /**
+     * Returns the open segment as far as it is confirmed. That may be nothing, since the manifest names a new segment a
+     * moment before the appender moves on to it.
+     */
     private Manifest.Segment confirmedPartOf(Manifest.Segment open) {
         int entries = Span.segmentOf(appender.end()) == open.number() ? Span.entryOf(appender.end()) : 0;
         return open.endedAfter(entries);

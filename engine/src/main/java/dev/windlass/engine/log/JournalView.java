@@ -43,8 +43,9 @@ public final class JournalView {
     }
 
     /**
-     * Returns the stamp of a record that the journal {@linkplain #holds holds}. Together with the record's span, it stands for
-     * this journal's whole history up to there.
+     * Returns the random {@linkplain Manifest.Segment#stamp stamp} of the segment with a record that the journal
+     * {@linkplain #holds holds}. Together with the record's span, it stands for this journal's whole history up to
+     * there.
      */
     public long stampOf(Span record) {
         return Manifest.Segment.stampOf(record, outline.segments());
@@ -71,8 +72,8 @@ public final class JournalView {
     }
 
     /**
-     * Completes once this node can read the last record without the metadata store, or has failed to see to that. Any thread may call
-     * this.
+     * Opens the ledger of the last record ahead of time, so that reading it will need no metadata. The future completes
+     * even if that fails. Any thread may call this.
      */
     public CompletableFuture<?> prepareToReadEnd() {
         return outline.segments().reversed().stream()

@@ -27,7 +27,10 @@ record Manifest(
     private static final int SEGMENTS_PER_DOUBLING = 16;
     private static final int MAX_DOUBLINGS = 6;
 
-    /** Leaves a third of a value in the metadata for the segments that starts add, and for attachments. */
+    /**
+     * With this many segments, new input is refused. That leaves a third of the largest metadata value for the segments
+     * that restarts add, and for attachments.
+     */
     private static final int MAX_SEGMENTS_FOR_NEW_RECORDS = 20_000;
 
     /**
@@ -41,7 +44,7 @@ record Manifest(
     record Segment(int number, long ledgerId, int entries, long stamp) {
         static final int OPEN = -1;
 
-        /** That of a segment from an earlier release, until its journal is opened. */
+        /** The stamp of a segment from an earlier release, until its journal is opened. */
         static final long NO_STAMP = 0;
 
         /** Returns the stamp of the segment that has a record. Most that are asked about are in the last. */
@@ -57,7 +60,7 @@ record Manifest(
             return new Segment(number, ledgerId, count, stamp);
         }
 
-        /** The segment must have its number of entries. */
+        /** Returns the segment's positions. It must not be {@link #OPEN}. */
         Span span() {
             return new Span(Span.position(number, 0), Span.position(number, entries));
         }
@@ -110,7 +113,9 @@ record Manifest(
         return new Manifest(epoch, segments.stream().filter(ended.negate()).toList(), attachments, unused, bookmark);
     }
 
-    /** Has a segment that has ended read from a copy of its ledger. */
+    /**
+     * Returns the manifest in which an ended segment is read from a copy of its ledger. The old ledger becomes garbage.
+     */
     Manifest withCopy(Segment ended, long ledgerId, int entries) {
         List<Segment> all = new ArrayList<>(segments);
         all.set(all.indexOf(ended), new Segment(ended.number(), ledgerId, entries, ended.stamp()));

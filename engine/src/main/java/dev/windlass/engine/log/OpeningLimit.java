@@ -9,7 +9,9 @@ import java.util.function.Supplier;
  * can serve within a time-out, the calls are repeated while they are still queued, and none succeeds.
  */
 public final class OpeningLimit {
-    /** Each seal holds some entries in memory. */
+    /**
+     * The most journals that one node opens at once, since sealing each one's last ledger holds some entries in memory.
+     */
     private static final int MOST_ON_ONE_NODE = 64;
 
     private final int inCluster;
@@ -41,7 +43,10 @@ public final class OpeningLimit {
         awaitsTurn = rank >= inCluster || (awaitsTurn && !idle);
     }
 
-    /** Comes when the coordinator has found that few enough other nodes are still opening journals. */
+    /**
+     * Lets this node start opening journals. The coordinator allows that once few enough other nodes are still opening
+     * theirs.
+     */
     public void takeTurn() {
         awaitsTurn = false;
         changed.raise();

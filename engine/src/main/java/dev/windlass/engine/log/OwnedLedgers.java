@@ -16,7 +16,10 @@ import java.util.function.BiFunction;
  * store knows every ledger's owner, so such strays are found by comparing its list with the manifest.
  */
 final class OwnedLedgers {
-    /** A stray is empty, so it can wait. Searching once would miss those that an earlier writer creates late. */
+    /**
+     * How often to search for ledgers that no manifest lists. Those are empty, so they can wait. Searching only once
+     * would miss any that an earlier writer creates late.
+     */
     private static final long SEARCH_INTERVAL_MILLIS = 10 * 60_000;
 
     private final Fibers fibers;
@@ -24,7 +27,7 @@ final class OwnedLedgers {
     private final String name;
     private final Cell<Manifest> manifest;
 
-    /** Keeps a search from taking a ledger for a stray that is just about to be entered. */
+    /** Keeps a search for unlisted ledgers from deleting one that is just about to be entered in the manifest. */
     private final Permits creatingOrSearching;
 
     /** Attachments being written. The manifest lists them as garbage, in case this node dies before they are whole. */
@@ -50,7 +53,7 @@ final class OwnedLedgers {
                 current.rolledTo(ledgerId, fibers.random().nextLong(), lastSegmentEntries));
     }
 
-    /** Returns a ledger that is garbage, but is spared until {@link #finishDraft}. */
+    /** Creates a ledger that the manifest lists as garbage, but that is not deleted before {@link #finishDraft}. */
     Ledgers.Writer createDraft() {
         return create((current, ledgerId) -> {
             drafts.add(ledgerId);
@@ -77,7 +80,8 @@ final class OwnedLedgers {
             creatingOrSearching.hold(this::condemnStrays);
             nextSearchMillis = fibers.now() + SEARCH_INTERVAL_MILLIS;
         }
-        // An attach that was cancelled may have left its last change in doubt, and that may yet claim its ledger.
+        // First finish any change of the manifest that a cancelled fiber left in doubt, since it may put a garbage
+        // ledger into use.
         manifest.settle();
         List<Long> unused = manifest.value().garbage().stream()
                 .filter(id -> !drafts.contains(id) && reads.stream().noneMatch(read -> read.contains(id)))
@@ -88,10 +92,13 @@ final class OwnedLedgers {
         }
     }
 
-    /** A ledger whose entry seems to fail is not deleted here: the entry may have landed just before a takeover. */
+    /**
+     * Creates a ledger and enters it in the manifest. If entering seems to fail, the ledger is not deleted here, since
+     * the write may have succeeded just before a takeover.
+     */
     private Ledgers.Writer create(BiFunction<Manifest, Long, Manifest> enter) {
         return creatingOrSearching.call(() -> {
-            // This throws once the journal is known to be another node's, and any further ledger would be a stray.
+            // This throws once the journal is known to be another node's, so that no further ledger is created in vain.
             manifest.settle();
             Ledgers.Writer created = fibers.await(ledgers.create(name));
             boolean entered = false;
@@ -107,7 +114,10 @@ final class OwnedLedgers {
         });
     }
 
-    /** Strays become garbage first. If the list has ledgers of a later writer, that change of the manifest fails. */
+    /**
+     * Marks the ledgers that the manifest does not list as garbage. If some belong to a later writer, that change of
+     * the manifest fails, and so none is deleted.
+     */
     private void condemnStrays() {
         List<Long> owned = fibers.await(ledgers.ownedBy(name));
         if (!manifest.value().unknownAmong(owned).isEmpty()) {

@@ -25,7 +25,7 @@ final class SegmentCopy {
     private long bytesKept;
     private boolean fits = true;
 
-    /** Without a ledger it only measures. */
+    /** Creates a copy that writes to {@code ledger}. Without a ledger it only measures the size. */
     SegmentCopy(Storage storage, Sieve sieve, Ledgers.@Nullable Writer ledger) {
         this.storage = storage;
         this.sieve = sieve;

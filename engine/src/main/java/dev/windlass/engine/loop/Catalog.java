@@ -36,7 +36,7 @@ public record Catalog(
         return numberIn(aggregateNumbers, aggregate);
     }
 
-    /** Goes by name, because nothing keeps a node with another build of the job from being asked. */
+    /** Finds a query by name and not by number, because the asking node may run another build of the job. */
     public Optional<Query> query(String name) {
         return queries.stream().filter(query -> query.name().equals(name)).findFirst();
     }
@@ -71,7 +71,7 @@ public record Catalog(
                 + " failed because the nodes run different jobs. All must have the same jar and parameters");
     }
 
-    /** For use inside {@link JobCode}. */
+    /** Folds a value into an aggregate. That runs the job's code, so call it inside {@link JobCode}. */
     void contribute(long[] values, Aggregate aggregate, long value) {
         int number = numberOf(aggregate);
         values[number] = aggregate.fold().applyAsLong(values[number], value);

@@ -8,7 +8,7 @@ import dev.windlass.engine.wire.StoredFormat;
 public sealed interface CutPart {
     StoredFormat<CutPart> FORMAT = new StoredFormat<>("cut of a loop", CutPart.class, "CutPart");
 
-    /** Comes first. {@code totals} is what earlier loops of the window have published. */
+    /** The first part of a saved loop. {@code totals} is what earlier loops of the window have published. */
     record Header(Position position, long[] totals) implements CutPart {}
 
     /** How many records of the log the pass took. Releases up to 0.2.0 left this out, and took all of the window's. */

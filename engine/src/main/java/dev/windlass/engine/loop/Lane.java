@@ -10,7 +10,10 @@ import org.jspecify.annotations.Nullable;
 
 /** What one thread sends and contributes in one window's superstep, over all the partitions that it runs. */
 final class Lane {
-    /** Even a spilled parcel costs some heap, so parcels of a few messages would make spilling pointless. */
+    /**
+     * The least size at which messages are posted. Even a spilled batch of them costs some heap, so tiny ones would
+     * make spilling pointless.
+     */
     private static final long MIN_PARCEL_BYTES = 1 << 10;
 
     private final Catalog catalog;

@@ -35,12 +35,15 @@ public final class Lockstep {
         return oldestFirst.getFirst();
     }
 
-    /** Takes out the oldest window, which has ended, and {@linkplain WindowLoop#finish finishes} it. */
+    /** Removes the oldest window, which has ended, and {@linkplain WindowLoop#finish finishes} it. */
     public List<List<PartitionLoop.Outcome>> finishOldest() {
         return oldestFirst.removeFirst().finish(threads);
     }
 
-    /** Gives every partition its turn in each loop that can go on, posts what they send, and returns this node's tally. */
+    /**
+     * Runs one superstep on every partition, in each loop that can go on. It posts what they send, and returns this
+     * node's tally.
+     */
     public Tally superstep(Mail outgoing) {
         List<WindowLoop.Step> steps = new ArrayList<>();
         List<WindowLoop> waiting = new ArrayList<>();

@@ -9,13 +9,18 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The batches that one loop has been given. A restored loop gets the very same, since its state may refer to their rows.
+ * The batches that one loop has been given. A restored loop gets the very same, since its state may refer to their
+ * rows.
  *
- * <p>The first loop's records are in the log, which may hand them out in other batches the next time. So its cut holds their
- * sizes. If maps or filters come before the loop it holds their results, which may differ from one run to the next.
+ * <p>The first loop's records are in the log, which may hand them out in other batches the next time. So a saved loop
+ * holds the batches' sizes. If maps or filters come before the loop it holds their results, which may differ from one
+ * run to the next.
  */
 final class LoopInput {
-    /** Both are saved as loop state, under names that no job would use. Part of the stored format. */
+    /**
+     * The names under which the batches' sizes, or the results of maps and filters, are saved as loop state. No job
+     * would use them. Part of the stored format.
+     */
     private static final String SIZES = "\0input-sizes";
 
     private static final String RESULT = "\0input-result-";
@@ -54,7 +59,7 @@ final class LoopInput {
         batches.add(transformed);
     }
 
-    /** Returns what a cut needs, beside the log, to make these batches again. */
+    /** Returns what a saved loop needs, beside the log, to make these batches again. */
     List<CutPart> describe() {
         List<CutPart> parts = new ArrayList<>();
         if (differsFromLog) {
@@ -79,7 +84,10 @@ final class LoopInput {
         return true;
     }
 
-    /** Ends a restore with the log's records. A cut of release 0.3.0 has no description. */
+    /**
+     * Ends a restore with the log's records. A loop that release 0.3.0 saved has no record of its batches, and gets
+     * them as the log has them.
+     */
     void restoreFrom(List<Rows> logged) {
         if (!differsFromLog) {
             (savedSizes == null ? logged : regroup(logged, savedSizes)).forEach(this::add);

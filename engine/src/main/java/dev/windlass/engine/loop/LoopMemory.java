@@ -19,10 +19,10 @@ import org.jspecify.annotations.Nullable;
  * that outgrows the heap fails its window, since it would otherwise end one node after the other. Any thread may use this.
  */
 public final class LoopMemory implements AutoCloseable {
-    /** Loops that have allocated less than this part of the heap are not what fills it. */
+    /** Loops that have allocated less than 1/10 of the heap are not what fills it. */
     private static final int HEAP_PER_HARMLESS_BYTE = 10;
 
-    /** The heap is looked at each time that loops have allocated this part of it. */
+    /** The heap is checked each time that loops have allocated another 1/200 of it. */
     private static final int HEAP_PER_UNWATCHED_BYTE = 200;
 
     private final MemoryAccount account;
@@ -36,7 +36,10 @@ public final class LoopMemory implements AutoCloseable {
         this.reservation = account.openGauge(Use.PASSES);
     }
 
-    /** Returns memory for work beside loops that may have filled the heap. Its refusal does not fail them. */
+    /**
+     * Returns an account for work that runs beside loops which may have filled the heap. If that work is refused
+     * memory, the loops do not fail.
+     */
     public static LoopMemory besideLoops(MemoryAccount account) {
         LoopMemory memory = new LoopMemory(account);
         memory.allocatedBytes.set(account.heapBytes() / HEAP_PER_HARMLESS_BYTE);
@@ -47,7 +50,10 @@ public final class LoopMemory implements AutoCloseable {
         return refusal != null;
     }
 
-    /** Comes after each turn of a loop, on the thread that gave it. */
+    /**
+     * Recounts a loop's state, and fails the window if that can never fit. Call it after each call into the loop, on
+     * the same thread.
+     */
     void count(PartitionLoop loop, long window) {
         long bytes = set(loop, loop.heapBytes(account));
         if (!reservation.canEverHave(bytes)) {

@@ -86,7 +86,7 @@ final class LoopState implements LoopContext {
         List<CutPart.LoopRows> parts = new ArrayList<>();
         plain.forEach((name, rows) -> parts.add(new CutPart.LoopRows(name, false, rows)));
         keyed.forEach((name, rows) -> parts.add(new CutPart.LoopRows(name, true, rows.rows())));
-        // State is empty at first anyway, and a loop of many stages has mostly such.
+        // Leave out empty pieces, since restored state starts empty anyway. A loop of many stages has mostly such.
         parts.removeIf(part -> part.rows().isEmpty());
         return List.copyOf(parts);
     }

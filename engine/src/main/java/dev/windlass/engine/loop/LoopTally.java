@@ -4,7 +4,7 @@ package dev.windlass.engine.loop;
  * What one window's loop did in a superstep. Summed over all nodes, it tells each of them what the loop does next.
  *
  * @param messages how many were sent, after combining
- * @param votedToContinue by a call, or by sending a message that is not trailing
+ * @param votedToContinue by an explicit vote, or by sending a message on a channel that is not marked as trailing
  */
 public record LoopTally(long messages, boolean votedToContinue, long[] aggregates) {
     static LoopTally empty(Catalog catalog) {

@@ -23,12 +23,18 @@ import org.jspecify.annotations.Nullable;
  * cannot deadlock on its own feedback. Any thread may call any method.
  */
 public final class Mail implements AutoCloseable {
-    /** In a large cluster most batches have a few messages, and cost more than those at each relay. So such batches are gathered. */
+    /**
+     * Batches of messages smaller than this are merged. In a large cluster most batches have only a few messages, and
+     * their overhead at each relay costs more than those.
+     */
     private static final int SMALL_BYTES = 2 << 10;
 
     private static final int GATHERED_BYTES = 32 << 10;
 
-    /** Senders post their channels in turn, so the last parcel of a channel is among the last few. */
+    /**
+     * How many of the latest parcels are searched for one to add to. Senders post one channel after another, so each
+     * channel's last parcel is among them.
+     */
     private static final int PARCELS_TO_SEARCH = 16;
 
     private final Shelf shelf;
@@ -60,7 +66,7 @@ public final class Mail implements AutoCloseable {
         List<Parcel> posted =
                 parcels.computeIfAbsent(new Address(partition, Mailbox.boxOf(channel)), _ -> new ArrayList<>(2));
         Rows open = messages.encodedBytes() < SMALL_BYTES ? lastWithRoom(posted, channel) : null;
-        // Rows double as they grow.
+        // Reserve twice the size, since rows double their arrays as they grow.
         if (open != null && open.width() == messages.width() && tryHold(2 * messages.encodedBytes())) {
             open.addRange(messages, 0, messages.size());
         } else if (tryHold(memory.sizeOf(messages))) {

@@ -3,7 +3,10 @@ package dev.windlass.engine.loop;
 import dev.windlass.api.Rows;
 import java.util.List;
 
-/** One window's part of a superstep's mail. Outside this class, a channel's number has the box's in its upper half. */
+/**
+ * One window's part of a superstep's messages. In the shared {@link Mail}, a channel's number has this box's number in
+ * its upper 16 bits.
+ */
 record Mailbox(Mail mail, int box) {
     private static final int CHANNEL_BITS = 16;
     private static final int CHANNEL_MASK = (1 << CHANNEL_BITS) - 1;

@@ -189,7 +189,10 @@ public final class PartitionLoop {
         return usedCache;
     }
 
-    /** Returns what the loop's state takes, with the input that maps or an earlier loop have given it. The log's input is counted there. */
+    /**
+     * Returns what the loop's state takes, with the input that maps or an earlier loop have given it. Input from the
+     * log is left out, since ingest counts it.
+     */
     synchronized long heapBytes(MemoryAccount memory) {
         return run.state().heapBytes(memory)
                 + (stage == 0
@@ -201,7 +204,10 @@ public final class PartitionLoop {
         return Math.max(run.state().largestBytes(), changes(state).bytes());
     }
 
-    /** Returns the parts of a cut. They share memory with the loop, which must wait until they are written. */
+    /**
+     * Returns the parts in which the loop is saved. They share memory with the loop, which must wait until they are
+     * written.
+     */
     synchronized List<CutPart> save(CarriedState state, Position position) {
         List<CutPart> parts = new ArrayList<>();
         parts.add(new CutPart.Header(position, totals));
@@ -328,7 +334,7 @@ public final class PartitionLoop {
     }
 
     /**
-     * What a partition has to show for a window.
+     * The result of a window's pass in one partition.
      *
      * @param work how many input records and messages it has read
      * @param usedCache whether a later pass may need something that is only in this process

@@ -2,7 +2,10 @@ package dev.windlass.engine.loop;
 
 import java.util.function.IntUnaryOperator;
 
-/** The part of a {@link dev.windlass.api.Headroom} that is set for a whole pass. {@code superstepsAfter} gives the spare ones after the one that begins now. */
+/**
+ * The part of a {@link dev.windlass.api.Headroom} that is set for a whole pass. {@code superstepsAfter} gives how many
+ * more supersteps the job may spend on its own work, after the one that begins now.
+ */
 public record PassHeadroom(
         long memoryBytes,
         long diskBytes,

@@ -14,7 +14,10 @@ import org.jspecify.annotations.Nullable;
 final class SortingOutbox implements Outbox {
     private static final int MAX_MESSAGE_BYTES = 256 << 10;
 
-    /** All that is held may be for one partition, and then travels in one frame. */
+    /**
+     * The most bytes of messages that are held before posting. They may all be for one partition, and must then fit
+     * into one frame.
+     */
     private static final int MAX_HELD_BYTES = Network.MAX_FRAME_BYTES / 3;
 
     private static final int LEAST_FULL_ROWS = 128;
@@ -26,16 +29,19 @@ final class SortingOutbox implements Outbox {
     private final @Nullable Rows[] batches;
     private final int rowBytes;
 
-    /** Unlike a reference to its batch, storing this takes no work for the collector. */
+    /**
+     * The partition of the last message. Storing a number, unlike a reference to its batch, makes no work for the
+     * garbage collector.
+     */
     private int lastPartition;
 
     private long heldBytes;
     private long posted;
 
-    /** The messages of this round's full batches, which still count as held. */
+    /** How many messages have been posted in full batches since the last flush. They still count as held. */
     private long postedEarly;
 
-    /** What was held before the bytes of the last message. */
+    /** The size of what was held before the last message's bytes were added. */
     private long heldBeforeBytes;
 
     /** A first guess at each batch's size, from the previous round of posting. */
@@ -43,7 +49,10 @@ final class SortingOutbox implements Outbox {
 
     private int expectedBytes;
 
-    /** A batch that outgrows a good guess is posted by itself, which is cheaper than copying it. */
+    /**
+     * A batch with this many rows has outgrown its expected size, and is posted by itself, which is cheaper than
+     * copying it.
+     */
     private int fullRows = Integer.MAX_VALUE;
 
     SortingOutbox(Channel channel, int channelNumber, int partitions, Mailbox mail, long limitBytes) {

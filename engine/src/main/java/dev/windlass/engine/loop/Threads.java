@@ -3,7 +3,7 @@ package dev.windlass.engine.loop;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
-/** The threads on which partitions take their turns. */
+/** The threads that run the partitions' work. */
 public interface Threads {
     int count();
 
@@ -14,8 +14,8 @@ public interface Threads {
     void run(int copies, Runnable task);
 
     /**
-     * Like {@link #run}, for work on about so many rows. The task asks between its turns whether to go on. If it is told to stop, it
-     * is run again for the rest.
+     * Like {@link #run}, for work on about so many rows. The task asks between partitions whether to go on. If it is
+     * told to stop, it is run again for the rest.
      */
     default void share(int copies, long rows, Consumer<BooleanSupplier> task) {
         run(copies, () -> task.accept(() -> true));

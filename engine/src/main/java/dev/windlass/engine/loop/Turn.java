@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** What a loop is handed for one call. */
+/** What the job's loop is handed for one call in one partition: its input, messages and state. */
 abstract sealed class Turn implements LoopPhase {
     final Catalog catalog;
     private final @Nullable CarriedState state;

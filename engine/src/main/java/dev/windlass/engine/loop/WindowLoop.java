@@ -68,7 +68,10 @@ public final class WindowLoop {
         return position.stage() == catalog.job().stages().size();
     }
 
-    /** Tells whether the next superstep can do without carried state. An entry first finishes the loop before it. */
+    /**
+     * Tells whether the next superstep can do without carried state. A loop's first superstep also finishes the loop
+     * before it, so that one counts too.
+     */
     boolean canRunAhead() {
         int stage = position.stage();
         boolean finishesLoop = position.superstep() == 0 && stage > 0;
@@ -89,7 +92,10 @@ public final class WindowLoop {
         return new Step(inbox.in(outgoing));
     }
 
-    /** Keeps the trailing messages of a loop that sits out a superstep, since their mail is about to be closed. */
+    /**
+     * Copies the undelivered messages of a loop that skips a superstep into the next superstep's mail, since their own
+     * is about to be freed.
+     */
     void forwardInbox(Mail outgoing) {
         for (Share share : shares) {
             for (Mail.Parcel parcel : inbox.take(share.state().partition())) {
@@ -157,7 +163,7 @@ public final class WindowLoop {
         return agreed == LaterWindow.SHARING.identity() ? 0 : Math.clamp(agreed, 0, offered);
     }
 
-    /** Runs the turns that no other thread has taken, for as long as it is to go on. */
+    /** Runs the partitions that no other thread has taken, for as long as {@code goesOn} allows. */
     private void takeTurns(AtomicInteger next, BooleanSupplier goesOn, IntConsumer turn) {
         while (next.get() < shares.size() && goesOn.getAsBoolean()) {
             int index = next.getAndIncrement();
@@ -167,17 +173,20 @@ public final class WindowLoop {
         }
     }
 
-    /** Tells whether the next superstep is a step, before which the loop can be saved. */
+    /** Tells whether the loop can be saved now, which is before any superstep but its first. */
     public boolean canCut() {
         return position.superstep() > 0;
     }
 
-    /** Returns about how large the largest part of a share's cut is. For compute threads. */
+    /** Returns about how large the largest part of one partition's saved loop is. For compute threads. */
     public long largestPartBytes(Share share) {
         return limits.memory().call(window, () -> share.loop().largestPartBytes(share.state()));
     }
 
-    /** Returns a share's cut. The parts must be fetched and written before the next superstep. For compute threads. */
+    /**
+     * Returns the parts in which one partition's loop is saved. The parts must be fetched and written before the next
+     * superstep. For compute threads.
+     */
     public List<Supplier<CutPart>> save(Share share) {
         List<Supplier<CutPart>> parts = new ArrayList<>();
         limits.memory()
@@ -189,7 +198,9 @@ public final class WindowLoop {
         return parts;
     }
 
-    /** Takes in the next part of a share's cut, before this loop's first superstep. For compute threads. */
+    /**
+     * Takes in the next part of one partition's saved loop, before this loop's first superstep. For compute threads.
+     */
     public synchronized void restore(Share share, CutPart part) {
         switch (part) {
             case CutPart.Header header -> {
@@ -245,7 +256,7 @@ public final class WindowLoop {
             this.outgoing = outgoing;
         }
 
-        /** Gives partitions their turns on the calling thread, until none is left. */
+        /** Runs partitions on the calling thread, until none is left. */
         void help(BooleanSupplier goesOn) {
             limits.memory().run(window, () -> giveTurns(goesOn));
         }
@@ -268,7 +279,7 @@ public final class WindowLoop {
             tallies.add(finishLane(lane));
         }
 
-        /** Returns this node's tally, once all helpers have returned. */
+        /** Returns this node's tally, once all calls of {@link #help} have returned. */
         LoopTally tally() {
             return tallies.stream().reduce(LoopTally.empty(catalog), WindowLoop.this::sum);
         }
@@ -285,7 +296,10 @@ public final class WindowLoop {
             this(loop, state, input, List.of());
         }
 
-        /** Returns the first of one partition's shares of consecutive windows, with the others as its later ones. */
+        /**
+         * Returns the first of one partition's shares of consecutive windows, with the others attached as its
+         * {@code later} ones.
+         */
         public static Share leading(List<Share> all) {
             Share first = all.getFirst();
             return new Share(first.loop, first.state, first.input, all.subList(1, all.size()));

@@ -54,7 +54,10 @@ public final class CallMemory {
         heldBytes += bytes;
     }
 
-    /** Like {@link #take}. This node may be the one that answers, and then holds as much again in every try. */
+    /**
+     * Like {@link #take}, for another node's answer. A refusal names twice the size, since this node may be the one
+     * that answers, and then holds the answer twice.
+     */
     public synchronized void takeAnswer(long bytes) {
         try {
             take(bytes);
@@ -64,8 +67,8 @@ public final class CallMemory {
     }
 
     /**
-     * Has a fiber wait until there is room for bytes that the call will probably take. A guess never asks for more than half of what
-     * its use may have, so that it cannot refuse a call that would fit.
+     * Has a fiber wait until there is room for bytes that the call will probably take. A guess never asks for more than
+     * half of the limit for its {@link Use}, so that it cannot refuse a call that would fit.
      *
      * @throws EngineException if the time runs out
      */
@@ -90,7 +93,7 @@ public final class CallMemory {
         }
     }
 
-    /** Counts bytes as free for this call's next step. */
+    /** Counts bytes as free again, for this call's next step. */
     public synchronized void give(long bytes) {
         heldBytes -= bytes;
     }

@@ -7,31 +7,37 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
 /**
- * Stops loops before they fill the heap. The account knows only their saved state, between turns. This goes by what the heap really
- * holds, and so also sees a turn's own rows and a job's own objects. Any thread may use it.
+ * Stops loops before they fill the heap. The {@link MemoryAccount} knows only the state that they keep between
+ * supersteps. This goes by what the heap really holds, and so also sees temporary rows and a job's own objects. Any
+ * thread may use it.
  */
 public final class HeapGuard {
-    /** From this share of the heap on it has the garbage collected, to learn how much is live. */
+    /** Once this share of the heap is in use, the guard has the garbage collected, to learn how much is live. */
     private static final double SUSPECT_SHARE = 0.88;
 
-    /** Loops stop here. The gap to the above keeps collections apart. */
+    /**
+     * Loops are stopped if this share of the heap is live. The gap to {@link #SUSPECT_SHARE} keeps collections apart.
+     */
     private static final double FULL_SHARE = 0.82;
 
-    /** Loops that are within their own part of the account go on until here, so that calls cannot stop them. */
+    /**
+     * Loops that are within their own limit of memory go on up to this share of the heap, so that clients' calls cannot
+     * stop them.
+     */
     private static final double LAST_SHARE = 0.92;
 
     private static final double GROWTH_BETWEEN_COLLECTIONS = 0.03;
 
-    /** For an array of this share, it matters whether young objects are live. */
+    /** For an allocation of at least this share of the heap, young objects are counted too, since they may be live. */
     private static final double LARGE_SHARE = 0.05;
 
     private final Heap heap;
     private final MemoryAccount account;
 
-    /** What threads have been let through with, and may not have allocated yet. */
+    /** The bytes that threads have been allowed to allocate, and may not have allocated yet. */
     private final AtomicLong pendingBytes = new AtomicLong();
 
-    /** The reservations of the loops that have come here. */
+    /** The reservations of the loops that have grown large enough to be checked here. */
     private final Set<Reservation> largeLoops = ConcurrentHashMap.newKeySet();
 
     private volatile long lastLiveBytes;
@@ -68,7 +74,7 @@ public final class HeapGuard {
     private boolean isSuspect() {
         long pending = pendingBytes.get();
         long older = heap.olderBytes();
-        // Live objects are never more than this.
+        // The live objects cannot be more than all older objects are now.
         long live = Math.min(lastLiveBytes, older);
         return older + pending > Math.max(share(SUSPECT_SHARE), live + share(GROWTH_BETWEEN_COLLECTIONS))
                 || (pending > share(LARGE_SHARE) && heap.usedBytes() + pending > share(1 - LARGE_SHARE));

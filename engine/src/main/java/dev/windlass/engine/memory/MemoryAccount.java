@@ -22,11 +22,12 @@ import org.jspecify.annotations.Nullable;
  * Shares out one node's heap. Any thread may use it, and it never blocks. A reservation may grow:
  *
  * <ol>
- *   <li>within its use's own part, always, less what that keeps for small reservations;
- *   <li>into the pool, if there is room and its use is below its limit. Nobody passes a waiting reservation that is
- *       more urgent, or as urgent and older;
- *   <li>past the pool, if it is its use's oldest. So every use moves on, and reservations that grow in steps cannot wait for
- *       each other. Requests may overdraw only by a part of the collector's room.
+ *   <li>within the part of the heap that belongs to its {@link Use}, always, less what that keeps for small
+ *       reservations;
+ *   <li>into the shared pool, if there is room and its use is below its limit. Nobody passes a waiting reservation
+ *       that is more urgent, or as urgent and older;
+ *   <li>past the pool, if it is its use's oldest. So every use moves on, and reservations that grow in steps cannot
+ *       wait for each other. Requests may go past it only by a part of the room that is left for the garbage collector.
  * </ol>
  *
  * <p>Beside a large loop, requests borrow only what the {@link HeapGuard} finds free.
@@ -35,12 +36,15 @@ public final class MemoryAccount {
     /** How long a client's call waits for room in the engine before it is refused. */
     public static final long WAIT_MILLIS = 1_000;
 
-    /** The rest is for the collector to work in. */
+    /** The share of the heap that can be reserved. The rest is for the garbage collector to work in. */
     private static final double RESERVABLE_SHARE = 0.8;
 
     private static final double OVERDRAFT_SHARE = 0.1;
 
-    /** A read that has gathered all that it may leaves this much for its node to answer its further questions. */
+    /**
+     * The share of the heap that even the largest read must leave free, so that its own node can answer its further
+     * questions.
+     */
     private static final double OWN_ANSWERS_SHARE = 0.05;
 
     private static final int ARRAY_HEADER_BYTES = 16;
@@ -89,7 +93,10 @@ public final class MemoryAccount {
         return new MemoryAccount(1L << 50, 1);
     }
 
-    /** Opens an empty reservation. It counts as its use's oldest until it is closed, so it should not lie idle. */
+    /**
+     * Opens an empty reservation. The oldest open one of a use may grow past the pool, and blocks the others from that,
+     * so it should not lie idle.
+     */
     public synchronized Reservation open(Use use) {
         Reservation reservation = new Reservation(this, use, opened++);
         balanceOf(use).oldestFirst.add(reservation);
@@ -97,8 +104,9 @@ public final class MemoryAccount {
     }
 
     /**
-     * Opens one for a request that has been refused before. Such requests become the oldest before any other, by their numbers.
-     * Otherwise each try would begin at the back, and a large request could be refused for as long as others keep coming.
+     * Opens a reservation for a request that has been refused before. Such requests become the oldest before any other,
+     * by their numbers. Otherwise each try would begin at the back, and a large request could be refused for as long as
+     * others keep coming.
      */
     public synchronized Reservation reopen(Use use, long firstRefusal) {
         Reservation reservation = open(use);
@@ -116,12 +124,18 @@ public final class MemoryAccount {
         return reservation;
     }
 
-    /** Opens a reservation for memory that comes and goes, or that can do without. It never counts as the oldest. */
+    /**
+     * Opens a reservation for memory that comes and goes, or that its holder can do without. It never gets the oldest
+     * reservation's right to grow past the pool.
+     */
     public synchronized Reservation openGauge(Use use) {
         return new Reservation(this, use, opened++);
     }
 
-    /** Returns what an array of so many bytes takes. One of over half a region takes whole ones. */
+    /**
+     * Returns the heap that an array of so many bytes takes. An array of over half of one of the collector's regions
+     * takes whole regions.
+     */
     public long sizeOfArray(long bytes) {
         long withHeader = bytes + ARRAY_HEADER_BYTES;
         return withHeader > regionBytes / 2 && regionBytes > 1
@@ -129,7 +143,7 @@ public final class MemoryAccount {
                 : bytes;
     }
 
-    /** Returns a size up to which arrays are packed closely. */
+    /** Returns a size up to which arrays waste little of the collector's regions. */
     public long smallArrayBytes() {
         return regionBytes > 1 ? regionBytes / 4 : Integer.MAX_VALUE;
     }
@@ -143,10 +157,11 @@ public final class MemoryAccount {
     }
 
     /**
-     * Makes a part of a stored record, if the heap really has room. Its writer may have had more memory, or fewer things to do.
+     * Allocates a part of a stored record that is being decoded, if the heap really has room. The node that wrote it
+     * may have had more memory to spare.
      *
-     * @param holder what counts the record
-     * @throws EngineException that says "unavailable", if it has none
+     * @param holder the reservation that counts the record
+     * @throws EngineException that says "unavailable", if there is no room
      */
     public <T> T unpack(Reservation holder, long bytes, Supplier<T> maker) {
         if (guard.isEmpty()) {
@@ -193,7 +208,10 @@ public final class MemoryAccount {
         return (long) (heapBytes * RESERVABLE_SHARE);
     }
 
-    /** Returns the most that one request can get, on an idle node. For a read that is less what such a node holds for good. */
+    /**
+     * Returns the most that one request can get, on an idle node. For a read, it leaves out what even an idle node
+     * holds, such as indexes.
+     */
     public synchronized long largestBytes(Use use) {
         long bytes = use.ownBytes(heapBytes) - use.keptForSmallBytes(heapBytes) + poolBytes + overdraftBytes;
         if (use != Use.READS) {
@@ -243,7 +261,7 @@ public final class MemoryAccount {
         return waiter.granted();
     }
 
-    /** Also ends the reservation's wait, if it has one. */
+    /** Sets a reservation's size without checking for room, and ends its wait if it has one. */
     void resize(Reservation reservation, long bytes) {
         List<Waiter> served;
         synchronized (this) {
@@ -270,7 +288,7 @@ public final class MemoryAccount {
         synchronized (this) {
             balanceOf(reservation.use()).remove(reservation);
         }
-        // The next oldest may be waiting.
+        // Resize to the same size, which serves the waiters. One of them may now be the oldest.
         resize(reservation, reservation.bytes());
     }
 
@@ -304,7 +322,10 @@ public final class MemoryAccount {
         return false;
     }
 
-    /** One that its own use's limit holds back has no claim on what others leave. */
+    /**
+     * Tells whether a waiter is waiting for the shared pool. One that its own use's limit holds back is not, and so
+     * must not block others.
+     */
     private boolean waitsForPool(Waiter waiter) {
         return isOldest(waiter.reservation()) || isWithinLimit(waiter.reservation(), waiter.bytes());
     }
@@ -338,7 +359,9 @@ public final class MemoryAccount {
         return !open.isEmpty() && open.getFirst() == reservation;
     }
 
-    /** An answer may arrive after its caller has gone, so a closed reservation stays empty. */
+    /**
+     * Records a reservation's new size. A closed one stays empty, since an answer may arrive after its caller has gone.
+     */
     private void book(Reservation reservation, long wantedBytes) {
         long bytes = reservation.isClosed() ? 0 : wantedBytes;
         Balance balance = balanceOf(reservation.use());
@@ -354,7 +377,7 @@ public final class MemoryAccount {
     }
 
     private static final class Balance {
-        /** A reservation is small if so many of its size fit what is kept for those. */
+        /** A reservation is small if so many of its size fit into the room that is kept for small ones. */
         private static final int LEAST_SMALL_AT_ONCE = 4;
 
         final long ownBytes;
@@ -369,7 +392,10 @@ public final class MemoryAccount {
             this.keptForSmallBytes = keptForSmallBytes;
         }
 
-        /** The oldest may have overdrawn, so nobody takes its place before it leaves. */
+        /**
+         * Removes a reservation. Only when the oldest leaves does a request that was refused before move to the front,
+         * since the oldest may have grown past the pool.
+         */
         void remove(Reservation reservation) {
             boolean wasOldest = !oldestFirst.isEmpty() && oldestFirst.getFirst() == reservation;
             oldestFirst.remove(reservation);

@@ -42,7 +42,10 @@ public final class Reservation implements AutoCloseable {
         return account.growWhenFree(this, newBytes);
     }
 
-    /** Changes the size without asking. Growing so is for memory that is in use already, and makes others wait. */
+    /**
+     * Changes the size without checking for room. Growing like this is for memory that is in use already, and makes
+     * others wait.
+     */
     public void resize(long newBytes) {
         account.resize(this, newBytes);
     }
@@ -52,17 +55,20 @@ public final class Reservation implements AutoCloseable {
         return account.isOldest(this);
     }
 
-    /** Keeps its bytes, but no longer counts as its use's oldest. That is for a holder that is about to lie idle. */
+    /**
+     * Keeps this reservation's bytes, but gives up its place in the order of age, so that another can be the oldest and
+     * grow past the pool. It is for a holder that is about to lie idle.
+     */
     public void stepAside() {
         account.stepAside(this);
     }
 
-    /** Ends {@link #stepAside}. It becomes the oldest after all that are open now. */
+    /** Ends {@link #stepAside}. The reservation then counts as younger than all that are open now. */
     public void rejoin() {
         account.rejoin(this);
     }
 
-    /** The more urgent one comes first, and then the older. */
+    /** Tells whether this reservation is served before another: the more urgent one first, and then the older. */
     boolean comesBefore(Reservation other) {
         return use.urgency() == other.use.urgency()
                 ? number < other.number

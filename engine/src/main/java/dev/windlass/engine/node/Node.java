@@ -48,7 +48,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
-/** One node of a cluster. It runs until its process ends: there is no way to stop it but the one that must work. */
+/**
+ * One node of a cluster. It runs until its process ends. There is no clean shutdown, since surviving a crash must work
+ * anyway.
+ */
 public final class Node implements Engine {
     private static final long STATUS_PATIENCE_MILLIS = 1_500;
     private static final long HEALTH_PATIENCE_MILLIS = 1_000;
@@ -93,7 +96,10 @@ public final class Node implements Engine {
         return fibers.enter(() -> context.view().coordinator() == context.id());
     }
 
-    /** Tells whether a settled coordinator has lately had all nodes at work. Unlike the {@link #status}, it asks nobody. */
+    /**
+     * Tells whether a coordinator that this node has heard steadily has lately had all nodes at work. Unlike
+     * {@link #status}, it asks no other node.
+     */
     public boolean seemsToHaveAllNodes() {
         return fibers.enter(() -> context.lineup()
                 .nodes()
@@ -360,8 +366,8 @@ public final class Node implements Engine {
             if (!context.view().wasAtWork(context.id())) {
                 return false;
             }
-            // The check asks for the latest window, as every read does. A node that is cut off would not learn of that
-            // from any status.
+            // Ask the voters for the latest window, as every read does. No status would tell a node that it is cut off
+            // from them.
             CompletableFuture<Long> latest = reads.latestWindow();
             return fibers.awaitDone(latest, HEALTH_PATIENCE_MILLIS) && !latest.isCompletedExceptionally();
         });

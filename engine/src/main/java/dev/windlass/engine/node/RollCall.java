@@ -8,9 +8,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Tells which nodes run, for a status without a coordinator. It waits for nobody, so only a status that is asked for again shows that. It is for fibers. */
+/**
+ * Finds out by pings which nodes are running, for a status without a coordinator. It waits for no answer, so only the
+ * next status shows the result. It is for fibers.
+ */
 final class RollCall {
-    /** If all nodes take one, they send no more pings than this together. More would keep the voters from electing a coordinator. */
+    /**
+     * The most pings that all nodes together send if each calls the roll. More would keep the voters from electing a
+     * coordinator.
+     */
     private static final int MOST_PINGS = 10_000;
 
     private static final long APART_MILLIS = 1_000;
@@ -22,7 +28,7 @@ final class RollCall {
 
     private final Map<Integer, Calls> calls = new HashMap<>();
 
-    /** When a node was last called, and when before that, which it has had time to answer. */
+    /** When a node was last pinged, and when before that. It has had time to answer the earlier ping. */
     private record Calls(long last, long before) {}
 
     RollCall(NodeContext node) {

@@ -40,7 +40,7 @@ final class BlockCache {
         long block = offset >>> blockShift;
         int place = (int) block & (blockInPlace.length - 1);
         if (blockInPlace[place] != block) {
-            // A job's stack may overflow in the middle of the read.
+            // Mark the slot as empty first, since a job's stack may overflow in the middle of the read.
             blockInPlace[place] = NO_BLOCK;
             source.read(block << blockShift, memory.asSlice((long) place << blockShift, 1L << blockShift));
             blockInPlace[place] = block;

@@ -2,7 +2,7 @@ package dev.windlass.engine.page;
 
 import java.util.zip.CRC32C;
 
-/** The checksum of a block in a local file, or of a piece of an image. */
+/** The checksum of a block in a local file, or of a piece of an {@link ImageFile}. */
 public final class Checksums {
     private Checksums() {}
 

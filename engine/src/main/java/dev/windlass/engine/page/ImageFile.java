@@ -21,14 +21,18 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
- * A file of <em>pieces</em>, each a packed batch of rows, which are read back in the same order. After them comes an index with the
- * length and the checksum of each, and last the index's length.
+ * An <em>image</em>: a snapshot of a partition's state on the local disk. It is a file of <em>pieces</em>, each a
+ * packed batch of rows, which are read back in the same order. After them comes an index with the length and the
+ * checksum of each, and last the index's length.
  */
 public final class ImageFile {
-    /** The version also stands for the layout of spilled pages. A file of any other is ignored. */
+    /**
+     * The format of the index. Its version also covers the layout of spilled pages, and a file of any other version is
+     * ignored.
+     */
     private static final StoredFormat<Index> INDEX = new StoredFormat<>("image", Index.class, "ImageIndex", 11);
 
-    /** Enough for the checksums of 500 GB. */
+    /** The largest index, which is enough for the checksums of 500 GB. */
     private static final int MAX_INDEX_BYTES = 32 << 20;
 
     private ImageFile() {}
@@ -53,7 +57,10 @@ public final class ImageFile {
             this.requireValid = requireValid;
         }
 
-        /** Returns how many rows make a good piece: few enough for the processor's cache, and for a step to wait for. */
+        /**
+         * Returns how many rows make a good piece: few enough for the processor's cache, and quick enough to make that
+         * a superstep can wait for one.
+         */
         public int pieceRows() {
             return pageBytes / Long.BYTES;
         }
@@ -70,7 +77,7 @@ public final class ImageFile {
             }
         }
 
-        /** Names files that the image refers to. */
+        /** Names files that the image refers to, which are synced before it is finished. */
         public void syncFirst(Collection<String> names) {
             filesToSync.addAll(names);
         }

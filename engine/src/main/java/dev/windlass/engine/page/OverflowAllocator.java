@@ -6,8 +6,9 @@ import java.lang.foreign.SegmentAllocator;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Gives memory up to a bound, and scratch space past it. A step that has begun cannot do without pages, and no forecast knows how
- * much state a job makes of its input. Scratch space is page cache, so a node that has too much state is slow, and not too large.
+ * Gives memory up to a bound, and scratch space past it. A step that has begun cannot do without pages, and no forecast
+ * knows how much state a job makes of its input. Scratch space is a mapped file, so a node with too much state gets
+ * slow, but does not run out of memory.
  */
 public final class OverflowAllocator implements SegmentAllocator {
     private final SegmentAllocator memory;
@@ -20,7 +21,10 @@ public final class OverflowAllocator implements SegmentAllocator {
         this.overflow = overflow;
     }
 
-    /** The last chunk of memory may end past the bound. Throws an {@link UncheckedIOException} if the disk is full too. */
+    /**
+     * Allocates memory, or scratch space once the bound is reached. The last chunk of memory may end past the bound.
+     * Throws an {@link UncheckedIOException} if the disk is full too.
+     */
     @Override
     public MemorySegment allocate(long bytes, long alignment) {
         return (leftBytes.getAndAdd(-bytes) > 0 ? memory : overflow).allocate(bytes, alignment);

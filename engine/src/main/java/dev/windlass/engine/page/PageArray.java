@@ -26,7 +26,10 @@ public final class PageArray implements AutoCloseable {
     private static final long[] NO_ADDRESSES = {};
     private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
-    /** Without this the JVM would print a warning, as in a job's own tests. */
+    /**
+     * Whether elements are reached by raw addresses. Without native access, as in a job's own tests, that would make
+     * the JVM print a warning.
+     */
     private static final boolean BY_ADDRESS = PageArray.class.getModule().isNativeAccessEnabled();
 
     @SuppressWarnings("restricted") // The pool's memory outlasts every array that has pages.
@@ -41,12 +44,12 @@ public final class PageArray implements AutoCloseable {
     private int pageCount;
     private long capacityBytes;
 
-    /** Where its first memory comes from. */
+    /** The pool from which the array's first piece of memory comes. */
     private final PagePool firstPool;
 
     /**
-     * That memory. If it is less than a page it may be outgrown, and then stays until the array is closed. A reader that is still there
-     * gets what an element was at the move, as if it had read it a moment earlier.
+     * The array's first piece of memory. If it is less than a page it may be outgrown, and is then kept until the array
+     * is closed. A reader that is still in it gets an element's value at the move, as if it had read a moment earlier.
      */
     private @Nullable MemorySegment first;
 
@@ -61,7 +64,10 @@ public final class PageArray implements AutoCloseable {
         this.offsetMask = pool.pageBytes() - 1;
     }
 
-    /** Returns one that takes only a {@linkplain PagePool#scraps scrap} while that is enough. Growing it may change its {@linkplain #place places}. */
+    /**
+     * Returns an array that takes only a {@linkplain PagePool#scraps small page} while that is enough. Growing it may
+     * change its {@linkplain #place places}.
+     */
     public static PageArray startingSmall(PagePool pool) {
         return new PageArray(pool, pool.scraps());
     }
@@ -83,7 +89,10 @@ public final class PageArray implements AutoCloseable {
         }
     }
 
-    /** Like {@link #reserve}, for a new array that nobody would close if it were refused a page. */
+    /**
+     * Like {@link #reserve}, but closes the array if a page is refused. It is for a new array, which nobody else would
+     * close.
+     */
     public void reserveOrClose(long bytes) {
         try {
             reserve(bytes);
@@ -132,7 +141,7 @@ public final class PageArray implements AutoCloseable {
         return sum;
     }
 
-    /** Takes an element beyond the array's end for zero. */
+    /** Returns an element, or zero if it is beyond the array's end. */
     public long getLongOrZero(long index) {
         boolean isThere = index * Long.BYTES < capacityBytes();
         VarHandle.acquireFence();
@@ -281,7 +290,10 @@ public final class PageArray implements AutoCloseable {
         return first != null && first.byteSize() < pages[0].byteSize();
     }
 
-    /** A reader finds the page only once it is filled. A job's stack may overflow in any call here, so none comes between its two entries. */
+    /**
+     * Moves a small array into a whole page, which readers see only once it is filled. No call comes between setting
+     * the page and its address, since a job's stack may overflow in any call.
+     */
     private void moveToAPage() {
         MemorySegment page = pool.take().fill((byte) 0).copyFrom(pages[0]);
         long address = page.address();
@@ -292,7 +304,7 @@ public final class PageArray implements AutoCloseable {
         capacityBytes = offsetMask + 1L;
     }
 
-    /** A reader finds the page only once it is filled. */
+    /** Adds a page of zeros. Other threads see it only once it is filled. */
     private void addPage(PagePool from) {
         if (pageCount == pages.length) {
             MemorySegment[] longer = Arrays.copyOf(pages, Math.max(1, 2 * pageCount));

@@ -17,30 +17,39 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * Numbered pages in a series of files, so that the oldest can be deleted. Threads may read side by side, but not while another does anything else.
+ * Numbered pages in a series of files, so that the oldest can be deleted. Threads may read side by side, but not while
+ * another does anything else.
  *
- * <p>A page is stored as <em>blocks</em>, each followed by a checksum of its own, so that a few bytes can be read and checked
- * without the rest. That checksum also covers the block's number and a checksum of all the page's checksums, which only the caller
- * keeps. A sound block from another place, another copy or an earlier write of the page is therefore refused too.
+ * <p>A page is stored as <em>blocks</em>, each followed by a checksum of its own, so that a few bytes can be read and
+ * checked without the rest. That checksum also covers the block's number and a checksum of all the page's checksums,
+ * which only the caller keeps. A sound block from another place, another copy or an earlier write of the page is
+ * therefore refused too.
  *
- * <p>A file is deleted only as a whole. So each full <em>stretch</em> of pages is cut into smaller files while the log is short.
+ * <p>A file is deleted only as a whole. So while the log is short, each <em>stretch</em> of pages, as many as the
+ * largest file holds, is cut into smaller files.
  *
  * <p>Files are never mapped, because the bytes behind a mapping can change after they have been checked.
  */
 final class PageFiles implements AutoCloseable {
-    /** Pages of 64 KiB make files of up to 64 MiB. The tiny pages of tests make files of a few pages. */
+    /**
+     * A file holds at most one page for each 64 bytes of the page size. So pages of 64 KiB make files of up to 64 MiB,
+     * and the tiny pages of tests make files of a few pages.
+     */
     private static final int PAGE_BYTES_PER_PAGE_IN_A_FILE = 64;
 
     /** Reading and checking a block of 1 KiB costs little more than the system call. */
     private static final int MAX_BLOCK_BYTES = 1 << 10;
 
     private static final int MIN_BLOCKS_PER_PAGE = 2;
-    /** Every file stays open, so none is tiny. */
+    /** The most files into which a full file's worth of pages is cut. Every file stays open, so none may be tiny. */
     private static final int MAX_FILES_PER_STRETCH = 64;
 
     private static final int KEPT_PAGES_PER_PAGE_IN_A_FILE = 2;
 
-    /** The number of a stretch, and for a later file in it the pages before that. */
+    /**
+     * Matches the end of a file's name: the number of its stretch of pages and, unless it starts that stretch, how many
+     * pages come before it there.
+     */
     private static final Pattern PLACE = Pattern.compile("([0-9]{1,12})(?:-([0-9]{1,6}))?");
 
     private final Folder folder;
@@ -50,7 +59,7 @@ final class PageFiles implements AutoCloseable {
     private final int blocksPerPage;
     private final int storedBlockBytes;
 
-    /** Files go by their first pages. */
+    /** The open files, by the number of their first page. */
     private final NavigableMap<Long, Folder.File> open = new TreeMap<>();
 
     /** The first pages of the files that do not start a stretch. */
@@ -129,7 +138,7 @@ final class PageFiles implements AutoCloseable {
         return cuts.stream().mapToLong(Long::longValue).toArray();
     }
 
-    /** Goes on with the files that hold some pages. */
+    /** Goes on with existing files, which hold the pages from {@code fromPage} up to {@code toPage}. */
     void reopen(long fromPage, long toPage, long[] earlierCuts) {
         firstKept = fromPage;
         firstUnwritten = toPage;
@@ -154,7 +163,7 @@ final class PageFiles implements AutoCloseable {
         }
     }
 
-    /** Leaves the files on the disk. */
+    /** Closes the files, and leaves them on the disk. */
     @Override
     public void close() {
         open.values().forEach(Folder.File::close);

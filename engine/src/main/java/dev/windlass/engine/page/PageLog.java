@@ -32,7 +32,7 @@ public final class PageLog implements AutoCloseable {
     private final int pageBytes;
     private final int pageShift;
 
-    /** Those before {@link #firstInMemory} are spilled. */
+    /** The log's pages. Those before {@link #firstInMemory} are spilled to files. */
     private volatile Page[] pages = {};
 
     private int pageCount;
@@ -41,7 +41,10 @@ public final class PageLog implements AutoCloseable {
     private long firstInMemory;
     private long end;
 
-    /** What an image says of a log, beside the page in which it ends. {@code checksums} is of the pages before that. */
+    /**
+     * What an {@link ImageFile} stores about a log, beside the contents of its last page. {@code checksums} are those
+     * of the earlier pages.
+     */
     public record Outline(long end, int[] checksums, long[] cuts) {}
 
     /** A page that is spilled has a checksum instead of memory. */
@@ -49,7 +52,10 @@ public final class PageLog implements AutoCloseable {
         @Nullable
         MemorySegment memory;
 
-        /** Its first memory, if that is a scrap. Once outgrown it stays as long as the page does, since a reader may still be in it. */
+        /**
+         * The {@linkplain PagePool#scraps small page} that this page began as, if any. Once outgrown it stays as long
+         * as the page does, since a reader may still be in it.
+         */
         @Nullable
         MemorySegment scrap;
 
@@ -81,7 +87,7 @@ public final class PageLog implements AutoCloseable {
         return offset >>> pageShift < firstInMemory;
     }
 
-    /** Adds the first bytes of an array, or if it throws none. */
+    /** Adds the first {@code length} bytes of an array. If it throws, it has added none. */
     public void append(byte[] source, int length) {
         for (int done = 0; done < length; ) {
             int start = offsetInPage(end + done);
@@ -92,7 +98,7 @@ public final class PageLog implements AutoCloseable {
         end += length;
     }
 
-    /** Adds all of the longs, or if it throws none. The log must hold nothing but longs. */
+    /** Adds all of the longs. If it throws, it has added none. The log must hold nothing but longs. */
     public void append(long[] source) {
         long offset = end;
         for (long value : source) {
@@ -151,7 +157,7 @@ public final class PageLog implements AutoCloseable {
     }
 
     /**
-     * Moves the oldest page that is in memory to a file if it ends by an offset, and tells whether it does.
+     * Moves the oldest page that is in memory to a file if it ends by an offset, and tells whether it has moved one.
      *
      * @throws UncheckedIOException if the disk refuses it, which does no harm
      */
@@ -177,7 +183,10 @@ public final class PageLog implements AutoCloseable {
         return OptionalLong.of(start + pageBytes);
     }
 
-    /** Describes the log up to an offset for an image, and adds the page in which that is. It spills all before. */
+    /**
+     * Saves the log up to an offset in an image. It spills all earlier pages to files, adds the page with that offset,
+     * and returns what is needed to load the log.
+     */
     public Outline save(long upTo, ImageFile.Draft image) {
         long last = upTo >>> pageShift;
         while (firstInMemory < last) {
@@ -218,7 +227,7 @@ public final class PageLog implements AutoCloseable {
         files.close();
     }
 
-    /** The page must not be spilled. */
+    /** Returns the memory of the page that has an offset. That page must not be spilled. */
     private MemorySegment pageAt(long offset) {
         return Objects.requireNonNull(page(offset >>> pageShift).memory);
     }
@@ -243,7 +252,10 @@ public final class PageLog implements AutoCloseable {
         }
     }
 
-    /** Returns a page with room for so many bytes at an offset. Most logs stay short, so the only page in memory begins as a scrap. */
+    /**
+     * Returns a page with room for so many bytes at an offset. Most logs stay short, so the only page in memory begins
+     * as a {@linkplain PagePool#scraps small one}.
+     */
     private MemorySegment pageToWrite(long offset, int length) {
         if (offset >>> pageShift == endPage()) {
             boolean startsSmall = endPage() == firstInMemory && length <= scraps.pageBytes();

@@ -30,7 +30,7 @@ public final class PagePool {
     private final Deque<MemorySegment> free = new ArrayDeque<>();
     private final @Nullable PagePool parent;
     private final Consumer<String> onRefusal;
-    /** Of a pool of {@link #scraps}: the one that it cuts them from, and the pages that it has cut. */
+    /** For a pool of {@link #scraps}: the pool whose pages it cuts up. The next field lists those pages. */
     private @Nullable PagePool cutFrom;
 
     private final List<MemorySegment> cutPages = new ArrayList<>();
@@ -66,7 +66,7 @@ public final class PagePool {
         this.onRefusal = onRefusal;
     }
 
-    /** Returns a pool that borrows this one's pages, so that its {@link #usedBytes} are those of one user. */
+    /** Returns a pool that borrows this one's pages, so that its {@link #usedBytes} count only one user's. */
     public PagePool newAccount() {
         return newAccount(_ -> {});
     }
@@ -136,7 +136,7 @@ public final class PagePool {
         }
     }
 
-    /** Returns a page that may hold anything, or throws an {@link EngineException} if the system gives no more. */
+    /** Returns a page with arbitrary contents, or throws an {@link EngineException} if the system gives no more. */
     public MemorySegment take() {
         if (parent != null) {
             MemorySegment page;
@@ -172,7 +172,8 @@ public final class PagePool {
         }
         usedBytes -= pageBytes;
         if (cutFrom != null && usedBytes == 0) {
-            // A job's stack may overflow in any call here, and no page must then be in both pools.
+            // Empty this pool before giving the pages back. A job's stack may overflow in any call here, and no page
+            // must then be in both pools.
             List<MemorySegment> whole = List.copyOf(cutPages);
             free.clear();
             cutPages.clear();

@@ -10,7 +10,10 @@ public final class Carriers {
 
     private Carriers() {}
 
-    /** Returns nothing unless the JVM has {@code --add-opens=java.base/java.lang=ALL-UNNAMED}. */
+    /**
+     * Returns a builder of virtual threads that run on {@code carrier}, or nothing unless the JVM has
+     * {@code --add-opens=java.base/java.lang=ALL-UNNAMED}.
+     */
     public static Optional<Thread.Builder> on(Executor carrier) {
         return BUILDER.map(constructor -> {
             try {

@@ -11,8 +11,9 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * A fixed number of threads, besides those that are waiting for a monitor. A job's step holds its partition's state for as long as
- * it likes, and the tasks that wait for such states would otherwise leave no thread for ingest.
+ * A pool with a fixed number of working threads, which adds one for each that is waiting for a monitor. A job's step
+ * holds its partition's state for as long as it likes, and the tasks that wait for such states would otherwise leave no
+ * thread for ingest.
  *
  * <p>They are platform threads, because the operating system pre-empts them: a long step cannot starve a heartbeat.
  */

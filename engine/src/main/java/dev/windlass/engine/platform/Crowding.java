@@ -9,12 +9,18 @@ import java.util.Arrays;
  * <p>Those cost the same each second, however little of the second a process gets. So they would crowd out the very work that they wait for.
  */
 public final class Crowding {
-    /** A busy machine that keeps up lets a thread run within a few milliseconds. Nothing is stretched below twice this. */
+    /**
+     * Pauses are stretched by one more factor for each this much delay in getting a core, and so not below twice this.
+     * A busy machine that keeps up lets a thread run within a few milliseconds.
+     */
     private static final long DELAY_PER_FACTOR_MILLIS = 25;
 
     private static final int MAX_FACTOR = 8;
 
-    /** Most of so many beats must be late, so that neither a pause nor a short burst of work counts. */
+    /**
+     * Most of the last so many beats of the {@link Pulse} must be late, so that neither a pause nor a short burst of
+     * work counts.
+     */
     private static final int BEATS = 7;
 
     private final long[] delays = new long[BEATS];
@@ -29,7 +35,7 @@ public final class Crowding {
         }
     }
 
-    /** Any thread may call this. */
+    /** Returns by how many times this process stretches its polls and retries. Any thread may call this. */
     public static int factorOfProcess() {
         return OfProcess.WATCH.factor;
     }

@@ -14,12 +14,12 @@ public interface Disk {
     /** Returns a partition's files. It does not block. */
     Folder folderOf(int partition);
 
-    /** It does not block. */
+    /** Returns the room on the disk. It does not block. */
     Space space();
 
     /**
-     * Syncs a write of at least so many bytes that means nothing, to show how fast the disk is. Any thread may call this. The
-     * future never fails, and calls that overlap may share one write.
+     * Writes and syncs at least so many dummy bytes, to show how fast the disk is. Any thread may call this. The future
+     * never fails, and calls that overlap may share one write.
      */
     CompletableFuture<Void> probe(int bytes);
 

@@ -28,7 +28,7 @@ final class FiberThread {
     private final Executor others = Executors.newWorkStealingPool();
     private final Thread thread = Thread.ofPlatform().name("fibers").daemon().unstarted(this::run);
 
-    /** A timer for before this has to wake the thread. It is 0 while that is awake. */
+    /** Until when the thread sleeps, or 0 while it is awake. Adding an earlier timer must wake it. */
     private volatile long asleepUntilNanos;
 
     private record Deadline(long nanos, long number) implements Comparable<Deadline> {
@@ -42,7 +42,10 @@ final class FiberThread {
         thread.start();
     }
 
-    /** A JVM that was not started by the launcher may allow only its own carriers. Those cost more, and are as right. */
+    /**
+     * Starts a fiber on this thread. A JVM that was not started by the launcher may allow only its default carrier
+     * threads, which cost more but are just as correct.
+     */
     void start(Runnable fiber) {
         Carriers.on(new Seat()).orElseGet(Thread::ofVirtual).start(fiber);
     }
@@ -85,7 +88,10 @@ final class FiberThread {
         }
     }
 
-    /** It says that it sleeps before it takes its last look, so that whoever adds something after that look wakes it. */
+    /**
+     * Sleeps until the next timer or task. It announces the sleep before its last check for work, so that whoever adds
+     * some after that check wakes it.
+     */
     private void sleep() {
         asleepUntilNanos = Long.MAX_VALUE;
         var first = timers.firstEntry();
@@ -101,7 +107,10 @@ final class FiberThread {
         return System.nanoTime() - startNanos;
     }
 
-    /** One fiber's scheduler. Any virtual thread that the fiber starts inherits it, and must not hold the fibers up. */
+    /**
+     * The executor of one fiber. Any virtual thread that the fiber starts inherits it, and is run elsewhere so that it
+     * cannot hold the fibers up.
+     */
     private final class Seat implements Executor {
         private @Nullable Runnable fiber;
 

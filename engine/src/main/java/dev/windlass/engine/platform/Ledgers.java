@@ -25,7 +25,10 @@ public interface Ledgers {
      */
     CompletableFuture<Writer> create(String owner);
 
-    /** Lists the ledgers that were created for an owner and are not deleted. It may lag behind both. */
+    /**
+     * Lists the ledgers that were created for an owner and are not deleted. The list may miss the latest creations and
+     * deletions.
+     */
     CompletableFuture<List<Long>> ownedBy(String owner);
 
     /**
@@ -48,7 +51,10 @@ public interface Ledgers {
         return CompletableFuture.completedFuture(true);
     }
 
-    /** Tells whether several stores that pass for sound have just failed this node. A call may try others for long before it fails. */
+    /**
+     * Tells whether several nodes' stores that count as healthy have just failed to answer this node. That shows
+     * trouble early, since a call may try other stores for long before it fails.
+     */
     default boolean meetsSilence() {
         return false;
     }
@@ -65,7 +71,10 @@ public interface Ledgers {
     /** Says whether this node's store is to spend much work on freeing a little more of the deleted ledgers' space. */
     void setThrifty(boolean thrifty);
 
-    /** Says whether the engine is restoring state or running windows, as at first. The check after a start gives way to that. */
+    /**
+     * Says whether the engine is restoring state or running windows, which is assumed at first. The check of the disk's
+     * copies after a start gives way to that work.
+     */
     void setCatchingUp(boolean catchingUp);
 
     /** Tells what is known now about the copies that this node looks after. */
@@ -76,7 +85,10 @@ public interface Ledgers {
         return 0;
     }
 
-    /** The cluster may lose another disk once every node is up and reports {@link #COMPLETE}. */
+    /**
+     * The state of a node's copies of ledgers. The cluster can afford to lose another disk once every node is up and
+     * reports {@link #COMPLETE}.
+     */
     enum Copies {
         /** This node's disk has been checked since it started, and no copy that it knows of is missing. */
         COMPLETE,

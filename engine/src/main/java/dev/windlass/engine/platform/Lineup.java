@@ -49,7 +49,10 @@ public record Lineup(
         return inEffect.isEmpty() ? separateMachines() : inEffect;
     }
 
-    /** Returns the machines if there are three or more. With fewer, each node counts as one of its own. */
+    /**
+     * Returns the nodes grouped by machine, if there are three or more machines. With fewer, each node counts as one of
+     * its own.
+     */
     public Zones separateMachines() {
         return machines.group(nodes().boxed().toList()).size() >= COPIES ? machines : Zones.NONE;
     }
@@ -80,7 +83,7 @@ public record Lineup(
         return keepsQuorumWithout(lost) && count() - lost.size() >= COPIES;
     }
 
-    /** Returns the nodes of each zone whose loss the cluster is to bear. */
+    /** Returns the nodes of each zone that the cluster could lose and still take links. */
     public List<List<Integer>> losableZones() {
         List<Integer> nodes = nodes().boxed().toList();
         return zones.inEffectAmong(nodes).group(nodes).values().stream()
@@ -89,8 +92,9 @@ public record Lineup(
     }
 
     /**
-     * Tells whether a node would be the last holder of a ledger that lies wholly in a zone which the cluster must do without. That is all
-     * that such a zone could write while it is cut off, and the other zones could then take over none of its partitions.
+     * Tells whether adding a node to a ledger's holders would put all copies into one zone that the cluster must be
+     * able to lose. A zone that is cut off could write only such ledgers, and the other zones could then take over none
+     * of its partitions.
      */
     public boolean wouldStrand(int node, Collection<Integer> holders) {
         return zones.wouldHoldAll(node, holders) && losableZones().stream().anyMatch(zone -> zone.contains(node));

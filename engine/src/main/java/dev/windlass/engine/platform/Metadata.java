@@ -54,7 +54,7 @@ public interface Metadata {
      */
     default void avoidSlow(Set<Integer> nodes) {}
 
-    /** Like {@link #avoidSlow}, for the nodes that a coordinator has given up while it hears most voters. */
+    /** Like {@link #avoidSlow}, for the nodes that a coordinator counts as down while it hears most voters. */
     default void avoidDown(Set<Integer> nodes) {}
 
     /** A value and its version. */

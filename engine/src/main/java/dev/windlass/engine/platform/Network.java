@@ -55,7 +55,10 @@ public interface Network {
         return gapNanos;
     }
 
-    /** Tells whether a client's request follows a handshake. A node that was paused then cannot see what one that has given up was about to send. */
+    /**
+     * Tells whether clients need a handshake before they send a request. If so, a node that was paused cannot see the
+     * request of a client that has given up meanwhile.
+     */
     default boolean clientsShakeHands() {
         return false;
     }

@@ -30,12 +30,13 @@ public final class Pulse {
         LISTENERS.remove(listener);
     }
 
-    @SuppressWarnings("ThreadPriorityCheck") // The scheduler is what it measures.
+    @SuppressWarnings("ThreadPriorityCheck") // This method measures the scheduler.
     private static void keepBeating() {
         long lastMillis = nowMillis();
         while (true) {
             LockSupport.parkNanos(INTERVAL.toNanos());
-            // A thread that has slept goes to the head of the queue for a core. Those that do the work go to its end.
+            // Yield, so as to queue for a core like the working threads. A thread that has just slept would go ahead of
+            // them.
             Thread.yield();
             long nowMillis = nowMillis();
             for (Listener listener : LISTENERS) {

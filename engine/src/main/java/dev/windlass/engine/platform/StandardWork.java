@@ -8,12 +8,15 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.zip.CRC32;
 
-/** See {@link Scheduler#doStandardWork}. A checksum is native code from the first call on, so its time does not depend on what has been compiled. */
+/**
+ * The fixed computation of {@link Scheduler#doStandardWork}. It computes checksums, which are native code from the
+ * first call on, so its time does not depend on what has been compiled.
+ */
 final class StandardWork {
     private static final int PARTS = 8;
     private static final int CHECKSUMS_PER_PART = 125;
 
-    /** A processor that does the first part within this time is far from slow, and is spared the others. */
+    /** A processor that does the first part within this time is far from slow, and skips the other parts. */
     private static final long QUICK_PART_NANOS = 750_000;
 
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(

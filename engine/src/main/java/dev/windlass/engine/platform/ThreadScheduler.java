@@ -11,15 +11,18 @@ import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Real time, with fibers as virtual threads that hold one lock while it is their turn. */
+/** The {@link Scheduler} of a real node. Fibers are virtual threads, and each holds one shared lock while it runs. */
 public final class ThreadScheduler implements Scheduler {
     private static final Logger LOG = LoggerFactory.getLogger(ThreadScheduler.class);
     private static final int INTERNAL_ERROR_STATUS = 70;
 
-    /** Tells a supervisor that starting the node again will not help. */
+    /** The exit status that tells a supervisor that starting the node again will not help. */
     private static final int STAY_DOWN_STATUS = 78;
 
-    /** Threads beyond the cores. A loop's steps occupy one for each core, and make as many partitions' queries wait. */
+    /**
+     * How many more threads there are than cores. A superstep may occupy one for each core, and the queries to its
+     * partitions wait meanwhile.
+     */
     private static final int SPARE_THREADS = 2;
 
     private final ReentrantLock turn = new ReentrantLock();
@@ -128,7 +131,10 @@ public final class ThreadScheduler implements Scheduler {
         return standardWork.after(delayMillis);
     }
 
-    /** A fiber with a platform thread runs one copy itself, so that little work waits for no other thread to wake. */
+    /**
+     * Runs copies of some work. A fiber with a platform thread runs one copy itself, so that small work need not wait
+     * for another thread to wake.
+     */
     @Override
     public CompletableFuture<Void> computeAndWait(int copies, Runnable work) {
         if (Thread.currentThread().isVirtual()) {
@@ -136,7 +142,8 @@ public final class ThreadScheduler implements Scheduler {
         }
         turn.unlock();
         try {
-            // The calling thread is the one party at first, and each helper that is in time becomes another.
+            // The phaser counts the threads at work: the caller, and each pool thread that starts before the work is
+            // over.
             Phaser working = new Phaser(1);
             CompletableFuture<Void> outcome = new CompletableFuture<>();
             for (int copy = 1; copy < copies; copy++) {
@@ -170,7 +177,7 @@ public final class ThreadScheduler implements Scheduler {
         return cores;
     }
 
-    /** The last party to leave terminates the phaser, which turns later ones away. */
+    /** Runs one copy. The last thread to finish terminates the phaser, so that copies which start later do nothing. */
     private static void runCopy(Runnable work, CompletableFuture<Void> outcome, Phaser working) {
         try {
             work.run();

@@ -9,7 +9,9 @@ import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
-/** Which nodes fail together. It decides only where things are placed, so no answer depends on its being right. */
+/**
+ * Which nodes fail together. It decides only where things are placed, so a mistake in it cannot make an answer wrong.
+ */
 public record Zones(Map<Integer, String> byNode) {
     public static final Zones NONE = new Zones(Map.of());
 
@@ -42,7 +44,9 @@ public record Zones(Map<Integer, String> byNode) {
         return zone != null && zone.equals(byNode.get(other));
     }
 
-    /** Tells whether a node would be the third of three in one zone, beside two holders. */
+    /**
+     * Tells whether a node is in the same zone as all of a ledger's other holders, of which there must be at least two.
+     */
     public boolean wouldHoldAll(int node, Collection<Integer> holders) {
         return holders.size() > 1 && holders.stream().allMatch(holder -> together(node, holder));
     }
@@ -52,8 +56,8 @@ public record Zones(Map<Integer, String> byNode) {
     }
 
     /**
-     * Returns these zones, or none while over a quarter of some nodes have none. The first nodes that are given a zone would otherwise get a
-     * copy of everything, and one node that is added without a zone would undo them all.
+     * Returns these zones, or none while over a quarter of the given nodes have no zone. Otherwise the first nodes to
+     * get a zone would get a copy of everything. The quarter keeps one new node without a zone from turning zones off.
      */
     public Zones inEffectAmong(Collection<Integer> nodes) {
         return 4 * nodes.stream().filter(node -> !byNode.containsKey(node)).count() <= nodes.size() ? this : NONE;

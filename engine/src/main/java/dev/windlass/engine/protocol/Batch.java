@@ -9,9 +9,11 @@ import dev.windlass.api.LoopContext;
  * @param number counts the batches of an epoch, from 1
  * @param pass how many passes the first window has had
  * @param early whether this is a pass over one window that is still open
- * @param spareMemoryBytes with {@code spareDiskBytes}, by how much each partition may grow beyond what the accepted input needs
+ * @param spareMemoryBytes with {@code spareDiskBytes}, by how much each partition may grow beyond what the
+ *     accepted input needs
  * @param lastDue the latest window that the wall clock has closed, or 0 on the manual clock
- * @param spareTime of the first window and of the last. The others have none, unless it is overtime.
+ * @param spareTime the time for the job's own work in the first window and in the last. The others have none,
+ *     unless it is overtime.
  * @param halvings how often to halve the size of a pass, since larger ones have lately outgrown a heap
  * @param beforeInput whether this is a pass over one window that takes no input, as the job has asked
  */
@@ -32,7 +34,10 @@ public record Batch(
      */
     public static final int MAX_EARLY_PASSES = LoopContext.MAX_PASSES - LoopContext.MAX_PASSES / 8;
 
-    /** Tells whether the control record holds this batch's results, which it takes in one write. */
+    /**
+     * Tells whether the control record holds this batch's results. They are all stored in one write, so checking the
+     * first window is enough.
+     */
     public boolean isRecordedIn(Progress progress) {
         return progress.published() >= windows[0]
                 || (progress.published() + 1 == windows[0] && progress.passes() > pass);

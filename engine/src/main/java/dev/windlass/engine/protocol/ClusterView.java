@@ -25,13 +25,22 @@ public final class ClusterView {
 
     private static final int NO_COORDINATOR = -1;
 
-    /** An early pass in this last part of the time before a close may still be running then. */
+    /**
+     * The last 1/8 of a window's length before its close counts as near the close, since an early pass that starts then
+     * may still be running at it.
+     */
     private static final int URGENT_SHARE_OF_WINDOW = 8;
 
-    /** A coordinator that has been heard without a gap of this length, for this long, knows which nodes are down. */
+    /**
+     * A coordinator that has been heard for this long, with no gap as long as this, is trusted to know which nodes are
+     * down.
+     */
     private static final long STEADY_MILLIS = 1_000;
 
-    /** By then the table of followers has caught up with a plan, even in the largest cluster. */
+    /**
+     * For this long after a new plan, a partition's former owner counts as its second copy. By then the
+     * {@link Followers} table has caught up, even in the largest cluster.
+     */
     private static final long FORMER_OWNERS_MILLIS = 15_000;
 
     private static final int[] NO_NODES = {};
@@ -123,7 +132,8 @@ public final class ClusterView {
             plan = offered;
             partitionsByOwner = offered.partitionsByOwner();
         }
-        // Progress is taken only together with its plan: whoever acts on one must have dropped what the other drops.
+        // Take the progress only if this node has its plan. A new plan drops unfinished passes, and the progress must
+        // not be used before they are dropped here.
         if (directive.progress().epoch() == plan.epoch()) {
             progress = directive.progress();
             latest = directive.latest();
@@ -141,7 +151,10 @@ public final class ClusterView {
         return allowance != null && allowance.diskIsScarce();
     }
 
-    /** Tells whether, besides, the cluster has no room for more input. A shortage is named later, and may name another resource. */
+    /**
+     * Tells whether the disks are nearly full and the cluster has no room for more input. That shows sooner than a
+     * shortage, which may also name another resource.
+     */
     public boolean isOutOfDisk() {
         return allowance != null && allowance.diskIsScarce() && allowance.clusterBytes() == 0;
     }
@@ -150,7 +163,7 @@ public final class ClusterView {
         return changed;
     }
 
-    /** Any thread may call this. */
+    /** Returns the latest plan that this node has heard of. Any thread may call this. */
     public Plan plan() {
         return plan;
     }
@@ -160,7 +173,10 @@ public final class ClusterView {
         return partitionsByOwner.getOrDefault(node, 0);
     }
 
-    /** Returns the most that this node has heard from anybody, which may be ahead of the {@link #progress}. Any thread may call this. */
+    /**
+     * Returns the latest publication that this node has heard of from any node, which may be ahead of the
+     * {@link #progress}. Any thread may call this.
+     */
     public Publication publication() {
         return Objects.requireNonNull(publication.get());
     }
@@ -180,12 +196,15 @@ public final class ClusterView {
         return publication().kept();
     }
 
-    /** Any thread may call this. */
+    /** Returns the table of the nodes that have a second copy of each partition in memory. Any thread may call this. */
     public Followers followers() {
         return followers;
     }
 
-    /** Returns who is likely to have a partition's second copy. A table that names its owner is from before a handover. Any thread may call this. */
+    /**
+     * Returns who is likely to have a partition's second copy. If the table names the owner, it is from before a
+     * handover, and the former owner is returned. Any thread may call this.
+     */
     public int followerOf(int partition) {
         int listed = followers.nodes()[partition];
         int[] former = formerOwners;
@@ -232,12 +251,12 @@ public final class ClusterView {
         return slowNodes;
     }
 
-    /** Returns the last plan that this node heard of before it heard that the given one is slow. */
+    /** Returns the last plan that this node heard of before it heard that the given node is slow. */
     public Optional<Plan> planWhenFoundSlow(int node) {
         return Optional.ofNullable(plansWhenFoundSlow.get(node));
     }
 
-    /** Any thread may call this. */
+    /** Tells whether the coordinator has found a node slow. Any thread may call this. */
     public boolean isSlow(int node) {
         return !slowNodes.isEmpty() && slowNodes.stream().anyMatch(slow -> slow.node() == node);
     }
@@ -264,8 +283,8 @@ public final class ClusterView {
     }
 
     /**
-     * Tells whether the next window is due by the wall clock, or will be soon. A short one counts only once it is overdue, since work
-     * that comes round every second could otherwise meet every close.
+     * Tells whether the next window is due by the wall clock, or will be soon. A short window counts only once it is
+     * overdue. Otherwise housekeeping, which runs every second, might always find itself near a close.
      */
     public boolean isNearClose() {
         long window = progress.published() + 1;
@@ -294,7 +313,7 @@ public final class ClusterView {
         return fibers.now() - heardAt <= STEADY_MILLIS && heardAt - steadySince >= STEADY_MILLIS && !isDown(node);
     }
 
-    /** Any thread may call this. */
+    /** Tells whether the coordinator counts a node as down. Any thread may call this. */
     public boolean isDown(int node) {
         return downNodes.length > 0 && Arrays.stream(downNodes).anyMatch(down -> down == node);
     }
@@ -312,7 +331,7 @@ public final class ClusterView {
         return fibers.now() + clusterTimeOffset;
     }
 
-    /** Returns the latest that the cluster's time may be, whatever old messages and doubtful clocks say. */
+    /** Returns an upper bound on the cluster's time, allowing for delayed messages and for jumps of the clocks. */
     public long latestTime() {
         return latestTime.time();
     }

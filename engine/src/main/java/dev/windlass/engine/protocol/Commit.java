@@ -30,7 +30,7 @@ public record Commit(
             return watermarkAt;
         }
         long grace = graceMillis == null ? settings.grace().toMillis() : graceMillis;
-        // The grace may have been raised since they closed.
+        // Use no longer a grace than the windows really had, since the setting may have been raised after they closed.
         return settings.startOf(window + 1) + Math.min(grace, Math.max(0, closedAt - settings.startOf(last + 1)));
     }
 

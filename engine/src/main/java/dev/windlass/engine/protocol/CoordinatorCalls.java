@@ -6,7 +6,10 @@ import dev.windlass.engine.log.Attachment;
 import dev.windlass.engine.wire.Request;
 import org.jspecify.annotations.Nullable;
 
-/** The requests that the coordinator answers. One that has been replaced may still answer, from an earlier record. */
+/**
+ * The requests that the coordinator answers. A coordinator that has been replaced may still answer, from an earlier
+ * record.
+ */
 public final class CoordinatorCalls {
     private CoordinatorCalls() {}
 
@@ -35,13 +38,16 @@ public final class CoordinatorCalls {
     /** Says that every sender of a restored cluster has registered. Answered once that is stored. */
     public record ConfirmSenders() implements Request<Request.Done> {}
 
-    /** Cancelling is answered once a new plan has ended the running attempt. */
+    /** Cancels the job or lets it go on. Cancelling is answered once a new plan has ended the running attempt. */
     public record SetCancelled(boolean cancelled, Orders.Basis basis) implements Request<Request.Done> {}
 
     /** Says that the end of a node's process will be no failure. Answered once that is stored. */
     public record AnnounceStop(int node) implements Request<Request.Done> {}
 
-    /** Says that every partition has stored a cut. Answered once a later plan would resume from it. */
+    /**
+     * Says that every partition has stored a <em>cut</em>, its loop saved part-way. Answered once a later plan would
+     * resume from it.
+     */
     public record RecordCut(Attachment.Cut cut, int pass, long build, boolean usedCache)
             implements Request<Request.Done> {}
 }

@@ -4,17 +4,17 @@ package dev.windlass.engine.protocol;
 public record Copy(int partition, Warmth warmth) {
     /** How soon the node could take the partition over, from the slowest to the fastest. */
     public enum Warmth {
-        /** It has nothing, which is never reported. */
+        /** The node has no copy. This is never reported. */
         ABSENT,
-        /** It is to follow the journal, and its disk has no room for that. */
+        /** The node is meant to follow the journal as a standby, but its disk has no room for that. */
         NO_ROOM,
-        /** It has files, which may be far behind, or owns the partition. */
+        /** The node has files, which may be far behind, or owns the partition. */
         STORED,
-        /** It follows the journal, and has not reached the end yet. */
+        /** The node follows the journal, and has not reached the end yet. */
         CATCHING_UP,
-        /** It has reached the journal's end on its disk. */
+        /** The node's copy on disk has reached the journal's end. */
         ON_DISK,
-        /** It has reached the journal's end in memory. */
+        /** The node's copy in memory has reached the journal's end. */
         IN_MEMORY;
 
         public boolean isAtLeast(Warmth other) {

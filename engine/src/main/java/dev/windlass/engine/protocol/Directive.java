@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param wantsReport whether to answer even without news
  * @param authority left out unless the coordinator hears a majority of the voters, and so knows the time
  * @param latest the last commit, if any
- * @param followers the {@linkplain Followers#fingerprint fingerprint} of their table
+ * @param followers the {@linkplain Followers#fingerprint hash} of the table of standbys that can answer reads
  * @param batch what to run now, if anything
  */
 public record Directive(
@@ -52,7 +52,7 @@ public record Directive(
     }
 
     /**
-     * What differs from node to node.
+     * The part of a directive that differs from node to node.
      *
      * @param plan left out if the node has it already
      * @param duties left out if they are to stay as they are
@@ -71,7 +71,7 @@ public record Directive(
     /**
      * A node that is or has been somewhat slow.
      *
-     * @param slownessHalves twice the number of times that it takes as long as a typical node
+     * @param slownessHalves how many times as long as a typical node it takes, in halves
      * @param slowPeriods for how many periods it has had fewer partitions
      * @param periodsToTrial after how many it gets its full share again
      */
@@ -91,8 +91,8 @@ public record Directive(
     /**
      * What lets a node serve clients.
      *
-     * @param latestTime later than the cluster's time while a jump of its clocks is in doubt
-     * @param ageMillis how long ago the coordinator last proved its office
+     * @param latestTime later than the cluster's time while its clocks have jumped and may be wrong
+     * @param ageMillis how long ago the coordinator last renewed its lease
      */
     public record Authority(long clusterTime, long latestTime, long ageMillis) {}
 
@@ -101,7 +101,8 @@ public record Directive(
      *
      * @param patience how many times longer than usual to wait for a node
      * @param signs the recent silences, as long as they are too few to have raised the patience
-     * @param prompt whether the coordinator has been so prompt that a short silence means that it has failed
+     * @param prompt whether the coordinator has been so reliably on time that a short silence means that it has
+     *     failed
      */
     public record Starvation(int patience, List<Silence> signs, boolean prompt) {
         public static final Starvation NONE = new Starvation(1, List.of(), false);

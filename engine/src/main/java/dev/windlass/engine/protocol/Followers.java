@@ -16,7 +16,10 @@ public record Followers(int[] nodes) {
         return new Followers(nodes);
     }
 
-    /** Directives carry only this, since the table of a large cluster is many times their size. */
+    /**
+     * Returns a hash of the table. Directives carry only this, since the table of a large cluster is many times their
+     * size.
+     */
     public int fingerprint() {
         return Arrays.hashCode(nodes);
     }

@@ -3,14 +3,14 @@ package dev.windlass.engine.protocol;
 import java.util.function.LongSupplier;
 
 /**
- * The latest that the cluster's time may be, by what directives say. Delayed messages only ever make that too early, also those that
- * the coordinator has had from the voters. On a congested line the delay grows in steps too small to count as a jump, so an earlier
- * time is followed only slowly.
+ * An upper bound on the cluster's time, from the times in directives. A delayed message, to this node or to the
+ * coordinator, only ever makes that time too early. On a congested network the delay grows in steps too small to count
+ * as a jump, so the bound moves towards an earlier time only slowly.
  */
 final class LatestTime {
     private static final int MILLIS_PER_MILLI_LOST = 50;
 
-    /** A node whose messages take longer is out of contact. */
+    /** The longest delay of directives that is allowed for. A node whose messages take longer is out of contact. */
     private static final long MAX_DELAY_MILLIS = 10_000;
 
     private final LongSupplier monotonicMillis;

@@ -24,8 +24,8 @@ public record NodeContext(
         ClusterView view,
         Router router) {
     /**
-     * One read from a journal may take this fraction of the heap. All of a node's partitions and standbys may read at once, and each
-     * holds several reads, packed and unpacked.
+     * One read from a journal may take 1/256 of the heap. All of a node's partitions and standbys may read at once, and
+     * each holds several reads, packed and unpacked.
      */
     private static final int HEAP_PER_READ_BYTE = 256;
 

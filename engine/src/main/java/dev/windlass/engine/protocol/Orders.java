@@ -7,13 +7,13 @@ import java.util.function.Function;
 
 /** Passes a client's change on to the coordinator, in the three steps that {@link Requester} describes. */
 public record Orders(NodeContext node) {
-    /** A try fails if the coordinator is new, or has just changed the same thing. */
+    /** The most tries for one order. A try fails if the coordinator is new, or has just changed the same thing. */
     private static final int MAX_TRIES = 10;
 
     /** Names the last directive that a node had heard while its client was still waiting. Zeros stand for no condition. */
     public record Basis(long term, long sequence) {}
 
-    /** This is for threads that are not fibers. */
+    /** Sends an order to the coordinator, and waits for its answer. This is for threads that are not fibers. */
     public <Q extends Record & Request<Request.Done>> void send(Function<Basis, Q> order) {
         var _ = carryOut(basis -> node.router().callCoordinator(order.apply(basis)));
     }

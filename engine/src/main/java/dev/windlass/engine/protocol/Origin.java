@@ -5,7 +5,7 @@ package dev.windlass.engine.protocol;
  *
  * @param backup tells one backup from another
  * @param empty whether the cluster has been found to hold no input; only then may pages be loaded
- * @param announced whether the status tells of the restore. One by release 0.3.0 is not told of, since Kafka sources have
- *     committed for that cluster without naming it.
+ * @param announced whether the status tells of the restore. It does not for a restore by release 0.3.0, since
+ *     Kafka sources have committed for that cluster without naming it.
  */
 public record Origin(long backup, long window, boolean empty, boolean announced) {}

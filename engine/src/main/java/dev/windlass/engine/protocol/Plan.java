@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param ownedSince for each partition, the epoch since which its process has owned it without a break
  * @param grid whether messages travel through a grid of relays, and not directly
  * @param base the last window published before this plan, or a pass over the next; later changes are dropped
- * @param resume the cut from which the pass after the base goes on, if any
+ * @param resume the saved loop from which the pass after the base goes on, if any
  */
 public record Plan(
         long epoch,

@@ -5,15 +5,18 @@ import dev.windlass.engine.platform.Network;
 import dev.windlass.engine.wire.Request;
 
 /**
- * Asks a node to sync some bytes to its disk and send them back, as a copy of a ledger does with an entry. That takes no
- * turn among its fibers and no place in any queue of the engine, so the time tells how fast the machine is, and not how much
- * of the job it has to do.
+ * Asks a node to sync some bytes to its disk and send them back, as a copy of a ledger does with an entry. That
+ * bypasses its fibers and all queues of the engine, so the time tells how fast the machine is, and not how much of the
+ * job it has to do.
  */
 public record Probe(byte[] padding) implements Request<Probe.Answer> {
-    /** Nothing that is timed counts for more, so that one long wait does not outweigh many short ones. */
+    /** The longest time that a probe counts for, so that one long wait does not outweigh many short ones. */
     public static final int LIMIT_MILLIS = 1_000;
 
-    /** More than fits in an Ethernet packet, so that a line which passes only small packets, as after a wrong MTU, fails the probe. */
+    /**
+     * The size of a small probe. It is more than fits in an Ethernet packet, so that a network which passes only small
+     * packets, as after a wrong MTU, fails the probe.
+     */
     public static final int SMALL_BYTES = 1_600;
 
     /** The same bytes. */

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param epoch the current plan's
  * @param firstOpen every earlier window is closed
  * @param published this window and all earlier ones are published
- * @param lastPass the last that any of their commits holds
+ * @param lastPass the last pass that any of their commits holds
  * @param passes how many passes the next window has had
  * @param origin the backup that the cluster starts from, if any
  * @param kept what has not expired, unless 0.3.0 stored the control record

@@ -112,11 +112,12 @@ public record Report(Answer answer, Holdings holdings, Usage usage, Program prog
             Kept kept) {}
 
     /**
-     * What windows wait for.
+     * The state of a node's work on the windows.
      *
      * @param epoch of the plan to which the rest refers
      * @param trouble why a partition cannot use its journals, or nothing
-     * @param cutOff whether the trouble is that the node does not reach the stores, which it also says without partitions
+     * @param cutOff whether the trouble is that the node does not reach the stores, which it also says without
+     *     partitions
      */
     public record Work(long epoch, Input input, Looping loop, String trouble, boolean cutOff) {
 
@@ -235,7 +236,7 @@ public record Report(Answer answer, Holdings holdings, Usage usage, Program prog
     public record ClosedPort(int node, boolean refuses) {}
 
     /**
-     * A batch of mostly old records.
+     * A batch of mostly old records, which shows that its sender has a backlog.
      *
      * @param window {@link Delayed#NONE} for a batch that does not show its age, but may be old
      * @param at when it was logged, as {@link Delayed#watchedMillis}

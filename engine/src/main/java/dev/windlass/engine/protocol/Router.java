@@ -12,7 +12,10 @@ import java.util.function.Supplier;
 /** Gets a request to the coordinator or to a partition's owner, whoever that is or becomes in the next few seconds. */
 public final class Router {
 
-    /** A node that has lost its coordinator is probably cut off, and should send its clients elsewhere soon. */
+    /**
+     * How long a node without a coordinator keeps trying a request. It is probably cut off, and should send its clients
+     * elsewhere soon.
+     */
     private static final long PATIENCE_WITHOUT_CONTACT_MILLIS = 250;
 
     private static final long PAUSE_MILLIS = 50;
@@ -42,12 +45,15 @@ public final class Router {
         });
     }
 
-    /** Gives up at once on an owner that is well but cut from this node, since any other node can reach it. */
+    /**
+     * Calls a partition's owner. It gives up at once if the owner is well but this node cannot reach it, since the
+     * client can use any other node.
+     */
     public <R extends Record, Q extends Record & Request<R>> R callOwner(int partition, Q request) {
         return callOwner(partition, request, TimeLimits.ROUTING_MILLIS);
     }
 
-    /** It tries once however little patience is left. */
+    /** Calls a partition's owner for up to {@code patienceMillis}, and at least once. */
     public <R extends Record, Q extends Record & Request<R>> R callOwner(
             int partition, Q request, long patienceMillis) {
         Optional<R> answer = withPlan(patienceMillis, plan -> {
@@ -67,7 +73,10 @@ public final class Router {
         return view.isInContact() ? TimeLimits.ROUTING_MILLIS : PATIENCE_WITHOUT_CONTACT_MILLIS;
     }
 
-    /** Repeats an attempt, each time with the latest plan, while it is "unavailable" and there is patience left. */
+    /**
+     * Repeats an attempt, each time with the latest plan, while it is "unavailable" and {@code patienceMillis} has not
+     * passed.
+     */
     public <T> T withPlan(long patienceMillis, Function<Plan, T> attempt) {
         return persist(patienceMillis, () -> {
             if (view.plan().epoch() == 0) {

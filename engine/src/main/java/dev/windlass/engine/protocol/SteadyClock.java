@@ -9,7 +9,7 @@ import java.util.function.LongSupplier;
  * the jump itself, or for five minutes. Until then the true time may be the old one or the new one.
  */
 public final class SteadyClock {
-    /** Smaller steps are a clock being tuned, or a message being delayed. */
+    /** The least step that counts as a jump. Smaller ones are a clock being tuned, or a message being delayed. */
     private static final long JUMP_MILLIS = 1_000;
 
     private static final long LONGEST_DOUBT_MILLIS = Duration.ofMinutes(5).toMillis();
@@ -24,7 +24,7 @@ public final class SteadyClock {
         this.sinceStep = new Timeout(monotonicMillis);
     }
 
-    /** The first reading is believed at once. */
+    /** Takes a reading of the wall clock. The first is believed at once. */
     public void read(long wallMillis) {
         long offset = wallMillis - monotonicMillis.getAsLong();
         if (!sinceStep.isRunning()) {
@@ -50,7 +50,10 @@ public final class SteadyClock {
         return monotonicMillis.getAsLong() + believedOffset;
     }
 
-    /** Returns how far the readings are ahead of {@link #time}, which is 0 unless a jump is in doubt. */
+    /**
+     * Returns how far the readings are ahead of {@link #time}, which is 0 unless there is a jump that is not believed
+     * yet.
+     */
     public long jumpMillis() {
         return readOffset - believedOffset;
     }

@@ -12,19 +12,21 @@ public final class TimeLimits {
     /** The time between two heartbeats, in all but very large clusters. */
     public static final long MIN_ROUND_MILLIS = 250;
 
-    /** How often the coordinator proves its office by a write. */
+    /** How often the coordinator renews its lease, by writing the control record. */
     public static final long RENEW_MILLIS = 400;
 
-    /** For this long from the start of a write, a coordinator that answers is not replaced. */
+    /**
+     * For this long from the start of its last write of the control record, a coordinator that answers is not replaced.
+     */
     public static final long LEASE_MILLIS = 1_500;
 
-    /** A voter that has seen no such write for this long claims the office. */
+    /** A voter that has seen no write of the control record for this long tries to become the coordinator. */
     public static final long TAKEOVER_MILLIS = 1_800;
 
     /** A coordinator that cannot write for this long falls silent, since it has probably been replaced. */
     public static final long SILENT_AFTER_MILLIS = 3_000;
 
-    /** How long a node serves clients after its coordinator last proved its office. */
+    /** How long a node serves clients after its coordinator last renewed its lease. */
     public static final long CONTACT_MILLIS = 4_500;
 
     /** How long one try of a call to another node waits before it is taken to be lost. */
@@ -33,7 +35,7 @@ public final class TimeLimits {
     /** How long a node tries to get a client's request to whoever can answer it. */
     public static final long ROUTING_MILLIS = 6_000;
 
-    /** For this long from its last sign of life, clients may still be calling a node. */
+    /** Clients may still be calling a node for this long after its last sign of life. */
     public static final long RECENTLY_LEFT_MILLIS = 10_000;
 
     /** A lost node's copies and standbys are made again only after this long, so that a restart moves no data. */

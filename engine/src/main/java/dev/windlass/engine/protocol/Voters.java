@@ -3,13 +3,14 @@ package dev.windlass.engine.protocol;
 /**
  * The nodes that must know of a commit before it is shown. They are the first few, and only ever become more.
  *
- * <p>A majority of three need not meet a majority of five. So while their number grows, a quorum is a majority of both sets, as
- * in Raft's joint consensus. That lasts until most of the former voters know of the change, and so tell whoever still counts on them.
+ * <p>A majority of three need not meet a majority of five. So while their number grows, a quorum is a majority of both
+ * sets, as in Raft's joint consensus. That lasts until most of the former voters know of the change, and so can tell
+ * any reader that still asks only them.
  *
  * @param former the same as {@code present}, unless the number is growing
  */
 public record Voters(int former, int present) {
-    /** Before the first coordinator has stored their number. */
+    /** The value before the first coordinator has stored the number of voters. */
     public static final Voters UNKNOWN = new Voters(0, 0);
 
     public static Voters of(int count) {

@@ -31,7 +31,7 @@ public final class WriterCalls {
      * All that a node has heard from writers since its last relay.
      *
      * @param sending the writers that batches have named
-     * @param oldSigns those of them that only a failed relay has named
+     * @param oldSigns those of them that were last named before a relay that failed
      */
     public record Relay(int node, List<Order> orders, List<String> sending, List<OldSign> oldSigns)
             implements Request<Outcomes> {}
@@ -39,10 +39,13 @@ public final class WriterCalls {
     /** A sign of life that was first sent at least so long ago. */
     public record OldSign(String name, long ageMillis) {}
 
-    /** An outcome for each order, and the marks of those that are sending and registered. */
+    /** An outcome for each order, and the marks of the writers that are sending and registered. */
     public record Outcomes(List<Outcome> all, List<WriterMark> marks) {}
 
-    /** Has no state and no refusal for a writer that has been ended. {@code registration} is the call that registered the writer. */
+    /**
+     * The outcome of an order. It has no state and no refusal for a writer that has been ended. {@code registration} is
+     * the call that registered the writer.
+     */
     public record Outcome(
             @Nullable WriterState state, @Nullable Refusal refusal, long registration) {}
 
@@ -56,15 +59,18 @@ public final class WriterCalls {
         }
     }
 
-    /** A mark that a reply has shown. It says nothing about another registration of that name. */
+    /** A writer's mark that a reply has told a client. It says nothing about another registration of that name. */
     public record Shown(String name, long registration, long mark) {}
 
-    /** A new coordinator asks each node for the marks that it knows to have been shown. */
+    /** A new coordinator's request to each node for the writers' marks that it knows clients to have been told. */
     public record Recall() implements Request<ShownMarks> {}
 
-    /** Also a notice, by which the coordinator's own node has another remember what it shows. */
+    /**
+     * The answer to a {@link Recall}. The coordinator's own node also sends it to another node as a notice, so that the
+     * marks that it tells clients outlive it.
+     */
     public record ShownMarks(List<Shown> all) implements Message {}
 
-    /** Those of all writers, by name. */
+    /** The marks of all writers, by name. */
     public record Marks(List<WriterMark> all) {}
 }

@@ -10,15 +10,18 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * Reserves for a query's answers before they are asked for, by the size of its recent ones. Only a job knows how large they can be.
- * Counting them as they arrive keeps a node safe, but if that were all, a crowd of large reads would each be refused halfway, and
- * hardly any would end. Any thread may use this, but only a fiber may wait.
+ * Reserves memory for a query's answers before they are asked for, by the size of its recent ones. Only a job knows how
+ * large they can be. Counting them as they arrive keeps a node safe, but if that were all, a crowd of large reads would
+ * each be refused halfway, and hardly any would end. Any thread may use this, but only a fiber may wait.
  */
 public final class AnswerSizes {
-    /** An answer is there as rows, and once more: as a frame, or as what a reader makes of it. */
+    /** An answer is in memory twice: as rows, and as a frame or as what a reader makes of it. */
     private static final int COPIES = 2;
 
-    /** One large answer is remembered for some hundred small ones. */
+    /**
+     * The estimate shrinks by this factor with each smaller answer, so one large answer is remembered for some hundred
+     * small ones.
+     */
     private static final double KEPT_SHARE = 0.98;
 
     private final Fibers fibers;
@@ -38,7 +41,9 @@ public final class AnswerSizes {
                 MemoryAccount.WAIT_MILLIS);
     }
 
-    /** Learns from answers, also from those that will be dropped, and returns what to count for them. */
+    /**
+     * Updates the estimate from some answers, even ones that will be dropped, and returns the memory to count for them.
+     */
     public long measure(String query, List<PartitionRows> requests, List<Rows> answers) {
         long bytes = COPIES * account.sizeOf(answers);
         bytesPerAskedRow.merge(

@@ -11,7 +11,7 @@ import java.util.SplittableRandom;
  * Puts a query to some partitions of one node.
  *
  * @param epoch one in which, or before which, the window was published
- * @param bulk whether it is for an export, which waits its turn and is never refused
+ * @param bulk whether it is for an export, which waits in line and is never refused
  * @param rank the same in all of a read's requests. A node that cannot answer all takes the lowest first.
  */
 public record Ask(long epoch, long window, String query, List<PartitionRows> requests, boolean bulk, long rank)
@@ -32,13 +32,16 @@ public record Ask(long epoch, long window, String query, List<PartitionRows> req
         return new Ask(epoch, window, query, share, bulk, rank);
     }
 
-    /** A query that is given up has to begin again, and would take as long. */
+    /**
+     * The request does not time out while its node is at work on it, since it would have to begin again, and take as
+     * long.
+     */
     @Override
     public boolean outlastsTimeOut() {
         return true;
     }
 
-    /** Another node may have the same partitions. */
+    /** The caller suspects a silent node early, since another may have the same partitions. */
     @Override
     public long doubtAfterMillis() {
         return Rpc.LATE_MILLIS;

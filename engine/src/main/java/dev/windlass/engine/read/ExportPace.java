@@ -14,13 +14,19 @@ import java.util.function.Supplier;
  * pauses. So their share of a busy node does not grow with their number, and they still end if loops run without a break.
  */
 final class ExportPace {
-    /** An export works on a page for about as long again after fetching it, so this leaves it a quarter of a core. */
+    /**
+     * The pause after a page is this many times as long as fetching it took. An export works on a page for about as
+     * long again, so this leaves it a quarter of a core.
+     */
     private static final int PAUSES_PER_FETCH = 7;
 
-    /** A fetch that has waited for a failover says nothing about the work in it. */
+    /** The longest pause. A fetch that has waited for a failover says nothing about the work in it. */
     private static final long MAX_PAUSE_MILLIS = 1_000;
 
-    /** The rest of a fetch's time was waiting. A stream of small pages that paid for that could not keep up with short windows. */
+    /**
+     * A fetch counts as work for at most a millisecond for each this many rows, and the rest as waiting. A stream of
+     * small pages that paused for its waiting too could not keep up with short windows.
+     */
     private static final int FEWEST_ROWS_PER_MILLI = 1_000;
 
     private final Fibers fibers;
@@ -28,7 +34,9 @@ final class ExportPace {
     private final BooleanSupplier isLooping;
     private final Permits besideLoops;
     private long pauseMillis;
-    /** The part of a millisecond that earlier pages still owe. Without it, small pages would never pause. */
+    /**
+     * The pause of under a millisecond that is left over from earlier pages. Without it, small pages would never pause.
+     */
     private long carried;
 
     ExportPace(Fibers fibers, Signal loopsChanged, BooleanSupplier isLooping) {
@@ -38,7 +46,10 @@ final class ExportPace {
         this.besideLoops = new Permits(fibers, 1);
     }
 
-    /** {@code askedRows} counts the rows of the question, since few may come back for many. */
+    /**
+     * Fetches a page of an export, after a pause if a loop is running. {@code askedRows} counts the rows of the
+     * question, since few may come back for many.
+     */
     List<Rows> fetch(long askedRows, Supplier<List<Rows>> page) {
         Optional<List<Rows>> fetched = isLooping.getAsBoolean()
                 ? besideLoops.call(() -> loopsChanged.await(() -> !isLooping.getAsBoolean(), pauseMillis)

@@ -24,7 +24,10 @@ public final class ExportSeats {
     private final Signal left;
     private final Map<Long, Long> expiries = new HashMap<>();
 
-    /** An export that is {@code running} keeps its seat, however many there are. */
+    /**
+     * Asks for, or renews, an export's permission to run. One that is already {@code running} keeps it, however many
+     * there are.
+     */
     public record TakeSeat(long export, boolean running) implements Request<Request.Done> {}
 
     public record LeaveSeat(long export) implements Request<Request.Done> {}
@@ -40,7 +43,10 @@ public final class ExportSeats {
         });
     }
 
-    /** Waits a little for a seat, or throws. Any thread may give it up, by running what this returns. */
+    /**
+     * Waits a little for permission to run an export, or throws. Any thread may give it back, by running what this
+     * returns.
+     */
     public Runnable take() {
         long export = node.platform().scheduler().random().nextLong();
         node.router().callCoordinator(new TakeSeat(export, false));

@@ -14,11 +14,16 @@ import java.util.function.IntFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Knows which nodes to ask about a partition: its owner and its follower. Any thread may use it. */
+/**
+ * Knows which nodes to ask about a partition: its owner and its {@linkplain Followers standby}. Any thread may use it.
+ */
 final class Holders {
     private static final Logger LOG = LoggerFactory.getLogger(Holders.class);
 
-    /** Holds the coordinator to 200 tables a second while they keep changing. */
+    /**
+     * A node pauses this long, for each node in the cluster, before it fetches a changed table of standbys. That holds
+     * the coordinator to 200 such requests a second.
+     */
     private static final long FETCH_PAUSE_MILLIS_PER_NODE = 5;
 
     private static final long STUCK_MILLIS = 300_000;
@@ -50,7 +55,7 @@ final class Holders {
         return holders;
     }
 
-    /** Puts a node last for a while, or each page of an export would wait for it anew. */
+    /** Asks a node last for a while, since it seems stuck. Otherwise each page of an export would wait for it anew. */
     void noteStuck(int holder) {
         stuckUntil.put(holder, node.fibers().now() + STUCK_MILLIS);
     }
@@ -59,7 +64,10 @@ final class Holders {
         return stuckUntil.getOrDefault(holder, Long.MIN_VALUE) > node.fibers().now();
     }
 
-    /** Returns the owner, unless only the follower seems well. Before the first plan there is {@link Followers#NOBODY}. */
+    /**
+     * Returns the node to ask first: the owner, unless only the standby seems well. Before the first plan it is
+     * {@link Followers#NOBODY}.
+     */
     private int first(int partition) {
         int owner = ownerOf(partition);
         if (owner == Followers.NOBODY || seemsWell(owner)) {

@@ -68,7 +68,8 @@ public final class InputReader {
             } else {
                 unread.put(partition, new Place(page.next(), page.skippedRows()));
             }
-            // An owner reads a large record again for each piece, so pieces should be few.
+            // Read fewer partitions at once, with larger pages, if a record had to be split. Its owner reads all of it
+            // again for each piece.
             if (page.skippedRows() > 0) {
                 partitionsAtOnce = Math.max(1, partitionsAtOnce / 2);
             }

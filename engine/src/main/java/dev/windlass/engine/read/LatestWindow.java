@@ -25,12 +25,16 @@ import org.jspecify.annotations.Nullable;
  * to a {@linkplain Relays relay}, for which that is a read like any other. So its own round begins after all the reads that it serves.
  */
 public final class LatestWindow {
-    /** Holds each voter to that many questions, however many nodes there are and however much they read. */
+    /**
+     * The most questions that one voter gets in a millisecond. Nodes space out their rounds to keep to that, however
+     * many nodes there are and however much they read.
+     */
     private static final int CLUSTER_ROUNDS_PER_MILLI = 20;
 
     /**
-     * The same while voters answer late or there is no coordinator: 500 questions a second. Readers who are refused come back at
-     * once, and would otherwise keep the voters too busy to end the outage.
+     * While voters answer late or there is no coordinator, a node's rounds are this far apart for each node that asks
+     * the same voters, which gives each voter 500 questions a second. Readers who are refused come back at once, and
+     * would otherwise keep the voters too busy to end the outage.
      */
     private static final int TROUBLED_MILLIS_PER_NODE = 2;
 
@@ -62,7 +66,10 @@ public final class LatestWindow {
      */
     private static final int DETOUR_MILLIS = 50;
 
-    /** In a large cluster, rounds ask only the voters that answered first, for this long. */
+    /**
+     * In a large cluster, rounds ask only the voters that answered first. After this long, a round asks all of them
+     * again.
+     */
     private static final int QUORUM_MILLIS = 50;
 
     /** If only the quickest voters were asked and they have not answered after this time, the next tick asks the others too. */
@@ -102,10 +109,10 @@ public final class LatestWindow {
     /** When this node last gave up on the relays. Only the ticker uses this. */
     private long bypassedAt = Long.MIN_VALUE / 2;
 
-    /** Starts at random, so that an answer to an earlier process matches no round. */
+    /** The number of the next round. It starts at random, so that an answer to an earlier process matches no round. */
     private long nextNumber;
 
-    /** Tells a voter what its sender knows, and asks what the voter does. */
+    /** Tells a voter the latest publication that the sender knows, and asks for the voter's. */
     public record Question(long round, Publication known) implements Message {
         @Override
         public boolean isLight() {
@@ -200,8 +207,9 @@ public final class LatestWindow {
     }
 
     /**
-     * Takes what the first read of the control record has found. From then on this node answers as a voter. A later read may find a
-     * commit that the coordinator has not announced, and readers who were told of that would have to wait until it does.
+     * Takes the publication from this node's first read of the control record, after which it answers as a voter. Later
+     * reads are ignored: one may find a commit that the coordinator has not announced yet, and readers who were told of
+     * that would have to wait for it.
      */
     void noteStored(Publication stored) {
         if (!hasReadRecord) {
@@ -210,7 +218,10 @@ public final class LatestWindow {
         }
     }
 
-    /** Returns the latest publication that may be shown without a question. A later one may have been shown elsewhere. */
+    /**
+     * Returns the latest publication that may be shown to clients without asking the voters. A later one may have been
+     * shown elsewhere.
+     */
     Publication shown() {
         return shown;
     }

@@ -17,12 +17,17 @@ public record OrderedInput(NodeContext node) {
         public static final Place START = new Place(0, 0);
     }
 
-    /** Hands over their records from a window on, in order, while the handler returns true. Other records may come with them. */
+    /**
+     * Hands over the records of ordered submissions from a window on, in order, while the handler returns true. Other
+     * records may come with them.
+     */
     public void read(long firstWindow, Predicate<Rows> handler) {
         read(firstWindow, Place.START, (_, batches) -> batches.stream().allMatch(handler));
     }
 
-    /** Does the same from a place on, a few batches at a time, and says where those begin. */
+    /**
+     * Like the method above, from a place on. It hands over a few batches at a time, with the place where they begin.
+     */
     public void read(long firstWindow, Place from, BiPredicate<Place, List<Rows>> handler) {
         for (Place place = from; place.position != ReadInput.END; ) {
             var request = new ReadOrdered(new ReadInput(

@@ -6,8 +6,9 @@ import dev.windlass.api.Rows;
 import java.util.Arrays;
 
 /**
- * A list of rows of {@link Walks} that are handled together, stored as parallel arrays. Each <em>member</em> has its row, its
- * ticket, its number of steps and the node that asked. A row is not copied until it is put into a message or a query.
+ * A list of rows of {@link Walks} that are handled together, stored as parallel arrays. Each <em>member</em> has its
+ * row, a ticket that identifies it to its read, its number of steps and the node that asked. A row is not copied until
+ * it is put into a message or a query.
  */
 final class Party {
     /** The size at which a message is full. A larger one would hold up the urgent messages on the same connection. */

@@ -20,7 +20,10 @@ import org.jspecify.annotations.Nullable;
 public final class QueryQueue {
     private static final long LONG_MILLIS = 100;
 
-    /** A long query that cannot move to the queue for long reads drops its work after this time, and starts again when it can. */
+    /**
+     * A long query that cannot move to the queue for long queries drops its work after this time, and starts again when
+     * it can.
+     */
     private static final long PUT_OFF_MILLIS = 500;
 
     /**
@@ -114,7 +117,10 @@ public final class QueryQueue {
             }
         }
 
-        /** Each query is a task of its own, so that a busy partition takes turns with the others and with the loop. */
+        /**
+         * Starts the first waiting query. Each is a task of its own, so that a busy partition shares the threads with
+         * the others and with the loop.
+         */
         private void startFirst() {
             scheduler.computeQuery(questions.element()::run);
         }
@@ -124,7 +130,7 @@ public final class QueryQueue {
     private final class Question {
         final CompletableFuture<Rows> answer = new CompletableFuture<>();
 
-        /** Gets what to do in each pause. */
+        /** Computes the answer. It is given a task to run in each of its pauses. */
         private final Function<Runnable, Rows> computation;
 
         private long begunAt;

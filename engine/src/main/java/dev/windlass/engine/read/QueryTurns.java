@@ -18,23 +18,27 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Lets a node work on a few {@link Ask}s of each query at a time, so that those which it begins end before their callers give up.
- * The others wait in line, and are refused before they have cost any work.
+ * Lets a node work on a few {@link Ask}s of each query at a time, so that those which it begins end before their
+ * callers give up. The others wait in line, and are refused before they have cost any work.
  *
- * <p>A line is served in the order of arrival while it moves fast enough to serve all. Beyond that it is served by {@linkplain
- * Ask#rank rank}. A read needs the answers of many nodes, and if each chose by itself whom to refuse, hardly any read would get them all.
- * A read that has a turn has it for all its requests, or one that comes to a standby from several owners would refuse itself.
+ * <p>A line is served in the order of arrival while it moves fast enough to serve all. Beyond that it is served by
+ * {@linkplain Ask#rank rank}. A read needs the answers of many nodes, and if each chose by itself whom to refuse,
+ * hardly any read would get them all. A request that is being worked on <em>has a turn</em>. That covers all requests
+ * of its read, or a read that comes to one standby in place of several owners would crowd itself out.
  *
  * <p>Only a fiber may wait for a turn. Any thread may give one back.
  */
 public final class QueryTurns {
-    /** Leaves time to compute the answer, after which the caller would ask elsewhere. */
+    /** The longest wait in line. It leaves time to compute the answer before the caller would ask elsewhere. */
     private static final long MAX_WAIT_MILLIS = TimeLimits.RESEND_MILLIS * 2 / 3;
 
     /** A line is too long if it is longer than what it has served in this time. */
     private static final long RECENT_MILLIS = MAX_WAIT_MILLIS / 2;
 
-    /** A turn that takes longer halves what its line begins at once, and one of under half as long adds a partition. */
+    /**
+     * If a request's work takes longer than this, its line begins half as many partitions at once. If it takes under
+     * half as long, the line begins one more.
+     */
     private static final long LONG_TURN_MILLIS = TimeLimits.RESEND_MILLIS - MAX_WAIT_MILLIS;
 
     private final Fibers fibers;
@@ -45,9 +49,10 @@ public final class QueryTurns {
     private long arrivals;
 
     /**
-     * Creates empty lines.
+     * Creates empty waiting lines.
      *
-     * @param maxPartitionsAtOnce a turn begins only when fewer partitions than this have yet to answer its query
+     * @param maxPartitionsAtOnce work on a request begins only when fewer partitions than this are still
+     *     answering the same query
      * @param maxWaitingBytes what the requests in all lines may hold together
      */
     public QueryTurns(Fibers fibers, int maxPartitionsAtOnce, long maxWaitingBytes) {
@@ -57,7 +62,7 @@ public final class QueryTurns {
     }
 
     /**
-     * Waits for the turn of a request that holds so many bytes.
+     * Waits until a request that holds so many bytes may be worked on.
      *
      * @throws EngineException if the node has too much to do
      */
@@ -112,7 +117,10 @@ public final class QueryTurns {
             this.bytes = bytes;
         }
 
-        /** Lets the next request begin while this one's last partitions are at work. */
+        /**
+         * Notes that one partition has answered, so that the next request can begin while this one's last partitions
+         * are at work.
+         */
         public void noteAnswered() {
             giveBack(1);
         }

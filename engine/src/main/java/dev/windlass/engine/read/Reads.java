@@ -33,7 +33,7 @@ import java.util.function.ToLongFunction;
 /** Reads published windows, through whichever nodes hold them. Its methods are for fibers, unless they say otherwise. */
 public final class Reads {
 
-    /** So many large readers fit side by side. */
+    /** A large reader gets an amount of memory of which this many fit side by side. */
     private static final int READERS_WITH_SPARE = 3;
 
     private final NodeContext node;
@@ -69,12 +69,15 @@ public final class Reads {
         latest.noteStored(stored);
     }
 
-    /** Returns a window that may be shown, and is as late as any that has been. Any thread may call this. */
+    /**
+     * Returns the latest window. It may be shown to clients, and is as late as any that has been. Any thread may call
+     * this.
+     */
     public CompletableFuture<Long> latestWindow() {
         return latest.find().thenApply(Publication::window);
     }
 
-    /** Any thread may call this. */
+    /** Returns which windows have not expired, as far as this node has heard. Any thread may call this. */
     public Kept kept() {
         return view.kept();
     }

@@ -6,10 +6,11 @@ import dev.windlass.engine.protocol.Publication;
 import dev.windlass.engine.wire.Message;
 
 /**
- * Says who asks the voters for the {@link LatestWindow}. In a small cluster every node does. A large one is cut into blocks of about the root of its
- * size, and only one live node of each block does, for the others too. So no node gets more than a few dozen others' questions. That is still
- * several times a node's other messages, so for lookups the nodes of a block take turns. Other reads stay with the first, or
- * probes of health would keep connections open between all of them.
+ * Says who asks the voters for the {@link LatestWindow}. In a small cluster every node does. A large one is cut into
+ * blocks of about the square root of its size, and only one live node of each block does, for the others too. So no
+ * node gets more than a few dozen others' questions. That is still several times a node's other messages, so for
+ * lookups the role of relay rotates within a block. Other reads always use the block's first node, or health checks
+ * would keep connections open between all its nodes.
  *
  * <p>No answer depends on nodes agreeing who the relays are. Any thread may use this.
  */
@@ -50,12 +51,12 @@ public final class Relays {
         this.node = node;
     }
 
-    /** Returns whose turn it is to relay for lookups. */
+    /** Returns the number of the present time slot, which decides the node that relays for lookups. */
     long turn() {
         return node.view().clusterTime() / TURN_MILLIS;
     }
 
-    /** Tells whether this node leaves the voters to a relay. */
+    /** Tells whether this node asks a relay in that time slot, and not the voters. */
     boolean areUsedHere(long turn) {
         return areUsed() && node.id() >= node.lineup().voters() && relay(0, turn) != node.id();
     }
@@ -79,7 +80,7 @@ public final class Relays {
         return NONE;
     }
 
-    /** Returns about how many nodes put their questions to the same ones as this node. */
+    /** Returns about how many nodes ask the same relay or voters as this node. */
     int askers() {
         return areUsed() ? blockSize() + node.lineup().voters() : node.lineup().count();
     }

@@ -4,11 +4,17 @@ import dev.windlass.engine.fiber.Fibers;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 
-/** Looks after requests that may have been lost. A timer for each would cost about as much as the request. */
+/**
+ * One timer that checks many requests which may have been lost. A timer for each would cost about as much as the
+ * request.
+ */
 final class RetryTimer {
     private static final long TICK_MILLIS = 10;
 
-    /** Steady reads keep one fiber going, and a node without reads has none. */
+    /**
+     * The fiber ends after so many ticks without need. So steady reads keep one fiber going, and a node without reads
+     * has none.
+     */
     private static final int IDLE_TICKS = 100;
 
     private final Fibers fibers;
@@ -24,7 +30,7 @@ final class RetryTimer {
         this.isNeeded = isNeeded;
     }
 
-    /** Comes after the ticker has become needed. Any thread may call this. */
+    /** Starts the ticks unless they are running. Call it after {@code isNeeded} has become true, from any thread. */
     void wake() {
         if (!woken) {
             woken = true;

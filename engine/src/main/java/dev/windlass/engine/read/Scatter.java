@@ -33,12 +33,15 @@ final class Scatter {
     private final long startedAt;
     private final Map<Integer, Rows> answers = new TreeMap<>();
 
-    /** The nodes that have failed each partition in this try. */
+    /** By partition, the nodes that have failed to answer for it in this try. */
     private final Map<Integer, List<Integer>> passedOver = new TreeMap<>();
 
     private EngineException lastFailure = EngineException.unavailable("The cluster is starting");
 
-    /** The time for which nodes were at work does not count against the patience for nodes that fail. */
+    /**
+     * The moment from which the time limit for failing nodes counts. It moves forward by the time that nodes were at
+     * work on the query.
+     */
     private long patientSince;
 
     /** {@code onArrival} sees each node's share and its answers as they arrive, on any thread, and may refuse them by throwing. */
@@ -129,8 +132,9 @@ final class Scatter {
     }
 
     /**
-     * A short read leaves a node whose ping is late. A long one would lose its work at each of the node's pauses, so it waits until the
-     * node is silent. Each try waits for a silent node as long as all before it took, since that may be the only one with the window.
+     * Tells whether to keep waiting for a node. A short read gives up on one whose ping is late. A long read would lose
+     * its work at each pause, so it waits until the node is silent. Each try waits for a silent node as long as all
+     * earlier tries took, since that may be the only one with the window.
      */
     private boolean isWorthWaitingFor(int holder, List<PartitionRows> share, long askedAt) {
         long now = node.fibers().now();
@@ -141,8 +145,9 @@ final class Scatter {
     }
 
     /**
-     * A node that answers pings may have a slow line, or be stuck. So an early try soon gives way to another holder. A later one, or an
-     * export's, lasts at least as long as all before it, so a query of any length gets to its end.
+     * Tells whether to leave a node that answers pings but not the query, since it may have a slow connection or be
+     * stuck. An early try soon moves on to another holder. A later one, or an export's, lasts at least as long as all
+     * before it, so that a query of any length gets to its end.
      */
     private boolean givesWay(int holder, List<PartitionRows> share, long askedAt) {
         long now = node.fibers().now();

@@ -10,13 +10,15 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Knows where the rows end that often pass this node, such as the one for a giant component's root. Without it, that root's holder would get a
- * message for most lookups of the whole cluster. With it, it gets one from each node in each window. Rows wait for that one however long it takes,
- * since they would otherwise drown the holder just when it is slow.
+ * Caches the final result of {@linkplain Walks following} a row, for the rows that this node follows often, such as the
+ * one for a giant component's root. Without it, that root's holder would get a message for most lookups of the whole
+ * cluster. With it, it gets one from each node in each window. Other lookups wait for that message's answer however
+ * long it takes, since they would otherwise drown the holder just when it is slow.
  *
- * <p>A shortcut is for one window, and a published window never changes. So nothing ever has to be told that one is out of date.
+ * <p>A shortcut is for one window, and a published window never changes. So nothing ever has to be told that one is out
+ * of date.
  *
- * <p>Any thread may use it. Threads that race lose a sighting or a shortcut, which costs only a message.
+ * <p>Any thread may use it. Threads that race may lose a count or a shortcut, which costs only a message.
  */
 final class Shortcuts {
     private static final int SLOTS = 1 << 10;
@@ -47,7 +49,10 @@ final class Shortcuts {
 
     private record Shortcut(long hash, long window, String query, Rows row, CompletableFuture<Rows> end) {}
 
-    /** Returns the end of a row's way if that is known or soon will be. For a row that has now come often, it starts {@code walk}. */
+    /**
+     * Returns the final result of following a row, if that is known or being looked up, and otherwise null. For a row
+     * that has now come often, it starts {@code walk} to find it.
+     */
     @Nullable
     CompletableFuture<Rows> endOf(
             long window, String query, Rows rows, int row, Function<Rows, CompletableFuture<Rows>> walk) {

@@ -13,14 +13,17 @@ import java.util.function.LongSupplier;
  * <p>Only the thread of the {@link Ticks} may use it.
  */
 final class Stalls {
-    /** So many of a node's lookups may wait through any one kind of outage. */
+    /** So many of a node's lookups may wait for a failover at once. Further ones are refused. */
     static final int SEATS = 2;
 
     private static final long REMEMBERED_MILLIS = 1_000;
     private static final long OVERTAKEN_MILLIS = 200;
     private static final int REMEMBERED_ANSWERS = 8;
 
-    /** Once all connections are held, nothing overtakes. */
+    /**
+     * A lookup that has waited this long counts as stuck in any case. Otherwise, once stuck lookups hold all of a
+     * client's connections, no later one could overtake them and show it.
+     */
     private static final long LONGEST_MILLIS = 1_200;
 
     private final LongSupplier clock;
@@ -38,7 +41,7 @@ final class Stalls {
         Arrays.fill(answeredAt, Long.MIN_VALUE);
     }
 
-    /** Tells whether a lookup may wait until it ends. */
+    /** Lets a lookup wait until it ends, if fewer than {@link #SEATS} are waiting, and tells whether it may. */
     boolean seat(CompletableFuture<?> lookup) {
         if (!seats.tryAcquire()) {
             return false;
@@ -59,9 +62,9 @@ final class Stalls {
     }
 
     /**
-     * Tells whether a lookup is stuck, and so should be refused. On a cluster that is slow for everybody, a refusal would only add
-     * load. There it means nothing that a later lookup has ended first, or that a partition's holders seem unwell, so only the
-     * longest wait counts.
+     * Tells whether a lookup is stuck, and so should be refused. On a cluster that is slow for everybody, a refusal
+     * would only add load. So there only {@link #LONGEST_MILLIS} counts, and not that a later lookup has ended first,
+     * or that a partition's holders seem unwell.
      */
     boolean isStuckSince(long leftAt, boolean lacksHolders) {
         boolean othersAreQuick = slowShare < 0.5;

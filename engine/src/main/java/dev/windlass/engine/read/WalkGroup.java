@@ -12,7 +12,10 @@ import java.util.concurrent.CompletableFuture;
  * thread of the {@link Ticks} may use it.
  */
 final class WalkGroup {
-    /** A ticket is a group's number and, in so many bits, the index of a row. */
+    /**
+     * A <em>ticket</em> identifies a row in messages. It is the group's number, followed by the row's index in so many
+     * bits.
+     */
     private static final int INDEX_BITS = 14;
 
     static final int MAX_ROWS = 1 << INDEX_BITS;

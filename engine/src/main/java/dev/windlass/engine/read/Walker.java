@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * them to the query threads.
  */
 final class Walker {
-    /** Ends a walk that goes round in circles after its caller has gone. */
+    /** The most steps for one row. That ends a walk that goes round in circles after its caller has gone. */
     private static final int MAX_STEPS = 64;
 
     /** The largest row that a walk may carry. A larger one would hold up the small messages that share its connection. */

@@ -55,12 +55,14 @@ final class Walks {
     private static final int TRIES_WHEN_SLOW = 3;
 
     /**
-     * A read that has waited this long stops retrying after only two tries. Time alone is never enough, since this node itself may
-     * have been paused.
+     * A read that has waited this long goes on by calls, or is refused, after only two tries. Time alone is never
+     * enough, since this node itself may have been paused.
      */
     private static final long LONG_MILLIS = 640;
 
-    /** The walk for a shortcut is kept up for so long, since the next would begin with short waits again. */
+    /**
+     * The walk that finds a shortcut keeps trying for this long, since a new one would begin with short waits again.
+     */
     private static final long SHORTCUT_MILLIS = 2_000;
 
     /**
@@ -108,7 +110,9 @@ final class Walks {
     private final UsualTime usual = new UsualTime();
     private final Map<Long, WalkGroup> underWay = new LinkedHashMap<>();
 
-    /** Starts at random, so that the end of an earlier process's walk matches none. */
+    /**
+     * The number of the next group of rows. It starts at random, so that an answer to an earlier process matches none.
+     */
     private final AtomicLong nextNumber;
 
     /**
@@ -261,8 +265,8 @@ final class Walks {
         if (!group.isBrief() || (group.isScout && group.steps(index) == 0)) {
             return false;
         } else if (group.isScout || group.tries(index) > 0) {
-            // Use only shortcuts that already exist. If scouts started further scouts, they could go round a cycle
-            // without ever reaching the limit on steps.
+            // Use only shortcuts that already exist. If the walks that find shortcuts started further such walks, they
+            // could go round a cycle without ever reaching the limit on steps.
             end = shortcuts.begunEndOf(window, query, batch, group.row(index));
         } else {
             end = shortcuts.endOf(window, query, batch, group.row(index), often -> sendScout(group, often));

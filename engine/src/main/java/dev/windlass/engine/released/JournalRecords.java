@@ -6,7 +6,7 @@ import dev.windlass.api.Rows;
 import java.util.ArrayList;
 import java.util.List;
 
-/** What was in the ledgers, and in the pages of backups. */
+/** The layouts of what releases 0.1.0 and 0.2.0 stored in the ledgers, and in the pages of backups. */
 final class JournalRecords {
     private JournalRecords() {}
 
@@ -14,7 +14,10 @@ final class JournalRecords {
         /** How many windows keep a part of their own, and how many share each later part. */
         private static final int BUNDLE_WINDOWS = 64;
 
-        /** Bundles the later windows, since sparse history would fill the memory with a part for each. */
+        /**
+         * Converts the record. Later windows share parts, since sparse history would fill the memory with a part for
+         * each.
+         */
         @Override
         public Record upgrade() {
             List<Part> parts = new ArrayList<>();

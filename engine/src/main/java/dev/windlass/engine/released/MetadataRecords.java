@@ -3,7 +3,7 @@ package dev.windlass.engine.released;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What was in the metadata store. */
+/** The layouts of what releases 0.1.0 and 0.2.0 stored in the metadata store. */
 final class MetadataRecords {
     private MetadataRecords() {}
 
@@ -16,7 +16,10 @@ final class MetadataRecords {
             History history,
             Attachment.@Nullable Cut cut)
             implements Released.Outdated {
-        /** Drops the cut, because 0.1.0's loops kept other things in their state and messages. Its window runs again. */
+        /**
+         * Converts the record without its saved loop, because 0.1.0's loops kept other things in their state and
+         * messages. That window runs again.
+         */
         @Override
         public Record upgrade() {
             return new Control2(
@@ -37,7 +40,10 @@ final class MetadataRecords {
             Holds holds,
             @Nullable Origin origin)
             implements Released.Outdated {
-        /** Any published window may have had input. */
+        /**
+         * Converts the record. It takes the last published window as the last with input, since these releases did not
+         * store that.
+         */
         @Override
         public Record upgrade() {
             return new UpgradedControl(

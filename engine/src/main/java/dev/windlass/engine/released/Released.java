@@ -46,7 +46,7 @@ public final class Released {
     private final Map<Class<?>, Binding<?>> writers = new ConcurrentHashMap<>();
     private final Descriptor message;
 
-    /** A record that is arranged otherwise than its message. */
+    /** An old record whose components do not match today's message, and which must be converted first. */
     interface Outdated {
         Record upgrade();
     }

@@ -1,6 +1,9 @@
 package dev.windlass.engine.released;
 
-/** What a window's number becomes where it named a version of state. These releases kept all of its passes or none. */
+/**
+ * The version of state that a window's number stood for in releases 0.1.0 and 0.2.0. They kept all of a window's passes
+ * or none.
+ */
 record Version(long window, int passes) {
     static Version endOf(long window) {
         return new Version(window, Integer.MAX_VALUE);

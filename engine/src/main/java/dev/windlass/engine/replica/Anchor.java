@@ -4,11 +4,14 @@ import dev.windlass.engine.log.Attachment;
 import dev.windlass.engine.log.JournalView;
 import dev.windlass.engine.log.Span;
 
-/** How far into which history of its journal a copy reaches. */
+/**
+ * The point in its journal up to which a copy of state is complete. It also tells that journal from any other with the
+ * same positions.
+ */
 sealed interface Anchor {
     long NO_CHECKPOINT = Long.MIN_VALUE;
 
-    /** That of a copy that holds nothing. */
+    /** The anchor of a copy that holds nothing. */
     Anchor EMPTY = new Start(NO_CHECKPOINT);
 
     /** Returns where the records start that the copy lacks. */
@@ -25,7 +28,10 @@ sealed interface Anchor {
                 .orElse(NO_CHECKPOINT);
     }
 
-    /** The copy holds the checkpoint of that window, and no record. Any journal may have such a one, so no image ends here. */
+    /**
+     * The copy holds the checkpoint of that window, and no record. That does not identify a journal, so no image on
+     * disk is written at this point.
+     */
     record Start(long checkpoint) implements Anchor {
         @Override
         public long position() {

@@ -3,11 +3,14 @@ package dev.windlass.engine.replica;
 import dev.windlass.engine.platform.Disk;
 
 /**
- * When local copies may take room on the disk. They only save time, so they go well before the ledgers need it. The limits are shares
- * of what the ledgers have and could have.
+ * When local copies may take room on the disk. They only save time, so they are deleted well before the ledgers need
+ * it. The limits are shares of what the ledgers have and could have.
  */
 public enum CacheRoom {
-    /** An owner's image beside its standby's, or a copy that nobody follows. It only shortens a node's return. */
+    /**
+     * An owner's snapshot when its standby has one too, or a copy that is not kept up to date. It only shortens a
+     * node's return after a restart.
+     */
     SPARE(0.3, 0.2),
 
     /** A copy that a failover, or a start of all nodes, would wait for. */

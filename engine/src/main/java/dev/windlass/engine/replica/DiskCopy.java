@@ -14,8 +14,8 @@ import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 
 /**
- * A partition's state on this node's disk: an image of a published window, and the spilled pages that it refers to. The journal has
- * all that came later.
+ * A partition's state on this node's disk: a snapshot, or <em>image</em>, as of a published window, and the spilled
+ * pages that it refers to. The journal has all that came later.
  *
  * <p>Methods that use the disk are for compute threads, one at a time. They may throw {@link UncheckedIOException}, and
  * those that read {@link DamagedCopy}.
@@ -24,7 +24,10 @@ final class DiskCopy {
     private static final StoredFormat<Description> DESCRIPTION =
             new StoredFormat<>("image", Description.class, "ImageDescription", 12);
 
-    /** Release 0.3.0 had no older marks, and would overlook them. Its images read the same way. */
+    /**
+     * The format of release 0.3.0's images, which still read the same way. Today's have a higher version, since that
+     * release would overlook their packed history of older windows.
+     */
     private static final StoredFormat<Description> EARLIER_DESCRIPTION =
             new StoredFormat<>("image", Description.class, "ImageDescription", 11);
 
@@ -42,7 +45,7 @@ final class DiskCopy {
     /**
      * What is known of an image without its rows.
      *
-     * @param journalBytes how many of the journal's it covers
+     * @param journalBytes how many of the journal's bytes it covers
      * @param memoryBytes about what it takes when it is loaded
      */
     record Image(Anchor end, long window, long journalBytes, long fileBytes, long memoryBytes) {
@@ -85,7 +88,7 @@ final class DiskCopy {
         });
     }
 
-    /** Tells whether this process has set the mark. It does not use the disk. */
+    /** Tells whether this process has created the {@link #STANDBY_MARK} file. It does not use the disk. */
     boolean isMarkedAsStandby() {
         return markedAsStandby;
     }
@@ -108,7 +111,7 @@ final class DiskCopy {
         return folder.open(DRAFT);
     }
 
-    /** Makes a draft, whose pieces have all been written, the image. */
+    /** Turns a draft file, whose pieces have all been written, into the current image. */
     void finishDraft(Folder.File draft, StateImage state, MemoryCopy.Standing standing, long memoryBytes) {
         Description description = new Description(identity, state.outline(), standing, memoryBytes);
         state.pieces().finish(folder, draft, DESCRIPTION.encode(description));

@@ -15,16 +15,19 @@ import org.jspecify.annotations.Nullable;
  * and the others are read from the ledgers.
  */
 public record Follow(int partition, int follower) implements Request<Follow.End> {
-    /** The caller looks up this often, and so soon leaves a dead owner for a commit that readers are waiting for. */
+    /**
+     * The caller checks this often whether to keep waiting, so that it soon leaves a dead owner while readers wait for
+     * a commit.
+     */
     @Override
     public long doubtAfterMillis() {
         return Rpc.LATE_MILLIS;
     }
 
     /**
-     * {@code committed} is of the moment at which the journal had this outline.
+     * How far a state journal reaches, with what was {@code committed} at the same moment.
      *
-     * @param settledBytes about how many the journal has ever had for published windows
+     * @param settledBytes about how many bytes the journal has ever had for published windows
      */
     public record End(
             JournalView.Outline journal, Committed committed, Footprint footprint, long settledBytes, Moment moment) {
@@ -55,12 +58,12 @@ public record Follow(int partition, int follower) implements Request<Follow.End>
         }
     }
 
-    /** {@code record} is one that the journal has just confirmed, if that is small. */
+    /** News of a journal's new end. {@code record} is the record that it has just confirmed, if that is small. */
     public record Move(int partition, End end, @Nullable Logged record) {}
 
     /**
-     * All that one owner has to tell one follower. It arrives before the owner reports a pass, and so before its commit. The follower
-     * confirms it once it can read up to there without the voters.
+     * All the news of its journals that one owner has for one standby. It arrives before the owner reports a pass, and
+     * so before its commit. The standby confirms it once it can read up to there without the voters.
      */
     public record Moved(List<Move> moves) implements Request<Request.Done> {
         @Override

@@ -10,7 +10,9 @@ import java.util.TreeMap;
 
 /** The records that an owner has handed to a standby, until they are applied. Any may be missing, since the ledgers have them all. */
 final class HandedRecords {
-    /** A window with more passes is large, and reading a ledger adds little to it. */
+    /**
+     * The most records that are kept. A window with more passes is large, and reading a ledger adds little to its time.
+     */
     private static final int MAX_RECORDS = 4;
 
     private final NavigableMap<Long, Logged> byStart = new TreeMap<>();
@@ -22,7 +24,7 @@ final class HandedRecords {
         }
     }
 
-    /** Forgets them, and returns those from a position on if they are exactly the rest of a journal. */
+    /** Forgets all records, and returns those from a position on if they are exactly the rest of a journal. */
     Optional<List<Logged>> takeRestOf(JournalView journal, long position) {
         List<Logged> records = List.copyOf(byStart.tailMap(position).values());
         byStart.clear();

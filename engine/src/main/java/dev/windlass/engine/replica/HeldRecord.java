@@ -11,10 +11,10 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
- * A record of a state journal that waits to be applied. Its owner had room for one window's changes, and a replay must do with the same.
- * So a large record waits as it was stored, and only one is unpacked at a time, if the heap has room.
+ * A record of a state journal that waits to be applied. Its owner had room for one window's changes, and a replay must
+ * do with the same. So a large record waits as it was stored, and only one is unpacked at a time, if the heap has room.
  *
- * @param outline has all but the rows
+ * @param outline the record without its rows
  */
 record HeldRecord(
         StateRecord outline, long runBytes, boolean lacksRuns, Supplier<StateRecord> whole, MemoryAccount account) {
@@ -69,7 +69,7 @@ record HeldRecord(
         }
 
         @Override
-        @SuppressWarnings("LockNotBeforeTry") // It is released by close().
+        @SuppressWarnings("LockNotBeforeTry") // close() releases the lock.
         public <T> T admit(long bytes, Supplier<T> maker) {
             if (!isLarge() && account.isLarge(unpackedBytes + bytes)) {
                 LARGE_TURN.lock();

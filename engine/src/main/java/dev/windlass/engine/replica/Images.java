@@ -13,11 +13,11 @@ import dev.windlass.engine.state.StateImage;
 import java.io.UncheckedIOException;
 
 /**
- * Decides when one replica's image is written or given up, and writes it.
+ * Decides when one replica's <em>image</em>, its snapshot on the local disk, is written or deleted, and writes it.
  *
- * <p>An image falls behind its journal, and a restore replays the difference. Rewriting it when that has reached a share of its size
- * costs the inverse of that share in bytes written for each byte of the journal. So only an image that a failover would wait for
- * is kept close.
+ * <p>An image falls behind its journal, and a restore replays the difference. Rewriting it whenever the difference
+ * reaches a quarter of its size, say, writes four bytes for each byte of the journal. So only an image that a failover
+ * would wait for is kept that current.
  */
 final class Images {
     /** How far behind an image may fall, as a share of its size. */
@@ -32,7 +32,10 @@ final class Images {
      */
     private static final double AT_REST = 0.0625;
 
-    /** Replaying a megabyte is quicker than syncing an image, however small that is. */
+    /**
+     * An image is not rewritten until it is at least 1/16 of a segment behind. Replaying that megabyte is quicker than
+     * syncing an image, however small.
+     */
     private static final int LEAST_BEHIND_PER_SEGMENT = 16;
 
     /**
@@ -41,7 +44,9 @@ final class Images {
      */
     private static final int LEAST_BEHIND_FACTOR_WHILE_GROWING_FAST = 4;
 
-    /** The journal grows fast, as in a bulk load, if a close image would be outdated sooner than this. */
+    /**
+     * The journal grows fast, as in a bulk load, if a new image would fall behind by {@link #CLOSE} sooner than this.
+     */
     private static final long WORTHWHILE_LIFE_MILLIS = 120_000;
 
     private final Fibers fibers;
@@ -55,7 +60,10 @@ final class Images {
     /** For how long after its last growth the journal still counts as growing fast. */
     private long fastMillis;
 
-    /** Steady traffic, however slow, soon has no pause of twice this length. */
+    /**
+     * The longest pause so far between two steps of the journal's growth. After twice this, input counts as stopped,
+     * which steady traffic soon never does, however slow.
+     */
     private long longestStepMillis = 1_000;
 
     /** The last window of which an image was attempted. A second image of the same window would be no better than the first. */
@@ -85,14 +93,20 @@ final class Images {
                 && space.hasRoomOnDisk();
     }
 
-    /** The records after such an image lose their runs, so a restore would have to read all of the sets. */
+    /**
+     * Tells whether the image is older than the journal's merged copy of the sets. The records after such an image lose
+     * their sets' entries, so a restore would have to read all of the sets.
+     */
     private boolean isOlderThanSets(JournalView journal) {
         return Attachment.Sets.among(journal.attachments())
                 .filter(sets -> sets.window() > disk.image().window())
                 .isPresent();
     }
 
-    /** Tells whether a new image would free more of the disk than it writes. */
+    /**
+     * Tells whether the image keeps outdated files of the sets alive, so that a new one would free more of the disk
+     * than it writes.
+     */
     boolean holdsOnToRuns() {
         return disk.image().exists() && outdatedRunBytes > allowedBytes(1) && space.hasRoomOnDisk();
     }
@@ -107,7 +121,9 @@ final class Images {
         outdatedRunBytes = sets.outdatedBytes();
     }
 
-    /** Tells whether a restore would have not much more to replay than it should. A short journal needs no image, only room for one. */
+    /**
+     * Tells whether the image is recent enough for a quick restore. A short journal needs no image, only room for one.
+     */
     boolean isNear(JournalView journal, long settledBytes) {
         return (disk.image().exists() || space.hasRoomOnDisk())
                 && isWithin(2 * allowedBytes(WHILE_GROWING_FAST), journal, settledBytes);

@@ -24,8 +24,8 @@ public final class MemoryCopy {
     private static final long UNMEASURED = -1;
 
     /**
-     * The most unsettled records that are tracked. A replay of a whole journal has more, but leaving some out only makes
-     * {@link #settled} move in larger steps.
+     * The most {@link #unsettled} records that are tracked. A replay of a whole journal has more, but leaving some out
+     * only makes {@link #settled} move in larger steps.
      */
     private static final int MAX_UNSETTLED = 4_096;
 
@@ -45,7 +45,10 @@ public final class MemoryCopy {
 
     private Anchor end = Anchor.EMPTY;
 
-    /** No record up to here is about a later window than {@link #published}, or is a dropped one that nothing overrides. */
+    /**
+     * The point up to which the journal is final, and an image may end. No record up to here is about a later window
+     * than {@link #published}, or is a dropped one that nothing overrides.
+     */
     private Anchor settled = Anchor.EMPTY;
 
     /** About how many bytes were ever written to the journal, up to {@link #end} and up to {@link #settled}. */
@@ -65,24 +68,31 @@ public final class MemoryCopy {
 
     private long checkpointBytes;
 
-    /** About what the sets take in the journal: in their attachment, and in the records after that. */
+    /** About how many bytes the job's sets take in the journal: in their merged copy, and in the records after that. */
     private long loggedRunBytes;
 
     private long attachedSets = CarriedState.NO_WINDOW;
 
-    /** Whether it has passed runs that are only in that attachment. It must take those in before it holds any later window. */
+    /**
+     * Whether this copy has replayed records whose sets' entries are only in the journal's merged copy of the sets. It
+     * must load those before it holds any later window.
+     */
     private boolean lacksRuns;
 
     private volatile long published = CarriedState.NO_WINDOW;
 
-    /** What an owner knows beyond {@link #published}. Both only grow, since no later pass changes a published window. */
+    /**
+     * Up to which window, and in which epoch, an owner knows its state to be as committed, beyond {@link #published}.
+     * Both only grow, since no later pass changes a published window.
+     */
     private volatile long exactThrough = CarriedState.NO_WINDOW;
 
     private volatile long exactInEpoch = -1;
 
     /**
-     * The last record, until it is known how much of it counts. Dropped changes must not be applied even for a moment: they
-     * may build on a dropped attempt at the baseline, whose rows were others.
+     * The last record, which is held back until it is known how much of it was committed. Dropped changes must not be
+     * applied even for a moment: they may build on a dropped attempt at the {@link #baseline} window, which had other
+     * rows.
      */
     private @Nullable HeldRecord held;
 
@@ -137,12 +147,18 @@ public final class MemoryCopy {
         exactThrough = Math.max(exactThrough, window);
     }
 
-    /** Notes that the state is at a plan's base. Nothing is then committed in that epoch without having been done here. */
+    /**
+     * Notes that the state has been rolled back to the point from which an epoch's plan starts. All that is committed
+     * in that epoch is then computed on this copy.
+     */
     public void noteRolledBack(long epoch) {
         exactInEpoch = epoch;
     }
 
-    /** Returns the position before which the journal may be trimmed without losing this copy's anchor. */
+    /**
+     * Returns the position before which the journal may be trimmed without losing the record that is this copy's
+     * {@link Anchor}.
+     */
     public long anchoredFrom() {
         return settled instanceof Anchor.After after ? after.span().start() : 0;
     }
@@ -152,7 +168,10 @@ public final class MemoryCopy {
         note(record, span, stamp, bytes, record.runBytes());
     }
 
-    /** Runs leave the journal without a checkpoint, so they do not count towards one. */
+    /**
+     * Notes a record of the journal. Its {@code runBytes} for sets are counted apart, since they are removed without a
+     * checkpoint, and so are no reason to write one.
+     */
     private void note(StateRecord record, Span span, long stamp, int allBytes, long runBytes) {
         long bytes = Math.max(0, allBytes - runBytes);
         loggedRunBytes += runBytes;
@@ -172,7 +191,7 @@ public final class MemoryCopy {
         return lastVersion.isAfter(version);
     }
 
-    /** Notes the journal's present checkpoint, which has made up for all that had expired if it is a new one. */
+    /** Notes the journal's present checkpoint. A new one has replaced all records that had expired. */
     public void noteCheckpoint(long window) {
         if (window != checkpoint) {
             checkpoint = window;
@@ -182,7 +201,10 @@ public final class MemoryCopy {
         }
     }
 
-    /** Notes the journal's present attachment of sets, which has made up for the runs in its records if it is a new one. */
+    /**
+     * Notes the journal's present merged copy of the sets. A new one has replaced the sets' entries in the earlier
+     * records.
+     */
     public void noteAttached(Attachment.Sets sets) {
         if (sets.window() != attachedSets) {
             attachedSets = sets.window();
@@ -203,8 +225,9 @@ public final class MemoryCopy {
     }
 
     /**
-     * Tells whether the checkpoint and the expired records have grown to twice what a new checkpoint would take. State that only
-     * grows is so never rewritten. Once no kept window has changed it, a checkpoint stays good for long, and a smaller gain will do.
+     * Tells whether the checkpoint and the expired records have grown to twice what a new checkpoint would take. So
+     * state that only grows is never rewritten. Once no kept window has changed it, a checkpoint stays good for long,
+     * and a smaller gain will do.
      *
      * @param otherBytes what has to be written before a checkpoint can be
      */
@@ -254,8 +277,8 @@ public final class MemoryCopy {
     }
 
     /**
-     * Gives the published windows exactly the passes that their commits hold, at the journal's end. A last record about later
-     * windows has seen to that itself, by the version that it builds on, and stays held.
+     * Gives the published windows exactly the passes that their commits hold, at the journal's end. If the last record
+     * is about later windows, the version that it builds on has already done that, and it stays held back.
      */
     void applyCommitted(Committed committed) {
         if (lastRecordFrom <= committed.published()) {

@@ -7,11 +7,15 @@ import java.util.TreeMap;
 import java.util.function.LongSupplier;
 
 /**
- * Tells up to which window a node may merge the runs of sets, and from which it keeps the last times that merges replace. Only backups
- * read those. So merges wait until other reads of the latest window have moved on.
+ * Tells up to which window a node may merge the sorted runs of its sets. A merge replaces an entry's last time by a
+ * later one, so it waits until reads have moved on to later windows. Backups still need the replaced times, so this
+ * also tells from which window on they are kept.
  */
 final class MergeHorizon {
-    /** Longer than any read of one window's sets, and than a backup's first word takes to reach all nodes. */
+    /**
+     * How long after its publication a window's runs may be merged. That is longer than any read of one window's sets,
+     * and than the news of a backup takes to reach all nodes.
+     */
     private static final long RIPENING_MILLIS = 4_000;
 
     /**

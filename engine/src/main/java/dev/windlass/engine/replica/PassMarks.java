@@ -11,7 +11,7 @@ import java.util.TreeMap;
 public final class PassMarks {
     private final NavigableMap<Version, InputMark> byVersion = new TreeMap<>();
 
-    /** Notes the mark of a record that is being added to the journal, if it has one. */
+    /** Notes how much input a record's pass had taken, if it says so, as the record is added to the journal. */
     public synchronized void add(StateRecord record) {
         InputMark taken = record.taken();
         if (taken != null) {
@@ -20,7 +20,10 @@ public final class PassMarks {
         }
     }
 
-    /** Returns how much of its own window's input a version has taken. It must not be the end of that window. */
+    /**
+     * Returns how much of its own window's input a version has taken. The version must name a pass, and not the end of
+     * that window.
+     */
     public synchronized InputMark at(Version version) {
         return Optional.ofNullable(byVersion.floorEntry(version))
                 .map(Map.Entry::getValue)

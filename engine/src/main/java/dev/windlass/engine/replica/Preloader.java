@@ -44,7 +44,10 @@ final class Preloader {
         return loaded;
     }
 
-    /** If they would not all fit, as after the node has been given less memory, the plan will be another. */
+    /**
+     * Loads the chosen copies, unless they would not all fit, as after the node has been given less memory. The plan
+     * will then place them elsewhere.
+     */
     private void run(Map<Integer, Replica> left) {
         Map<Integer, Replica> images = new TreeMap<>();
         Map<Integer, Replica> standbys = new TreeMap<>();

@@ -10,14 +10,20 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Feeds a journal to a copy in memory, which must end in that journal. Each step on a compute thread leaves it consistent, so the
- * fiber may be cancelled at any wait.
+ * Feeds a journal to a copy in memory, which must have come from that journal. Each step on a compute thread leaves it
+ * consistent, so the fiber may be cancelled at any wait.
  */
 record Replay(Fibers fibers, ReplicaSpace space) {
-    /** Every step waits for a core, which takes long on a starved machine. So a few small records do not get one of their own. */
+    /**
+     * The fewest bytes of records for one task on a compute thread. Each task waits for a core, which takes long on an
+     * overloaded machine.
+     */
     private static final int LEAST_STEP_BYTES = 16 << 10;
 
-    /** Each spill measures the whole state, and a day of short windows has too many records for that. */
+    /**
+     * The state is spilled to disk after this many bytes of records, and not after each. Each spill measures the whole
+     * state, and a day of short windows has too many records for that.
+     */
     private static final int MAX_UNSPILLED_BYTES = 256 << 10;
 
     /** Fills an empty copy with the journal's checkpoint, if it has one. */

@@ -50,7 +50,7 @@ public final class Replica {
 
     private static final int MERGE_SLICES_PER_STEP = 8;
 
-    /** A node has one merge at work at a time, and the others rest. */
+    /** A merge may take 1/12 of the heap, since a node has only one at work at a time, and the others free theirs. */
     private static final int HEAP_PER_MERGE_BYTE = 12;
 
     private final NodeContext node;
@@ -94,7 +94,10 @@ public final class Replica {
         user.hold(action);
     }
 
-    /** Returns the copy in memory, once it is proven and indexed. Any fiber may ask it about the windows that it knows to be published. */
+    /**
+     * Returns the copy in memory, once it is known to match the journal and has its indexes. Any fiber may ask it about
+     * the windows that it knows to be published.
+     */
     public Optional<MemoryCopy> memory() {
         return Optional.ofNullable(memory)
                 .filter(copy -> state.isProven() && copy.state().isIndexed());
@@ -134,7 +137,10 @@ public final class Replica {
         return copy;
     }
 
-    /** Lets an owner's copy follow the next owner. It must hold exactly what it has logged, and no pass may run on it any more. */
+    /**
+     * Prepares an owner's copy to become a standby of the next owner. It must hold exactly what it has logged, and no
+     * pass may run on it any more.
+     */
     public void handOver() {
         moveTo(ReplicaState.HANDED_OVER, memory);
     }
@@ -152,7 +158,10 @@ public final class Replica {
         settle(committed);
     }
 
-    /** Returns a way to the journal's end by handed records alone, if there is one and no fiber uses this replica. */
+    /**
+     * Returns a {@link Shortcut} to the journal's end, if the records that the owner has sent directly are enough, and
+     * no fiber uses this replica.
+     */
     Optional<Shortcut> shortcut(JournalView journal, Committed committed, HandedRecords handed) {
         if (!user.tryTake()) {
             return Optional.empty();
@@ -181,14 +190,16 @@ public final class Replica {
                         .map(records -> new Shortcut(copy, journal, records, committed, release)));
     }
 
-    /** Leaves nothing in memory, and on the disk only an image from which the journal goes on. */
+    /** Frees the memory, and keeps the image on the disk only if the journal still goes on from it. */
     void keepOnDisk(JournalView journal) {
         unload();
         survey();
         dropUnlessIn(journal, disk.image().end());
     }
 
-    /** Reads what an earlier process has left on the disk, but for the rows, unless that is known. */
+    /**
+     * Reads the description of what an earlier process has left on the disk, without the rows, unless that is known.
+     */
     void survey() {
         deleteIfDiscarded();
         if (state == UNREAD) {
@@ -251,7 +262,7 @@ public final class Replica {
         countSets(copy);
     }
 
-    /** Tells whether its runs are too many to wait for a merge, as in a backfill. */
+    /** Tells whether the sets have so many sorted runs that merging must not wait, as in a backfill. */
     boolean isCrowded() {
         return proven().state().sets().areCrowded();
     }
@@ -310,7 +321,7 @@ public final class Replica {
         }
     }
 
-    /** Tells whether an earlier process has left that hint. */
+    /** Tells whether an earlier process has {@linkplain #markAsStandby marked} this copy as a standby's. */
     boolean wasStandby() {
         try {
             return fibers.compute(disk::hasStandbyMark);
@@ -345,7 +356,10 @@ public final class Replica {
         }
     }
 
-    /** Loads whatever the disk has, unless something sound is in memory. It needs no journal, and proves nothing. */
+    /**
+     * Loads whatever the disk has, unless something sound is in memory. It needs no journal, and does not check the
+     * copy against one.
+     */
     public void load() {
         if (isDamaged()) {
             unloadAndWait();
@@ -443,7 +457,9 @@ public final class Replica {
         delete();
     }
 
-    /** Files that cannot be deleted must not keep the partition from being restored without them. */
+    /**
+     * Deletes the files of a discarded copy. A failure is ignored, since the partition can be restored without them.
+     */
     private void deleteIfDiscarded() {
         if (state == DISCARDED) {
             fibers.compute(1, () -> space.tryOnDisk(disk::delete));

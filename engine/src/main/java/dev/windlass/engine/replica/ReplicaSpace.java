@@ -70,7 +70,10 @@ final class ReplicaSpace {
         return atOwner.pageBytes() > 0 ? atOwner.pageBytes() : disk.image().memoryBytes();
     }
 
-    /** Tells whether another node is meant to have the image that a failover would use. */
+    /**
+     * Tells whether this copy's image is dispensable, because this node is the owner and a standby has the image that a
+     * failover would use.
+     */
     boolean isSpare() {
         return state.get() == ReplicaState.OWNED && hasStandby.getAsBoolean();
     }
@@ -96,8 +99,8 @@ final class ReplicaSpace {
     }
 
     /**
-     * Moves what is seldom read from memory to the disk, but leaves the last room to the ledgers. An owner cannot give that back, and on a
-     * full disk it would lose its partitions. For compute threads.
+     * Moves what is seldom read from memory to the disk, but leaves the last room to the ledgers. An owner cannot free
+     * spilled files, and on a full disk it would lose its partitions. For compute threads.
      */
     void spill(MemoryCopy copy) {
         tryOnDisk(() -> {

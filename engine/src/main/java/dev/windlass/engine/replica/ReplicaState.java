@@ -9,13 +9,16 @@ enum ReplicaState {
     UNREAD,
     /** Nothing is in memory, and it is known where the image ends. That is compared with the journal at each use. */
     STORED,
-    /** It is in memory, and has not been compared with the journal. It answers nothing. */
+    /** The state is in memory, and has not been compared with the journal. It answers no queries. */
     LOADED,
-    /** It is in memory, holds the journal's history up to some record, and changes only by taking the next. */
+    /** The state is in memory, holds the journal's history up to some record, and changes only by taking the next. */
     FOLLOWING,
-    /** It has reached the end of a fenced journal. Its owner's passes now change it first, and are logged afterwards. */
+    /**
+     * The state has reached the end of a journal that this node has taken over. Passes now change it first, and are
+     * logged afterwards.
+     */
     OWNED,
-    /** Its owner has left it with exactly what the journal has up to some record. */
+    /** This node has stopped being the owner, and the state has exactly what the journal has up to some record. */
     HANDED_OVER,
     /** Nothing is in memory, and the files are damaged, foreign or unwanted. They are deleted before anything else is done. */
     DISCARDED;
@@ -29,7 +32,10 @@ enum ReplicaState {
         return this == FOLLOWING || this == OWNED || this == HANDED_OVER;
     }
 
-    /** An owner's copy may hold changes that were never logged, so only its owner can let it go back to following. */
+    /**
+     * Returns the states that may come next. An owner's copy may hold changes that were never logged, so it goes back
+     * to following only by a handover.
+     */
     Set<ReplicaState> successors() {
         return switch (this) {
             case UNREAD -> EnumSet.of(STORED, LOADED, DISCARDED);

@@ -30,7 +30,7 @@ import java.util.stream.Collectors;
 
 /** All of this node's replicas, and the standbys among them. */
 public final class Replicas implements LocalCopies {
-    /** A node keeps this share of its pages spare, so that a window's growth never waits for the system. */
+    /** A node keeps spare pages of 1/16 of those in use, so that a window's growth never waits for the system. */
     private static final int USED_BYTES_PER_SPARE_BYTE = 16;
 
     private final NodeContext node;
@@ -83,7 +83,7 @@ public final class Replicas implements LocalCopies {
         return loading;
     }
 
-    /** Returns a partition's replica for its owner, as warm as its standby has kept it. */
+    /** Makes this node a partition's owner, and returns its replica, with whatever it had loaded as a standby. */
     public Replica own(int partition) {
         stopStandby(partition);
         owned.add(partition);
@@ -91,7 +91,10 @@ public final class Replicas implements LocalCopies {
         return replicaOf(partition);
     }
 
-    /** Comes when a partition's owner has been stopped. That unloads the replica itself only if it had got hold of it. */
+    /**
+     * Ends this node's ownership of a partition, and unloads its replica. The stopped owner does that itself only if it
+     * had started to use it.
+     */
     public void disown(int partition) {
         owned.remove(partition);
         whenIdle(partition, Replica::unload);
@@ -163,7 +166,10 @@ public final class Replicas implements LocalCopies {
                 .toList();
     }
 
-    /** Any thread may call this. It makes no difference whether this node is the owner. */
+    /**
+     * Returns the queue for a partition's queries, if this node has the window in memory, as owner or as standby. Any
+     * thread may call this.
+     */
     @Override
     public Optional<QueryQueue> queriesOf(int partition, long window, long epoch) {
         return Optional.ofNullable(replicas.get(partition))
@@ -208,12 +214,15 @@ public final class Replicas implements LocalCopies {
         try {
             Shortcut.takeAll(node.fibers(), shortcuts);
         } catch (EngineException _) {
-            // A round meets the same trouble, and keeps trying.
+            // Leave it to the standbys' own fibers, which meet the same trouble and keep trying.
             standbys.values().forEach(Standby::seekCommit);
         }
     }
 
-    /** A partition of which this node knows nothing is taken to be as large as its largest. */
+    /**
+     * Returns the pages in use, plus those that the partitions being restored will need. One of unknown size counts as
+     * large as the node's largest.
+     */
     private long wantedPageBytes() {
         long largest = replicas.values().stream()
                 .mapToLong(replica -> replica.footprint().pageBytes())
@@ -250,7 +259,7 @@ public final class Replicas implements LocalCopies {
         return replicas.computeIfAbsent(partition, _ -> new Replica(node, partition, mergeHorizon, this::noteDamage));
     }
 
-    /** Any thread may call this. */
+    /** Notes that a spilled page was found damaged, so that all others get checked. Any thread may call this. */
     private void noteDamage() {
         scrubber.noteDamage();
         node.fibers().runInTurn(() -> standbys.values().forEach(Standby::noteNews));
@@ -274,7 +283,9 @@ public final class Replicas implements LocalCopies {
                 }));
     }
 
-    /** Touches ahead of time the memory that the failure of any one node would have this one load state into. */
+    /**
+     * Keeps enough memory taken from the system for the state that this node would load if any one other node failed.
+     */
     private void keepPagesSpare() {
         PagePool pages = node.platform().pages();
         while (true) {

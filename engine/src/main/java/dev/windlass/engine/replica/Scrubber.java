@@ -29,7 +29,7 @@ final class Scrubber {
         node.fibers().spawn(this::run);
     }
 
-    /** Any thread may call this. */
+    /** Has all spilled pages checked. Any thread may call this. */
     void noteDamage() {
         node.fibers().runInTurn(() -> {
             wanted = true;
@@ -37,7 +37,7 @@ final class Scrubber {
         });
     }
 
-    /** The copies take turns, so that a large one that is sound does not hide the others' damage for long. */
+    /** Checks a slice of each copy in rotation, so that a large sound one does not hide the others' damage for long. */
     private void run() {
         while (true) {
             changed.await(() -> wanted);

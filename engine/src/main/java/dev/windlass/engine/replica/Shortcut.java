@@ -10,7 +10,7 @@ import java.util.List;
  * uses the replica until {@code release} is run.
  */
 record Shortcut(MemoryCopy copy, JournalView journal, List<Logged> records, Committed committed, Runnable release) {
-    /** All of a node's shortcuts share one trip to a compute thread, and need none if no copy changes. */
+    /** Applies shortcuts. They share one task on a compute thread, and need none if no copy changes. */
     static void takeAll(Fibers fibers, List<Shortcut> shortcuts) {
         try {
             List<Shortcut> changing =

@@ -30,13 +30,19 @@ final class Standby {
     private static final Logger LOG = LoggerFactory.getLogger(Standby.class);
     private static final long POLL_MILLIS = 1_000;
 
-    /** A replay of history commits hundreds of times a second, and a standby gains nothing by reading each alone. */
+    /**
+     * The least time between two reads of the journal. A backfill commits hundreds of times a second, and a standby
+     * gains nothing by reading each commit alone.
+     */
     private static final long MIN_POLL_MILLIS = POLL_MILLIS / 10;
 
     /** Once no pass has run for this long, rounds are this much further apart. Only expiry changes a journal then. */
     private static final long QUIET_MILLIS = 4_000;
 
-    /** Shares of the node's pages. The rest is for its own partitions to grow, and for those that it may be given. */
+    /**
+     * Shares of the node's pages that may be in use with standbys in memory. The rest is for its own partitions to
+     * grow, and for those that it may be given.
+     */
     private static final double FULL_TO_LOAD = 0.65;
 
     private static final double FULL_TO_UNLOAD = 0.75;
@@ -61,10 +67,10 @@ final class Standby {
     private boolean caughtUp;
     private Follow.@Nullable End end;
 
-    /** The window that was published when it last began to read the journal. */
+    /** The window that was published when this standby last began to read the journal. */
     private long soughtWindow = CarriedState.NO_WINDOW;
 
-    /** How many of the journal's bytes are about published windows, by its owner's last word. */
+    /** How many of the journal's bytes are about published windows, as its owner last said. */
     private long settledBytes;
 
     /**
@@ -86,7 +92,9 @@ final class Standby {
         scope.spawn(this::run);
     }
 
-    /** A standby that is about to take over is in memory, whatever room there is. */
+    /**
+     * Says whether this standby is about to take over. If so it loads the state into memory, whatever room there is.
+     */
     void setTakingOver(boolean soon) {
         wantsRound |= soon != takingOver;
         takingOver = soon;
@@ -107,7 +115,9 @@ final class Standby {
         changed.raise();
     }
 
-    /** Returns a shortcut to the latest commit, if it lacks that and has one. */
+    /**
+     * Returns a {@link Shortcut} to the latest commit, if this standby lacks that commit and has been sent its records.
+     */
     Optional<Shortcut> shortcut() {
         Follow.End known = end;
         return known == null || !knowsEndOfCommit()
@@ -118,13 +128,13 @@ final class Standby {
                         handed);
     }
 
-    /** Has a round begin, unless it holds the latest commit. */
+    /** Starts catching up, unless this standby holds the latest commit. */
     void seekCommit() {
         wantsRound |= lacksCommit();
         changed.raise();
     }
 
-    /** Takes in what an owner has said, unless something later has overtaken it. */
+    /** Takes in where an owner says that its journal ends, unless later news has come first. */
     private void noteEnd(Follow.End told) {
         if (end == null || told.moment().isAfter(end.moment())) {
             end = told;
@@ -139,7 +149,7 @@ final class Standby {
         return replica.memory().isPresent() ? Copy.Warmth.IN_MEMORY : Copy.Warmth.ON_DISK;
     }
 
-    /** Frees the memory now, whatever it is doing, and goes on from the disk. */
+    /** Frees this standby's memory now, whatever it is doing, and keeps only a copy on the disk from then on. */
     void giveWay() {
         stop();
         caughtUp = false;
@@ -150,7 +160,7 @@ final class Standby {
         });
     }
 
-    /** Leaves the replica as it is. */
+    /** Stops following the journal, and leaves the replica as it is. */
     void stop() {
         scope.cancel();
     }
@@ -171,7 +181,7 @@ final class Standby {
         }
     }
 
-    /** Tells whether nothing is left to do until there is news. */
+    /** Catches up with the journal once, and tells whether nothing is left to do until there is news. */
     private boolean makeRound() {
         wantsRound = false;
         if (!takingOver && replica.space().crowdsLedgers()) {
@@ -181,7 +191,7 @@ final class Standby {
         findEnd();
         boolean[] isSettled = {false};
         replica.use(() -> {
-            // A shortcut may have moved the copy on during the wait, so only the latest end is sure to hold it.
+            // Read the journal's end only now. During the wait, a shortcut may have moved the copy past an earlier end.
             Follow.End known = Objects.requireNonNull(end);
             replica.space().noteOwners(known.footprint());
             settledBytes = known.settledBytes();
@@ -233,7 +243,8 @@ final class Standby {
             caughtUp = true;
         } else if (takingOver) {
             caughtUp = false;
-            // A cluster that is behind is always near a close, and may need this very handover to catch up.
+            // Run it at once, even near a window's close. A cluster that is behind is always near one, and may need
+            // this very handover to catch up.
             upkeep.run(() -> replica.followInMemory(journal, committed));
             caughtUp = true;
         } else {
@@ -262,7 +273,7 @@ final class Standby {
             replica.catchUp(journal, committed);
         }
         if (wantsImage) {
-            // A copy that is about to leave the memory has no other chance to merge.
+            // Merge the sets now if the copy is about to leave memory, since it has no other chance.
             while (replica.wantsMerge() && !belongsInMemory(journal)) {
                 replica.mergeForAWhile();
             }
@@ -274,7 +285,7 @@ final class Standby {
         caughtUp = replica.memory().isPresent() || replica.isOnDisk(journal, settledBytes);
     }
 
-    /** An image is made from the state in memory, so it takes room there for a while. */
+    /** Tells whether to write an image now. That needs the state in memory, so there must be room for it there. */
     private boolean wantsImage(JournalView journal, Committed committed) {
         return replica.wantsImage(journal, committed.published(), settledBytes)
                 && (isLoaded() || fitsWithin(MemoryForecast.LIMIT_SHARE));

@@ -15,12 +15,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * One record of a state journal: what one batch did to a partition.
  *
- * <p>Changes are logged before they are committed, so a journal may hold some that never were. Each record therefore names
- * the version that it builds on, and overrides whatever came after that.
+ * <p>Changes are logged before they are committed, so a journal may hold some that never were. Each record therefore
+ * names the version that it builds on, and overrides whatever came after that.
  *
- * @param pass how many passes its first window had had before; a record of a later pass than 0 has no other window
- * @param taken where the pass over its last window stopped, if the job has passes and this one took any input here
- * @param bytesBefore about how many the journal has ever had before it, which tells how far behind an image is. Earlier releases wrote 0.
+ * @param pass how many passes its first window had had before; a record of a later pass than 0 has no other
+ *     window
+ * @param taken where the pass over its last window stopped, if the job has passes and this one took any input
+ *     here
+ * @param bytesBefore about how many bytes the journal has ever had before it, which tells how far behind an image
+ *     is. Earlier releases wrote 0.
  */
 public record StateRecord(
         Version after,
@@ -58,7 +61,10 @@ public record StateRecord(
         return windows.isEmpty() ? lastWindow() : windows.getFirst().window();
     }
 
-    /** Returns the version that the record leaves. One that holds nothing only overrides. */
+    /**
+     * Returns the version of the state after this record. An empty record only drops what came after the version that
+     * it builds on.
+     */
     Version version() {
         return windows.isEmpty() && taken == null ? after : Version.afterPass(lastWindow(), pass);
     }
@@ -70,7 +76,7 @@ public record StateRecord(
         return windows.isEmpty() ? after.window() : windows.getLast().window();
     }
 
-    /** Returns the size of the runs that it adds to sets. */
+    /** Returns the size of the sorted runs of entries that the record adds to sets. */
     public long runBytes() {
         return windows.stream().mapToLong(WindowChanges::runBytes).sum();
     }

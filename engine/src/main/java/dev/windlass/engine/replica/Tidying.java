@@ -7,9 +7,12 @@ import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Progress;
 import org.jspecify.annotations.Nullable;
 
-/** Spares a partition at rest its housekeeping, which takes a trip to a compute thread even if there is nothing to do. */
+/** Skips an idle partition's housekeeping, which takes a task on a compute thread even if there is nothing to do. */
 public final class Tidying {
-    /** For what only time brings about, such as the end of a backup's hold. */
+    /**
+     * Housekeeping still runs this often when nothing has changed, for what only time brings about, such as the end of
+     * a backup's hold.
+     */
     private static final long AT_REST_MILLIS = 10_000;
 
     private final NodeContext node;
@@ -17,7 +20,10 @@ public final class Tidying {
     private final Timeout sinceLast;
     private @Nullable Circumstances tidiedIn;
 
-    /** All that can bring new work. An offer means that some is under way, or was put off. */
+    /**
+     * Everything whose change can bring new housekeeping. {@code offers} counts the work given to {@link Upkeep}, so it
+     * changes while some is under way or was put off.
+     */
     private record Circumstances(long epoch, long published, int passes, Kept kept, long offers) {}
 
     public Tidying(NodeContext node, Upkeep upkeep) {

@@ -13,7 +13,10 @@ public final class Upkeep {
     /** The longest that upkeep is put off for late windows. A cluster that is always behind still needs its upkeep. */
     private static final long MAX_POSTPONED_MILLIS = 60_000;
 
-    /** Short windows that are late for longer than this are not just getting over a failure. */
+    /**
+     * Upkeep may be put off for at least this long, even if windows are short. Ones that are late for longer are not
+     * just getting over a failure.
+     */
     private static final long LEAST_POSTPONED_MILLIS = 10_000;
 
     /**
@@ -70,8 +73,9 @@ public final class Upkeep {
     }
 
     /**
-     * Like {@link #offer}, for loading a standby. After a handover, short windows are late just because of that, and reads have no second copy until
-     * the former owner has loaded its own again. While a node is down, catching up comes first.
+     * Like {@link #offer}, for loading a standby. With short windows it runs at once: they are late after a handover
+     * just because of that, and reads have no second copy until the former owner has loaded its own again. It is still
+     * put off while a node is down, since catching up comes first.
      */
     void offerLoad(Runnable work) {
         boolean givesWay = node.settings().window().toMillis() > LEAST_POSTPONED_MILLIS

@@ -21,7 +21,7 @@ import java.util.regex.Pattern;
 final class Binder {
     private static final Pattern WORD_START = Pattern.compile("(?<=[a-z0-9])(?=[A-Z])|\\$");
 
-    /** Many messages hold the same records, and each codec compiles a class. */
+    /** The codecs made so far. Many messages hold the same records, and each new codec compiles a class. */
     private static final Map<Match, Delimited> CODECS = new ConcurrentHashMap<>();
 
     private record Match(Class<?> type, Descriptor message) {}

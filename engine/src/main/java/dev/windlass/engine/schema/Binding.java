@@ -28,7 +28,7 @@ public final class Binding<T> {
     /**
      * Reads the message that fills {@code bytes} from {@code offset} on, and passes over any fields that are unknown.
      *
-     * @throws UnknownCaseException if the message cannot do without one of those
+     * @throws UnknownCaseException if an unknown field is the chosen case of a {@code oneof}
      */
     public T decode(byte[] bytes, int offset) {
         return type.cast(Input.readAll(codec, bytes, offset));

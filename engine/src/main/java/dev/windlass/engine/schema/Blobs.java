@@ -70,7 +70,7 @@ final class Blobs {
         }
     }
 
-    /** Rows go between their own arrays and the message's in one copy. */
+    /** The codec of unpacked rows, which are copied straight between their own arrays and the message's. */
     private static final class PlainRows extends RowsCodec {
         @Override
         long measureContent(Object value, Output out) {
@@ -83,9 +83,15 @@ final class Blobs {
         }
     }
 
-    /** Measuring them would be most of the work of packing them, so they are packed at once. */
+    /**
+     * The codec of packed rows. It packs them when it is asked for their size, since measuring would be most of that
+     * work.
+     */
     private static final class PackedRows extends RowsCodec {
-        /** A buffer has room for rows that do not pack at all, and all of a record's wait until it is written. */
+        /**
+         * The most unused bytes that a buffer of packed rows may keep. It is sized for rows that do not pack at all,
+         * and all of a record's buffers stay until that is written.
+         */
         private static final int MAX_SPARE_BYTES = 1 << 20;
 
         @Override

@@ -19,7 +19,10 @@ public final class Cases<H extends Record> {
     private final RecordCodec header;
     private final Delimited codec = new WholeCodec();
 
-    /** A body is empty if it is of a kind that has not been {@linkplain #add added}, or holds one that is unknown. */
+    /**
+     * A decoded message. The body is empty if its kind has not been {@linkplain #add added}, or if it holds a case that
+     * is unknown.
+     */
     public record Whole<H>(H header, Optional<Record> body) {}
 
     public Cases(Class<H> headerType, Descriptor message) {

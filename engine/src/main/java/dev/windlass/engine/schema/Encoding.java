@@ -21,7 +21,7 @@ public final class Encoding {
         return size;
     }
 
-    /** Returns the bytes, after {@code offset} others that are left for the caller. */
+    /** Returns an array with the encoded value, after {@code offset} bytes that are left for the caller. */
     public byte[] toBytes(int offset) {
         byte[] bytes = HeapGate.newBytes(Math.toIntExact(offset + size));
         out.open(bytes, offset);

@@ -19,7 +19,7 @@ record Field(String name, int number, Presence presence, Codec codec) {
         REPEATED
     }
 
-    /** Returns {@code size} plus the field's. */
+    /** Returns {@code size} plus the field's encoded size. */
     long measure(long size, @Nullable Object value, Output out) {
         if (value == null && presence != Presence.OPTIONAL) {
             throw new NullPointerException(name + " is null, and is not optional in the schema");

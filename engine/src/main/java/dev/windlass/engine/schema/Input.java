@@ -41,7 +41,7 @@ final class Input {
         return WireFormat.getTagFieldNumber(tag);
     }
 
-    /** Comes at the start of a message, and after each field. */
+    /** Reads the next tag. Call it at the start of a message, and after each field. */
     void advance() throws IOException {
         tag = stream.readTag();
     }

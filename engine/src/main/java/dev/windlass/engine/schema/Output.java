@@ -29,7 +29,9 @@ final class Output {
         return reserved++;
     }
 
-    /** Returns the size of the content together with its length. */
+    /**
+     * Stores the length of some content in its slot, and returns the content's size together with its length prefix.
+     */
     long noteLength(int slot, long length) {
         lengths[slot] = Math.toIntExact(length);
         return CodedOutputStream.computeUInt32SizeNoTag(lengths[slot]) + length;

@@ -10,7 +10,10 @@ final class RecordCodec extends Delimited {
     private final List<Field> fields;
     private final int lastNumber;
 
-    /** Made at its first use, since a node never sees most kinds of message. It has no state, so threads may race for that. */
+    /**
+     * Made at its first use, since a node never sees most kinds of message. It has no state, so it does no harm if two
+     * threads each make one.
+     */
     private @Nullable RecordAccess access;
 
     /** The fields are in the order of the record's components. */
@@ -37,7 +40,7 @@ final class RecordCodec extends Delimited {
         return value;
     }
 
-    /** Leaves any fields with higher numbers to the caller. */
+    /** Reads the record's fields, and leaves any with higher numbers to the caller. */
     Object readKnownFields(Input in) throws IOException {
         in.advance();
         return access().read(in);

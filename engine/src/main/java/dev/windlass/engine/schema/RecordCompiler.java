@@ -67,7 +67,7 @@ final class RecordCompiler {
     }
 
     RecordAccess compile() {
-        // The code has no branches.
+        // The generated code has no branches, so it needs no stack maps.
         byte[] bytes = ClassFile.of(ClassFile.StackMapsOption.DROP_STACK_MAPS).build(subclass, this::declare);
         try {
             return MethodHandles.privateLookupIn(type, MethodHandles.lookup())

@@ -14,7 +14,7 @@ import java.util.Objects;
 
 /** A set of message types, as {@code protoc} has compiled them. */
 public record Schema(List<Descriptor> messages) {
-    /** This release's. */
+    /** This release's schema. */
     public static final Schema CURRENT = load(Schema.class, "windlass.binpb");
 
     /** Reads a descriptor set that lies beside a class, and lists each file after those that it imports. */

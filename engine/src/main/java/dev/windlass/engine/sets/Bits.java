@@ -96,7 +96,7 @@ final class Bits {
 
     /** A packed column, of which any value can be read without the others. */
     record Column(byte[] bytes, int position, int width, long mask, long least) {
-        /** Moves the buffer past it. */
+        /** Returns the column at the buffer's position, and moves the buffer past it. */
         static Column next(ByteBuffer in, int count) {
             int width = in.get();
             int leastBytes = in.get();
@@ -106,7 +106,10 @@ final class Bits {
             return new Column(in.array(), position, width, maskOf(width), least);
         }
 
-        /** Returns the values that follow a column of flags. Without any there is no such column, and nothing reads the one returned. */
+        /**
+         * Returns the column of the values whose flags are set in this one. If no flag is set, there is no such column,
+         * and the result must not be read.
+         */
         Column nextFlagged(ByteBuffer in, int count) {
             int present = countOnes(count);
             return present == 0 ? this : next(in, present);
@@ -131,7 +134,7 @@ final class Bits {
             }
         }
 
-        /** Returns the ones among the first values of a column of flags. */
+        /** Counts the set flags among the first {@code end} of this column. */
         int countOnes(int end) {
             int ones = 0;
             for (int from = 0; from < end; from += Long.SIZE) {
@@ -140,7 +143,7 @@ final class Bits {
             return ones;
         }
 
-        /** Returns where the next one is in a column of flags, or else {@code end}. */
+        /** Returns where the next set flag is in a column of flags, or else {@code end}. */
         int nextOne(int from, int end) {
             for (int at = from; at < end; at = (at | (Long.SIZE - 1)) + 1) {
                 long flags = flagsFrom(at & -Long.SIZE) >>> at;

@@ -20,7 +20,7 @@ final class BucketSort {
         insertEach(values, from, to);
     }
 
-    /** Leaves each value among the few that share its bucket. */
+    /** Distributes the values over buckets, so that each is out of order only with the few that share its bucket. */
     private void deal(long[] values, int from, int to) {
         long least = Long.MAX_VALUE;
         long most = 0;

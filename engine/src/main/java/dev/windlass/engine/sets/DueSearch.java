@@ -10,9 +10,9 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * One call of {@link Sets#findDue}. It goes through all sorted runs side by side, a block at a time, and skips the blocks whose
- * {@link DueTimes} show that nothing is due. It never merges one run's entries with another's, which takes most of an ordinary
- * read's time.
+ * One call of {@link Sets#findDue}. It goes through all of the sets' sorted runs side by side, a block at a time, and
+ * skips the blocks whose {@link DueTimes} show that nothing is due. It never merges one run's entries with another's,
+ * which takes most of an ordinary read's time.
  */
 public final class DueSearch {
     private static final long UNKNOWN = -1;

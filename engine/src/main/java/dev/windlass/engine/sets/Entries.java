@@ -48,7 +48,10 @@ public final class Entries {
         return size;
     }
 
-    /** Tells whether one more entry might bring what these have filled, or would then add, beyond so many bytes. */
+    /**
+     * Tells whether adding one more entry might take the heap that these use, with any growth of their arrays, beyond
+     * so many bytes.
+     */
     public boolean wouldOutgrow(long bytes) {
         long entries = size < keys.length ? size : (long) size + nextGrowth();
         return entries * BYTES_PER_ENTRY + texts.heapBytes() > bytes;
@@ -58,7 +61,7 @@ public final class Entries {
         return size == 0 ? firstCapacity : size < QUICK_GROWTH_BELOW ? 3 * size : size;
     }
 
-    /** Returns empty entries that have as much room as these, which must not be used any more. */
+    /** Returns empty entries that reuse the arrays of these, which must not be used any more. */
     public Entries emptied() {
         Entries empty = new Entries();
         empty.keys = keys;
@@ -69,7 +72,7 @@ public final class Entries {
         return empty;
     }
 
-    /** Returns empty entries that take no room yet, and then at once a little more than these have filled. */
+    /** Returns empty entries that allocate nothing yet, and at their first use a little more than these have filled. */
     public Entries successor() {
         Entries empty = new Entries();
         empty.firstCapacity += size + size / 8;
@@ -120,7 +123,10 @@ public final class Entries {
         return count;
     }
 
-    /** Drops the tombstones that have no span before them, from the start of some value on. No run may have earlier entries. */
+    /**
+     * Drops the tombstones that have no span before them, from the start of some value on. Call it only if no other run
+     * can have earlier entries.
+     */
     public void dropIdleTombstones(int from) {
         int end = size;
         size = from;
@@ -149,8 +155,8 @@ public final class Entries {
     }
 
     /**
-     * Adds another's entries, which all come after these, in an order that sorts them and is changed. It makes one of those that are for the same value.
-     * Repeats come at random, so it does not branch on them.
+     * Adds another's entries, which all come after these, sorted by {@code order}, which it overwrites. Entries for the
+     * same value become one. Repeats come at random, so it does not branch on them.
      */
     void addFolded(Entries source, int[] order, Folding.Listener listener) {
         reserve(source.size);
@@ -166,13 +172,13 @@ public final class Entries {
         size += distinct;
     }
 
-    /** Gives a span the later of its end and another's. */
+    /** Extends a span to {@code end}, unless it ends later already. */
     void extendTo(int index, long end, Folding.Listener listener) {
         listener.folded(index, ends[index], end);
         ends[index] = Math.max(ends[index] + Long.MIN_VALUE, end + Long.MIN_VALUE) - Long.MIN_VALUE;
     }
 
-    /** Adds one sighting of another's value. */
+    /** Adds a span of one sighting at {@code time}, with the key and value of an entry of {@code source}. */
     void addAt(long time, Entries source, int index) {
         reserve(1);
         addReserved(source, index);
@@ -219,7 +225,7 @@ public final class Entries {
         }
     }
 
-    /** Returns these entries in order. */
+    /** Returns these entries sorted, with each value's spans joined as far as {@code folding} allows. */
     Entries folded(Folding folding) {
         Entries folded = new Entries(texts);
         folding.fold(this, new EntrySort().orderOf(this), folded, Folding.Listener.NONE);
@@ -242,7 +248,9 @@ public final class Entries {
         return ends[index] >>> 1 < firsts[index];
     }
 
-    /** Tells whether an entry is a tombstone whose time is at most that of its lane. */
+    /**
+     * Tells whether an entry is a tombstone whose time is at most the one given for its {@linkplain Sets#LANES lane}.
+     */
     boolean isTombstoneThrough(int index, long[] times) {
         return isTombstone(index) && firsts[index] <= times[(int) (~ends[index] & 1)];
     }
@@ -281,7 +289,7 @@ public final class Entries {
         return order != 0 ? order : texts.compare(textNumbers[index], position.bytes(), 0, position.bytes().length);
     }
 
-    /** Leaves the bytes aside. */
+    /** Compares an entry with a key and a value, ignoring its text. */
     int compare(int index, long key, long value) {
         return keys[index] != key ? Long.compare(keys[index], key) : Long.compare(values[index], value);
     }

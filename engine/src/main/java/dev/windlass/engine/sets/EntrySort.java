@@ -77,7 +77,10 @@ final class EntrySort {
         sortByRanks(from, to, keys, values, numbers);
     }
 
-    /** The three arrays describe the range's entries, from index 0 on. Without numbers, each one's is its index. */
+    /**
+     * Sorts a range of entries. The three arrays describe them from index 0 on. If {@code numbers} is null, each
+     * entry's number is its index.
+     */
     private void sortByRanks(int from, int to, long[] keys, long[] values, int @Nullable [] numbers) {
         Spread ofKeys = Spread.of(keys, to - from);
         Spread ofValues = Spread.of(values, to - from);
@@ -118,7 +121,10 @@ final class EntrySort {
         return Long.SIZE - 1 - numberBits;
     }
 
-    /** Ties are mostly repeats, which come at random. So it does not branch on them. */
+    /**
+     * Tells whether any entries that tie have different texts. Ties are mostly repeats, which come at random, so it
+     * does not branch on them.
+     */
     private boolean doTiesDifferInText(int from, int to) {
         int[] texts = entries.textNumbers;
         long differences = 0;

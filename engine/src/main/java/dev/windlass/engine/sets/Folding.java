@@ -3,11 +3,13 @@ package dev.windlass.engine.sets;
 import dev.windlass.engine.page.Bisection;
 
 /**
- * Makes few entries of the many that a value has in several runs. Its spans become one unless a tombstone or a fence lies between them.
+ * Joins the {@link Entries} that a value has in several runs. Its spans of time become one unless a tombstone lies
+ * between them, or a <em>fence</em>: a time across which spans must stay apart.
  *
  * @param enacted for each lane, the time up to which a tombstone drops all that is before it
  * @param fences in order
- * @param apartBefore spans that begin before this time all stay as they are, since their tombstones may be in other runs
+ * @param apartBefore spans that begin before this time all stay as they are, since their tombstones may be in
+ *     other runs
  */
 public record Folding(long[] enacted, long[] fences, long apartBefore) {
     /** Is told of each two spans that become one, in order. */
@@ -56,7 +58,10 @@ public record Folding(long[] enacted, long[] fences, long apartBefore) {
         return earlier < apartBefore || (next < fences.length && fences[next] <= later);
     }
 
-    /** Runs come oldest first, so an entry seldom moves. A tombstone's end puts it before a span that begins at its time. */
+    /**
+     * Inserts one entry among those of its value, in the order of time. Runs come oldest first, so an entry seldom
+     * moves. A tombstone sorts before a span that begins at its time.
+     */
     private static void insertByTime(Entries source, int[] order, int start, int rank) {
         int entry = order[rank];
         int place = rank;

@@ -19,7 +19,7 @@ public final class Merge {
      */
     private static final int GROWTH = 32;
 
-    /** Less will do for many runs of uneven sizes, since each costs every read a block. */
+    /** The growth that is enough when there are many runs of uneven sizes, since each run costs every read a block. */
     private static final int UNEVEN_GROWTH = 6;
 
     /**
@@ -29,22 +29,23 @@ public final class Merge {
     private static final double OTHERS_SHARE = 0.5;
 
     /**
-     * All runs are merged at the latest when the smaller ones together reach this share of the largest, which bounds what a scan
-     * reads in vain. The usual share grows up to this limit with the number of replaced times that are kept, since a merge frees no
-     * room for those.
+     * All runs are merged at the latest when the smaller ones together reach this share of the largest, which bounds
+     * what a scan reads in vain. The usual share grows up to this limit with the number of {@link ReplacedTimes} that
+     * are kept, since a merge frees no room for those.
      */
     private static final double MOST_OTHERS_SHARE = 1;
 
     /**
-     * In a bulk load that share would write each entry three times and free nothing. So this one holds after a merge of all runs that
-     * found mostly new values, but only for so many windows, which bounds what repeats can take meanwhile.
+     * Replaces {@link #OTHERS_SHARE} in a bulk load, where that would write each entry three times and free nothing. It
+     * holds after a merge of all runs that found mostly new values, but only for {@link #LOADING_WINDOWS}, which bounds
+     * the room that repeats can take meanwhile.
      */
     private static final double OTHERS_SHARE_WHILE_LOADING = 3;
 
     private static final int LOADING_WINDOWS = 64;
     private static final double MOSTLY_NEW_SHARE = 0.8;
 
-    /** So few runs are left unmerged, since a few tiny runs cost less than the files of their merge. */
+    /** Up to this many runs are left unmerged, since a few tiny runs cost less than the files of their merge. */
     private static final int FEW_RUNS = 8;
 
     private static final int TINY_BLOCKS = 16;
@@ -55,7 +56,10 @@ public final class Merge {
     /** The lowest limit on the runs in one merge. With fewer, each entry would be merged too often. */
     private static final int LEAST_INPUTS = 4;
 
-    /** Those of a block are kept beside idle ones, and are copied when those are forgotten. */
+    /**
+     * How many times a block's texts may be in the heap. They are kept beside texts that are no longer used, and are
+     * copied when those are dropped.
+     */
     private static final int COPIES_OF_TEXTS = 4;
 
     private final List<Run> inputs;
@@ -77,7 +81,7 @@ public final class Merge {
      * Starts a merge.
      *
      * @param hasOldest whether no run is older than the inputs
-     * @param keptAfter a last time is kept in {@code times} if one after this replaces it
+     * @param keptAfter an entry's last time is kept in {@code times} if the merge replaces it by one after this
      * @throws UncheckedIOException if the disk refuses a new file
      */
     public Merge(
@@ -125,7 +129,10 @@ public final class Merge {
         return asManyAsFit(byAge.subList(first, byAge.size()), heapBytes);
     }
 
-    /** Returns all of some runs, or else the smallest stretch of as many as one merge takes in so much heap. */
+    /**
+     * Returns all of some runs if one merge can take them within {@code heapBytes}. Otherwise it returns as many
+     * consecutive runs as it can take, with the least total size.
+     */
     public static List<Run> asManyAsFit(List<Run> byAge, long heapBytes) {
         long forEach = byAge.stream().mapToLong(Merge::heapBytesFor).max().orElse(1);
         int most = Math.clamp(heapBytes / forEach, LEAST_INPUTS, MAX_INPUTS);
@@ -149,7 +156,7 @@ public final class Merge {
         return hasOldest;
     }
 
-    /** Tells whether this merge, which is whole, has freed little. */
+    /** Tells whether this finished merge has freed little, because its inputs had few repeats. */
     public boolean foundMostlyNew() {
         return output.bytes()
                 >= MOSTLY_NEW_SHARE * inputs.stream().mapToLong(Run::bytes).sum();
@@ -178,7 +185,8 @@ public final class Merge {
     }
 
     /**
-     * Frees its heap until it advances again. All of a node's partitions grow alike, and so have their merges under way together.
+     * Frees the merge's heap until it advances again. All of a node's partitions grow alike, and so have merges under
+     * way at the same time.
      *
      * @throws UncheckedIOException like {@link #advance}
      */
@@ -189,7 +197,7 @@ public final class Merge {
         }
     }
 
-    /** Returns about what it holds now. Any thread may call this. */
+    /** Returns about how much heap the merge holds now. Any thread may call this. */
     public long heapBytes() {
         return stint == null
                 ? 0

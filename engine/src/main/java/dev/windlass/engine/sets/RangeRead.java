@@ -7,8 +7,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the entries of the first values of some ranges among runs. It reads one run after the other. Once a range has enough values,
- * further runs are read only up to the last of those.
+ * Reads the entries of the first values of some ranges from the sets' sorted runs. It reads one run after the other.
+ * Once a range has enough values, further runs are read only up to the last of those.
  */
 public final class RangeRead {
     /** A read sorts what it has found, to learn where it can stop, only once that is this many times the ranges' limits. */
@@ -41,7 +41,7 @@ public final class RangeRead {
         }
     }
 
-    /** Its end moves forward during a read. */
+    /** One range to read. Its end moves closer during a read, once enough values have been found. */
     public static final class Range {
         private final SetsView.Position from;
         private final int limit;
@@ -153,7 +153,7 @@ public final class RangeRead {
         }
     }
 
-    /** Tells whether an entry of the block is in sight. */
+    /** Takes an entry of the block if the read's {@link Sight} includes it, and tells whether it does. */
     private boolean take(int index) {
         boolean isSpan = !block.isTombstone(index);
         if (isSpan
@@ -171,7 +171,7 @@ public final class RangeRead {
         return true;
     }
 
-    /** Sorts and folds what was found, and keeps only each range's first values. */
+    /** Sorts and {@linkplain Folding joins} what was found, and keeps only each range's first values. */
     private void narrow(Folding folding) {
         found = found.folded(folding);
         int end = found.size;

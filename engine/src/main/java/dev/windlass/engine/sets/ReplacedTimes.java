@@ -9,8 +9,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The last times that merges have replaced with later ones. They are to sets what old values are to a table: with them, an earlier window
- * can be copied exactly. Each merge leaves one run of them, which is never merged, and which nothing but such a copy reads.
+ * Keeps the times at which values of sets were last seen, where a merge has replaced them with later ones. With them, a
+ * backup can copy an earlier window exactly. Each merge leaves one run of them, which is never merged, and which
+ * nothing but such a copy reads.
  *
  * <p>Threads may read beside each other. All else is for one thread while none reads.
  */
@@ -18,20 +19,23 @@ public final class ReplacedTimes implements AutoCloseable {
     private final RunStore store;
     private final List<Replaced> kept = new ArrayList<>();
 
-    /** The pages of an attachment that is being taken in. */
+    /** The runs that are being loaded from the journal's merged copy of the sets, until all have arrived. */
     private final List<Replaced> adopted = new ArrayList<>();
 
-    /** No time is missing that this window or a later one needs. */
+    /** The first window for which all replaced times are kept. */
     private volatile long firstWindow;
 
     private volatile long bytes;
     private volatile long heapBytes;
     private boolean mayHaveUnusedFiles = true;
 
-    /** A run matters to the windows from that of its earliest time up to, but not including, its last. */
+    /**
+     * One merge's replaced times. They matter to the windows from that of {@code earliestTime} up to, but not
+     * including, the run's last window.
+     */
     public record Replaced(Run run, long earliestTime) {}
 
-    /** What an image says of them, beside the indexes of their runs. */
+    /** What a disk image stores about the replaced times, beside the indexes of their runs. */
     public record Outline(long firstWindow, List<RunStore.Outline> runs, List<Long> earliestTimes) {}
 
     public ReplacedTimes(RunStore store) {
@@ -46,12 +50,12 @@ public final class ReplacedTimes implements AutoCloseable {
         return firstWindow;
     }
 
-    /** Any thread may call this. */
+    /** Returns the size of all runs of replaced times. Any thread may call this. */
     public long bytes() {
         return bytes;
     }
 
-    /** Any thread may call this. */
+    /** Returns the heap that those runs' indexes take. Any thread may call this. */
     public long heapBytes() {
         return heapBytes;
     }
@@ -78,7 +82,10 @@ public final class ReplacedTimes implements AutoCloseable {
         adopted.add(new Replaced(store.add(blocks, lastWindow), earliestTime));
     }
 
-    /** Puts the adopted runs in place of all others, or else drops them. */
+    /**
+     * Ends loading runs from the journal. If they are {@code whole} they replace all others, and otherwise they are
+     * dropped.
+     */
     public void endAdopting(boolean whole) {
         if (whole) {
             kept.clear();
@@ -88,7 +95,10 @@ public final class ReplacedTimes implements AutoCloseable {
         noteChange();
     }
 
-    /** Gives each value among sorted entries its last time as of a window, whose latest time is given, if a merge has replaced that. */
+    /**
+     * Gives each value among sorted entries the last time that it had as of a window, if a merge has replaced that
+     * since. {@code latestTime} is the window's latest time.
+     */
     public void restoreIn(Entries entries, long window, long latestTime) {
         BlockCodec codec = new BlockCodec();
         for (Replaced replaced : kept) {
@@ -111,7 +121,10 @@ public final class ReplacedTimes implements AutoCloseable {
         return true;
     }
 
-    /** Deletes the files that neither a run nor the image needs. A day of short windows has too many runs to look at each time. */
+    /**
+     * Deletes the files that neither a run nor the image needs. It checks only after a change, since a day of short
+     * windows has too many runs to look at each time.
+     */
     public void deleteUnused(@Nullable Merge merge) {
         if (mayHaveUnusedFiles) {
             Set<Long> needed = new HashSet<>(RunStore.filesOf(Stream.concat(kept.stream(), adopted.stream())

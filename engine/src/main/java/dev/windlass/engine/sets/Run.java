@@ -52,7 +52,7 @@ public final class Run {
         return new Run(lastWindow, file, offset, new Rows(INDEX_WIDTH), Long.MIN_VALUE);
     }
 
-    /** Returns the latest window that has added to it. */
+    /** Returns the latest window that has added to this run. */
     public long lastWindow() {
         return lastWindow;
     }

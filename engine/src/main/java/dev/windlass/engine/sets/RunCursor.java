@@ -6,7 +6,7 @@ import java.util.List;
 final class RunCursor implements AutoCloseable {
     final Entries block;
 
-    /** How many of the block's entries lie behind it. */
+    /** How many of the present block's entries the cursor has passed. */
     int taken;
 
     private final Run run;
@@ -14,7 +14,7 @@ final class RunCursor implements AutoCloseable {
     private final BlockCodec codec;
     private int nextBlock;
 
-    /** How many entries of the next block lie behind it already. */
+    /** How many entries to skip in the next block, when the cursor resumes in the middle of one. */
     private int takenOfNext;
 
     /** A place in a run, which takes no heap for a block. */
@@ -33,7 +33,7 @@ final class RunCursor implements AutoCloseable {
         this.block = new Entries(texts);
     }
 
-    /** Tells whether it has entries left. */
+    /** Unpacks the next block if the present one is used up, and tells whether any entries are left. */
     boolean refill() {
         if (taken == block.size && nextBlock < run.blocks()) {
             codec.unpack(reader.read(nextBlock, ++nextBlock), block);
@@ -46,12 +46,15 @@ final class RunCursor implements AutoCloseable {
         return taken < block.size;
     }
 
-    /** For a cursor that has been {@linkplain #refill refilled}, and has entries left. */
+    /** Returns where the cursor is. It must have been {@linkplain #refill refilled}, and have entries left. */
     Place place() {
         return new Place(run, nextBlock - 1, taken);
     }
 
-    /** Passes all that comes before an entry of the only others that share its texts, and tells whether any are left. */
+    /**
+     * Skips all entries that come before one of {@code other}, and tells whether any are left. No entries but
+     * {@code other} may share this cursor's texts.
+     */
     boolean skipTo(Entries other, int index) {
         while (taken == block.size || block.compare(block.size - 1, other, index) < 0) {
             block.size = 0;
@@ -70,7 +73,7 @@ final class RunCursor implements AutoCloseable {
         return true;
     }
 
-    /** Adds to some entries all of this block that comes no later than the last of others. */
+    /** Moves to {@code out} all of this block's entries that come no later than the last entry of {@code other}. */
     void takeThroughEndOf(Entries other, Entries out) {
         int last = other.size - 1;
         int end = taken;

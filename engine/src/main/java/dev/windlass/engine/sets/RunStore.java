@@ -24,14 +24,18 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds the bytes of runs. A new run is in pages until it is {@linkplain #spill spilled} to a file, which it shares with its
- * neighbours in time. So does one that is merged from pages alone, but any other has a file of its own.
- * Every block that is read from a file is checked against the run's index.
+ * Holds the bytes of runs. A new run is in pages until it is {@linkplain #spill spilled} to a file, which it shares
+ * with its neighbours in time. A run that is merged from runs in memory shares a file too, and any other merged run has
+ * its own. Every block that is read from a file is checked against the run's index.
  *
- * <p>Threads may read beside each other, beside {@link #add}, and beside a merge. All else is for one thread while none reads.
+ * <p>Threads may read beside each other, beside {@link #add}, and beside a merge. All else is for one thread while none
+ * reads.
  */
 public final class RunStore implements AutoCloseable {
-    /** The tiny pages of tests make small blocks. Much smaller ones would have an index as large as they are, which images hold. */
+    /**
+     * A block has at most one entry for each 4 bytes of a page, so the tiny pages of tests make small blocks. Much
+     * smaller ones would have an index as large as they are.
+     */
     private static final int PAGE_BYTES_PER_BLOCK_ENTRY = 4;
 
     /** The size limit, in pages, of a file that several runs share. It is small because the file stays for as long as any of its runs. */
@@ -247,7 +251,10 @@ public final class RunStore implements AutoCloseable {
         closeExcept(Set.of());
     }
 
-    /** Returns an empty run for a merge of others. If they are in files, later runs go to new ones, so that theirs can be deleted. */
+    /**
+     * Returns an empty run for a merge's output. If the inputs are in files, later runs go to new files, so that the
+     * inputs' files can be deleted.
+     */
     Run startMerged(List<Run> inputs) {
         long lastWindow = inputs.stream().mapToLong(Run::lastWindow).max().orElseThrow();
         Set<Long> files = filesOf(inputs);
@@ -259,7 +266,7 @@ public final class RunStore implements AutoCloseable {
         return Run.emptyAt(lastWindow, newFile(), 0);
     }
 
-    /** Returns an empty run behind the last such, which can no longer be extended. */
+    /** Returns an empty run at the end of a shared file. The previous such run can then no longer be extended. */
     Run startShared(long lastWindow) {
         growingFile = withRoom(growingFile);
         return Run.emptyAt(lastWindow, growingFile, sizeOf(growingFile));

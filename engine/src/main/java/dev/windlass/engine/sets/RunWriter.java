@@ -9,7 +9,7 @@ final class RunWriter {
 
     final Run run;
 
-    /** The caller adds to them. */
+    /** The entries that are not packed yet. The caller adds to them. */
     final Entries waiting;
 
     private final RunStore store;

@@ -5,23 +5,30 @@ import dev.windlass.api.Keys;
 import dev.windlass.api.Rows;
 import java.util.Arrays;
 
-/** Numbers the distinct bytes of values, so that entries are columns of numbers alone. Most sets have only a few. */
+/**
+ * Gives a number to each distinct <em>text</em>, the byte string that is part of a set's value, so that entries are
+ * columns of numbers alone. Most sets have only a few.
+ */
 final class Texts {
     /** The number of the text without bytes. */
     static final int NONE = 0;
 
-    /** So many bytes of texts may always be kept, though no entry has them. */
+    /** So many bytes of texts may be kept although no entry uses them. */
     private static final int IDLE_BYTES = 256 << 10;
 
-    /** And so many for each entry, since forgetting takes a look at each. */
+    /**
+     * So many more unused bytes may be kept for each entry, since dropping unused texts takes a look at every entry.
+     */
     private static final int IDLE_BYTES_PER_ENTRY = 16;
 
-    /** A hash, an end and buckets. */
+    /** The heap for each text besides its bytes: a hash, an end offset and its buckets. */
     private static final int BYTES_PER_TEXT = 24;
 
     private static final int RECENT = 32;
 
-    /** The last text of each crude hash. Comparing with that is quicker than a proper hash. */
+    /**
+     * The last text that was seen for each value of a cheap hash. Comparing with that is quicker than a proper hash.
+     */
     private final int[] recent = new int[RECENT];
 
     private KeyedRows known = withNone();
@@ -61,7 +68,10 @@ final class Texts {
                 rows().bytes(), start, start + rows().bytesLength(text), other, offset, offset + length);
     }
 
-    /** Tells whether it is time to {@link #keepOnly} those that are in use, since values may all have other bytes. */
+    /**
+     * Tells whether the texts take so much heap that it is time to {@link #keepOnly} those in use. That happens if most
+     * values have a different text.
+     */
     boolean isCrowded() {
         return heapBytes() > renumberAt;
     }

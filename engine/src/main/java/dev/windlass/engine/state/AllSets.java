@@ -33,7 +33,7 @@ public final class AllSets {
     private final List<Place> places = new ArrayList<>();
     private long mergeBytes = Long.MAX_VALUE;
 
-    /** Where the entry of some rank is in a window. */
+    /** Where the n-th entry of some sets is, as of a window. {@code rank} is n. */
     private record Place(String name, long window, long rank, SetsView.Position position) {}
 
     private record Slice(Entries entries, Place next, boolean isLast) {}
@@ -115,7 +115,7 @@ public final class AllSets {
         }
     }
 
-    /** Deletes the files that neither a run nor the image needs, or throws {@link UncheckedIOException}. */
+    /** Deletes the files that neither a run nor the disk image needs, or throws {@link UncheckedIOException}. */
     public void deleteUnused() {
         var _ = state.besideSteps(() -> {
             all.forEach(StoredSets::deleteUnused);
@@ -128,7 +128,10 @@ public final class AllSets {
         all.forEach(sets -> sets.noteImage(exists));
     }
 
-    /** Returns how much of the disk a new image would free. */
+    /**
+     * Returns how much of the disk would be freed by writing a new disk image, since only the old one needs those
+     * files.
+     */
     public long outdatedBytes() {
         return all.stream().mapToLong(StoredSets::outdatedBytes).sum();
     }
@@ -156,7 +159,7 @@ public final class AllSets {
                 .toList();
     }
 
-    /** Drops the pages of an attachment that was not taken in whole. */
+    /** Starts loading the journal's merged copy of the sets, and drops what is left of an earlier try. */
     public void startAdopting() {
         state.alone(() -> all.forEach(StoredSets::startAdopting));
     }
@@ -166,14 +169,17 @@ public final class AllSets {
                 page.sets().forEach(changes -> state.sets(changes.name()).adopt(changes, page.window())));
     }
 
-    /** Replaces all runs up to a published window with the pages that have been adopted. That window may be later than the state's own. */
+    /**
+     * Replaces all runs up to a published window with those that were loaded from the journal's merged copy. That
+     * window may be later than the state's own.
+     */
     public void endAdopting(long window) {
         state.alone(() -> all.forEach(sets -> sets.endAdopting(window)));
     }
 
     /**
-     * Returns about that many bytes of a window's entries, from the value of some rank on. Removed ones have none, so all copies agree.
-     * Unless an earlier call ended at that rank, all entries before it are read.
+     * Returns about that many bytes of a window's entries, starting at the n-th value, where n is {@code rank}. Removed
+     * values are not counted, so all copies agree. Unless an earlier call ended there, all entries before it are read.
      */
     public Copy copy(String name, long window, long rank, long bytes, int sliceEntries) {
         StoredSets sets = state.sets(name);

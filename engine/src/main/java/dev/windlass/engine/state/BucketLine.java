@@ -39,7 +39,10 @@ final class BucketLine {
         return half(lines.getLongAt(high), entry) << Short.SIZE | half(lines.getLongAt(high + BYTES / 2), entry);
     }
 
-    /** The high half comes last, so a new entry is whole or absent if a job's stack overflows here. */
+    /**
+     * Sets an entry. Its high half, which marks it as taken, is written last, so that the entry is whole or absent if a
+     * job's stack overflows here.
+     */
     static void set(PageArray lines, long place, int entry, int value) {
         long high = place + (long) longOf(entry) * Long.BYTES;
         lines.setLongAt(high + BYTES / 2, withHalf(lines.getLongAt(high + BYTES / 2), entry, value));

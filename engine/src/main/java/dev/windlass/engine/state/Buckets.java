@@ -17,7 +17,7 @@ final class Buckets implements AutoCloseable {
     /** How many rows are looked up together, so that their cache misses overlap. */
     static final int PREFETCH_ROWS = 256;
 
-    /** Sorting this share of the rows at a time takes 1.5 bytes of heap for each row of the table. */
+    /** Rows are sorted in this many parts, which takes 1.5 bytes of heap for each row of the table. */
     private static final int SWEEPS = 8;
 
     private static final int NO_BUCKET = -1;
@@ -65,7 +65,7 @@ final class Buckets implements AutoCloseable {
         return count;
     }
 
-    /** Returns how many rows have entered. */
+    /** Returns how many rows are in the index. */
     int indexed() {
         return indexed;
     }
@@ -91,12 +91,12 @@ final class Buckets implements AutoCloseable {
         }
     }
 
-    /** Enters the next row, whose key {@link #probe} has just missed. */
+    /** Indexes the next row, whose key {@link #probe} has just missed. */
     void addAt(int bucket, long key) {
         add(placeOf(bucket / ENTRIES), bucket % ENTRIES, hash(key));
     }
 
-    /** Enters the rows before a slot. */
+    /** Indexes the rows before a slot. */
     void addUpTo(int end) {
         if (indexed >= end) {
             return;
@@ -123,8 +123,9 @@ final class Buckets implements AutoCloseable {
     }
 
     /**
-     * Enters rows into empty buckets. It sorts a share of them by their page of buckets, and then fills one page at a time, in the heap. That is
-     * quick even before the code is optimised, as in a restore. But the rows do not enter in the order of their slots.
+     * Indexes rows, starting from empty buckets. It sorts a share of them by their page of buckets, and then fills one
+     * page at a time, in the heap. That is quick even before the code is optimised, as in a restore. But the rows do
+     * not enter in the order of their slots.
      */
     void addSorted(int end) {
         if (end == 0) {

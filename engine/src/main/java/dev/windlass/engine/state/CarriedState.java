@@ -54,16 +54,19 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Its monitor keeps writers apart. A loop holds it for one call, which may be long, so fibers never take it.
  *
- * <p>Queries do not take it, and run beside a step. That is safe because they read published windows, and a step only adds to what
- * those need: it appends rows, and logs a value before it replaces it. Whatever else there is to do, such as beginning a pass,
- * rolling back, or freeing a page, waits for the running queries and {@linkplain #reshape keeps further ones out}. A long query
- * {@linkplain Pauses pauses} for it.
+ * <p>Queries do not take it, and run beside a step. That is safe because they read published windows, and a step only
+ * adds to what those need: it appends rows, and logs a value before it replaces it. Whatever else there is to do, such
+ * as beginning a pass, rolling back, or freeing a page, waits for the running queries and
+ * {@linkplain #reshape keeps further ones out}. A long query {@linkplain Pauses pauses} for it.
  */
 public final class CarriedState implements AutoCloseable {
     /** The window before the first. */
     public static final long NO_WINDOW = -1;
 
-    /** Pages of longer rows have fewer. */
+    /**
+     * A page of a checkpoint has at most this many bytes for each row that it may hold, so pages of longer rows have
+     * fewer.
+     */
     private static final int PAGE_BYTES_PER_ROW = 64;
 
     private final int partition;
@@ -94,7 +97,7 @@ public final class CarriedState implements AutoCloseable {
      */
     private volatile long firstWithKeys;
 
-    /** Changes only while no query holds {@link #shape}. */
+    /** Counts the roll-backs. It changes only while no query holds {@link #shape}. */
     private volatile long rollBacks;
 
     private volatile boolean retired;
@@ -286,8 +289,9 @@ public final class CarriedState implements AutoCloseable {
     }
 
     /**
-     * Undoes all passes after a version, and tells whether there were any. Forgotten windows stay, since they were
-     * published: a run of empty ones can be committed, and expire, while a roll-back to their start is still waiting.
+     * Undoes all passes after a version, and tells whether there were any. It never goes back into forgotten windows,
+     * since they were published: a run of empty ones can be committed, and expire, while a roll-back to their start is
+     * still waiting.
      */
     public synchronized boolean rollBackTo(Version base) {
         requireUsable();
@@ -331,7 +335,9 @@ public final class CarriedState implements AutoCloseable {
         indexed = false;
     }
 
-    /** Ends that. It takes some tenths of a second for ten million rows. */
+    /**
+     * Builds the indexes that {@link #deferIndexes} has put off. It takes some tenths of a second for ten million rows.
+     */
     public synchronized void buildIndexes() {
         requireUsable();
         if (!indexed) {
@@ -346,7 +352,10 @@ public final class CarriedState implements AutoCloseable {
         return indexed;
     }
 
-    /** Returns a check of all spilled pages. Each call of it reads one, and tells whether to go on. Other work may come between. */
+    /**
+     * Returns a check of all spilled pages. Each call of it reads one page, and tells whether to go on. Other work may
+     * come between.
+     */
     public BooleanSupplier spilledPagesCheck() {
         Deque<PageLog> unchecked = new ArrayDeque<>(logs);
         long[] offset = {0};
@@ -373,7 +382,7 @@ public final class CarriedState implements AutoCloseable {
         return parts.stream().mapToLong(Part::contentBytes).sum();
     }
 
-    /** Returns that of the table or archive which is nearest to the most rows that it can have. */
+    /** Returns the fullness of the table or archive that is nearest to its limit on rows. */
     public synchronized Fullness fullness() {
         ToIntFunction<String> limitOf = name -> rowLimits.getOrDefault(name, Integer.MAX_VALUE);
         return Stream.concat(
@@ -405,8 +414,8 @@ public final class CarriedState implements AutoCloseable {
     }
 
     /**
-     * Begins an image of a published window and of the kept ones before it. Later windows may run and be rolled back while it
-     * is written, but none may be forgotten.
+     * Begins a snapshot on disk, or <em>image</em>, of a published window and of the kept ones before it. Later windows
+     * may run and be rolled back while it is written, but none may be forgotten.
      */
     public synchronized StateImage image(long window) {
         requireUsable();
@@ -597,7 +606,7 @@ public final class CarriedState implements AutoCloseable {
         reshape(Part::close);
     }
 
-    /** Reads or merges runs, under the rules of a query. */
+    /** Reads or merges the sets' runs under the same lock as a query, and so in parallel with a superstep. */
     <T> T besideSteps(Supplier<T> work) {
         shape.readLock().lock();
         try {
@@ -714,10 +723,10 @@ public final class CarriedState implements AutoCloseable {
             this.inPause = inPause;
         }
 
-        @SuppressWarnings("LockNotBeforeTry") // It is released by the read that pauses.
+        @SuppressWarnings("LockNotBeforeTry") // The read that pauses releases the lock.
         void pause() {
             if (shape.getReadHoldCount() == 0) {
-                // The query has handed its view to another thread.
+                // This thread holds no lock to release, since the query has handed its view to another thread.
                 return;
             }
             requireUnbroken();
@@ -767,7 +776,10 @@ public final class CarriedState implements AutoCloseable {
     }
 
     private class View implements PartitionView {
-        /** That is some 30,000 old values, which may each be on the disk. */
+        /**
+         * A page of a query's answer ends after so many long reads. That is some 30,000 old values, which may each be
+         * on the disk.
+         */
         private static final int LONG_READS_IN_A_PAGE = 1_000;
 
         final long window;

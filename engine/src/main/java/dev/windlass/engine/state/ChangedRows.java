@@ -20,13 +20,19 @@ final class ChangedRows {
 
     private final int count;
 
-    /** Keeps the last few, since they are read page by page. The collector frees them when the heap is short. */
+    /**
+     * Caches the last few {@link ChangedRows}, since they are read page by page. The collector frees them when the heap
+     * is short.
+     */
     static final class Recent {
         private static final int KEPT = 4;
 
         private final Deque<SoftReference<ChangedRows>> newestFirst = new ArrayDeque<>();
 
-        /** Returns those of a stretch of the log, among the rows before {@code endSlot}. Readers make one at a time. */
+        /**
+         * Returns the changed rows of a stretch of the log, among those before {@code endSlot}. Only one is computed at
+         * a time.
+         */
         synchronized ChangedRows of(UndoLog log, long firstEntry, long endEntry, int endSlot) {
             for (SoftReference<ChangedRows> kept : newestFirst) {
                 ChangedRows rows = kept.get();
@@ -42,7 +48,7 @@ final class ChangedRows {
             return made;
         }
 
-        /** Comes after a roll-back, which frees the numbers of entries for others. */
+        /** Empties the cache. Call it after a roll-back, since the log's entry numbers are then used again. */
         synchronized void clear() {
             newestFirst.clear();
         }

@@ -8,8 +8,9 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
- * What some {@link Sets} know of their removals, beside the tombstones. It is kept in a table, and so is logged, rolled back and read as
- * of a window like any other. A row has a time for each lane: the first row the enacted ones, the second those of the latest fences, and
+ * The {@linkplain Sets#fence fences} of some {@link Sets}, and how far their removals have been
+ * {@linkplain Sets#enact enacted}. It is kept in a table, and so is logged, rolled back and read as of a window like
+ * any other. A row has a time for each lane: the first row the enacted ones, the second those of the latest fences, and
  * any further one those of fences that stand, or 0.
  */
 record Fences(TableView rows) {
@@ -22,8 +23,8 @@ record Fences(TableView rows) {
     }
 
     /**
-     * Returns, for each lane, the time up to which a merge may drop removed values. That stops at the first fence that still stands,
-     * since the removal at that fence needs the values' whole {@linkplain Sets#past past}.
+     * Returns, for each lane, the time up to which a merge may drop removed values. That stops at the first fence that
+     * has not been lifted, since the removal at that fence needs the values' whole {@linkplain Sets#past past}.
      */
     long[] purgeable() {
         long firstStanding =
@@ -33,12 +34,12 @@ record Fences(TableView rows) {
                 .toArray();
     }
 
-    /** Returns the time of each lane's latest fence, whether or not it stands. */
+    /** Returns the time of each lane's latest fence, whether or not it has been lifted. */
     long[] latest() {
         return timesIn(LATEST);
     }
 
-    /** Returns the times of both lanes' fences up to one, in order. */
+    /** Returns, in order, the times of both lanes' fences that have not been lifted, up to {@code time}. */
     long[] standingThrough(long time) {
         return IntStream.range(0, Sets.LANES)
                 .mapToObj(this::standing)
@@ -63,7 +64,7 @@ record Fences(TableView rows) {
         put(rows, ENACTED, lane, until);
     }
 
-    /** Returns the first slot whose fence has a time, or else a new one. */
+    /** Returns the first slot whose fence in a lane is at {@code until}, or else the next new slot. */
     private static int slotOf(Table rows, int lane, long until) {
         int slot = FIRST_STANDING;
         while (slot < rows.size() && rows.get(slot, 1 + lane) != until) {

@@ -1,6 +1,6 @@
 package dev.windlass.engine.state;
 
-/** How many rows something holds that can number only so many. */
+/** How many rows a table or an archive has, and the most that it can have. */
 public record Fullness(long rows, long limit) {
     public static final Fullness NONE = new Fullness(0, 0);
 

@@ -12,9 +12,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The hash index of a table's keys.
  *
- * <p>It grows without a pause. Once its {@link Buckets} are nearly full, each new row also enters a few old ones in larger
- * buckets, which take over when they have all. Partitions start at different sizes, so that they do not all hold two sets
- * of buckets at the same time.
+ * <p>It grows without a pause. Once its {@link Buckets} are nearly full, each new row also copies a few old rows into
+ * larger buckets, which take over when they have all rows. Partitions start at different sizes, so that they do not all
+ * hold two sets of buckets at the same time.
  */
 final class KeyIndex implements RowIndex {
     private static final int MIN_BUCKETS = 64;

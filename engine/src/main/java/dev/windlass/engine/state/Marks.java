@@ -9,8 +9,9 @@ import dev.windlass.engine.page.PagePool;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Remembers how long something append-only was when each pass began, and so what any {@link Version} can see of it.
- * Of all windows but the latest it keeps only the first pass. Only the newest marks are in the heap.
+ * Remembers how long something append-only was when each pass began, and so what any {@link Version} can see of it. Of
+ * all windows but the latest it keeps only the first pass. Each such length is a <em>mark</em>, and only the newest are
+ * in the heap.
  */
 final class Marks implements AutoCloseable {
     private static final int WINDOW = 0;
@@ -18,22 +19,22 @@ final class Marks implements AutoCloseable {
     private static final int LENGTH = 2;
     private static final int WIDTH = 3;
 
-    /** With pages of 64 KiB, a block has 256 marks. */
+    /** A block has one mark for each 256 bytes of a page, so 256 with pages of 64 KiB. */
     private static final int PAGE_BYTES_PER_BLOCK_MARK = 256;
 
     private static final int MIN_BLOCK_MARKS = 4;
 
-    /** So many stay in the heap, where the latest windows are found without unpacking. */
+    /** So many of the newest marks stay in the heap, where the latest windows are found without unpacking. */
     private static final int RECENT_MARKS = 256;
 
     private final int blockMarks;
 
-    /** They are of windows that had ended, and so do not change. */
+    /** The older marks. They are of windows that had ended, and so do not change. */
     private final PackedMarks older;
 
     private Rows recent = new Rows(WIDTH);
 
-    /** What an image says of marks. */
+    /** What a disk image stores of the marks. */
     record Saved(PackedMarks.@Nullable Outline older, Rows recent) {}
 
     Marks(PagePool pool, PageLog log) {
@@ -48,7 +49,7 @@ final class Marks implements AutoCloseable {
         }
         int last = recent.size() - 1;
         if (last >= 0 && recent.get(last, LENGTH) == length) {
-            // Nothing has been added since the last mark, so this one answers for it too.
+            // The length has not changed since the last mark, so move that mark to this version instead of adding one.
             recent.set(last, WINDOW, version.window());
             recent.set(last, PASSES, version.passes());
             return;
@@ -89,7 +90,10 @@ final class Marks implements AutoCloseable {
         recent.truncate(firstAfter(recent, version));
     }
 
-    /** Forgets the versions before the given one, as far as they fill whole blocks or are worth copying the rest. */
+    /**
+     * Forgets the versions before the given one. It drops only whole blocks, and recent marks only if that is more than
+     * half of them.
+     */
     void dropThrough(Version version) {
         older.dropFirst(older.blocksThrough(version));
         int first = firstAfter(recent, version);
@@ -98,14 +102,17 @@ final class Marks implements AutoCloseable {
         }
     }
 
-    /** Adds the marks that a version and those before it need to an image. None may be forgotten until that is written. */
+    /**
+     * Adds to a disk image the marks that a version and those before it need. None may be forgotten until the image is
+     * written.
+     */
     Saved save(Version version, ImageFile.Draft image) {
         int blocks = older.blocksThrough(version);
         Rows rest = blocks < older.size() ? older.read(blocks) : recent;
         return new Saved(blocks == 0 ? null : older.save(blocks, image), range(rest, 0, firstAfter(rest, version)));
     }
 
-    /** An image of release 0.3.0 has all marks among the recent ones. */
+    /** Loads the marks from a disk image. One of release 0.3.0 has them all among the recent ones. */
     void load(Saved saved, ImageFile.Reader image) {
         if (saved.older() != null) {
             older.load(saved.older(), image);

@@ -16,18 +16,21 @@ import org.jspecify.annotations.Nullable;
  * every window. But the entry is then near the start. So a long walk also scans the log from the start, and the first to find it wins.
  */
 final class OldValues {
-    /** A chain of more entries than this is long. */
+    /** A walk along a chain of undo entries stops to scan the log after every so many steps. */
     private static final int STEPS_BETWEEN_SCANS = 2 * BLOCK_ROWS;
 
-    /** Neighbouring entries share a read of the disk, so they cost far less than a step. */
+    /**
+     * How many entries one scan reads. Neighbouring entries share a read of the disk, so they cost far less than a step
+     * along a chain.
+     */
     private static final int ENTRIES_PER_SCAN = 16 * STEPS_BETWEEN_SCANS;
 
-    /** Each keeps its part to about half a megabyte. */
+    /** Limits on what is remembered of scans and of walks, each about half a megabyte. */
     private static final int MAX_SCANNED_ROWS = 24_000;
 
     private static final int MAX_KEPT_BYTES = 512 << 10;
 
-    /** So many values take about as long as a stretch of a long walk on the disk. */
+    /** A read pauses after so many values, which take about as long as one stretch of a long walk on the disk. */
     private static final int VALUES_BETWEEN_PAUSES = 1 << 14;
 
     private final UndoLog log;
@@ -43,8 +46,9 @@ final class OldValues {
     private record Walk(long start, long found, long[] values) {}
 
     /**
-     * {@code onLongWalk} is called again and again during one, or while many values are read, and may end that by throwing. Meanwhile the
-     * table may go on, and spill or forget what is older, but not be rolled back.
+     * {@code onLongWalk} is called again and again during a long walk along a chain, or while many values are read, and
+     * may end that by throwing. Meanwhile the table may go on, and spill or forget what is older, but not be rolled
+     * back.
      */
     OldValues(UndoLog log, PagedRows rows, long logSize, Runnable onLongWalk) {
         this.log = log;
@@ -117,7 +121,7 @@ final class OldValues {
         return longWalks;
     }
 
-    /** What long walks have learnt. Most readers never make one. */
+    /** What long walks along chains have found, kept for later rows. Most readers never make one. */
     private final class LongWalks {
         final Map<Long, Walk> byStart = new HashMap<>();
 

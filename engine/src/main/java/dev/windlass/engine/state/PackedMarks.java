@@ -10,17 +10,20 @@ import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The older {@link Marks}, in packed blocks. Like other history they are spilled to the disk, however many windows are kept. */
+/**
+ * The older {@link Marks}, which record lengths at the start of each pass, in packed blocks. Like other history they
+ * are spilled to the disk, however many windows are kept.
+ */
 final class PackedMarks implements AutoCloseable {
     private static final int BLOCK_FIELDS = 4;
 
     private final PageLog log;
     private final List<Block> blocks = new ArrayList<>();
 
-    /** {@code last} is the version of its last mark. */
+    /** One packed block. {@code last} is the version of its last mark. */
     private record Block(Version last, long offset, int bytes) {}
 
-    /** What an image says of them, beside their pages. */
+    /** What a disk image stores about the marks, beside their pages. */
     record Outline(Rows blocks, PageLog.Outline log) {}
 
     PackedMarks(PageLog log) {

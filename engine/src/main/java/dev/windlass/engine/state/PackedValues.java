@@ -18,7 +18,7 @@ final class PackedValues implements AutoCloseable {
     private final PageArray cells;
     private long cellCount;
 
-    /** Each free cell holds the number of the next. */
+    /** The first free cell. Each free cell holds the number of the next. */
     private long firstFree = NO_CELL;
 
     PackedValues(PagePool pool, RowPacking packing) {
@@ -38,7 +38,7 @@ final class PackedValues implements AutoCloseable {
         return field == 1 ? packing.first(word) : packing.second(word);
     }
 
-    /** Returns a new word, which must be {@linkplain #free freed} once it is no row's. */
+    /** Returns a new word for two values. It must be {@linkplain #free freed} once no row holds it. */
     long wordFor(long first, long second) {
         long packed = packing.pack(first, second);
         if (packed >= 0) {
@@ -58,7 +58,7 @@ final class PackedValues implements AutoCloseable {
         }
     }
 
-    /** Loads the cells of the first {@code count} of some words, with no branch on any. It changes the words. */
+    /** Loads the cells of the first {@code count} of some words, with no branch on any. It overwrites the array. */
     void prefetch(long[] words, int count) {
         int wanted = 0;
         for (int index = 0; index < count; index++) {

@@ -20,18 +20,23 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An {@link Archive} as small packed blocks in a {@link PageLog}, and a <em>tail</em> of rows that are too few for a block. A short
- * window adds only a row or two, and a block for each would take ten times their size for good. The journal gets the same blocks.
+ * An {@link Archive} as small packed blocks in a {@link PageLog}, and a <em>tail</em> of rows that are too few for a
+ * block. A short window adds only a row or two, and a block for each would take ten times their size for good. The
+ * journal gets the same blocks.
  *
- * <p>Rows are numbered for ever in here. A job counts them from the <em>start</em>, which clearing moves to the end.
+ * <p>Rows are numbered for ever in here. A job counts them from the <em>start</em>, and clearing the archive moves the
+ * start to the end.
  */
 final class PagedArchive implements Archive, Part {
-    /** Reading one row copies its whole block. With pages of 64 KiB, a block has 256 rows. */
+    /**
+     * A block has one row for each 256 bytes of a page, so 256 rows with pages of 64 KiB. It is small because reading
+     * one row copies its whole block.
+     */
     private static final int PAGE_BYTES_PER_BLOCK_ROW = 256;
 
     private static final int MIN_BLOCK_ROWS = 4;
 
-    /** A tail becomes a block once it has this share of a full block's rows, or of a page's bytes. */
+    /** The last, unpacked rows become a block once they are a quarter of a full block's rows, or of a page's bytes. */
     private static final int TAILS_PER_BLOCK = 4;
 
     private static final int TAILS_PER_PAGE = 8;
@@ -49,30 +54,39 @@ final class PagedArchive implements Archive, Part {
     private final int tailBytes;
     private int blockCount;
 
-    /** The rows in the blocks. */
+    /** How many rows are in the blocks. */
     private long packedSize;
 
     private long start;
 
-    /** What the start was before each pass that moved it. Queries read it beside a pass, so it learns of a move only afterwards. */
+    /**
+     * The number of the archive's first row before each pass that cleared it. Queries read this beside a pass, so a
+     * clearing is entered only after the pass.
+     */
     private final Marks starts;
 
     private long markedStart;
     private long carriedStart;
     private Version current = Version.EMPTY;
 
-    /** It is replaced and never changed, since queries beside a pass read it. */
+    /**
+     * The last rows, which are too few for a block. The batch is replaced and never changed, since queries read it
+     * beside a pass.
+     */
     private Rows tail;
 
     private long carriedEnd;
     private @Nullable BlockCursor cursor;
 
-    /** What there was when the last pass began or was undone. Queries beside a pass look no further. */
+    /** The archive's extent when the last pass began or was undone. Queries beside a pass look no further. */
     private Extent settled;
 
     private record Extent(int blocks, long bytes, long packedSize, Rows tail) {}
 
-    /** What an image says of an archive, beside its pages. {@code size} counts the rows from the start to the end of its blocks. */
+    /**
+     * What a disk image stores about an archive, beside its pages. {@code size} counts the rows from the start to the
+     * end of its blocks.
+     */
     record Outline(
             int size,
             int blockCount,
@@ -365,7 +379,7 @@ final class PagedArchive implements Archive, Part {
         return packedSize + tail.size();
     }
 
-    /** No query may be running. */
+    /** Records the archive's former start if a pass has cleared it. No query may be running. */
     private void markStart() {
         if (start != markedStart) {
             starts.begin(current, markedStart);
@@ -413,7 +427,10 @@ final class PagedArchive implements Archive, Part {
         appendBlock(packed.array(), packed.limit(), rows);
     }
 
-    /** The block begins with the tail, if there is one. A job's stack may overflow in any call here, so it counts only once it is whole. */
+    /**
+     * Adds a packed block, which begins with the rows of the tail if there is one. The counts are changed last, since a
+     * job's stack may overflow in any call here.
+     */
     private void appendBlock(byte[] packed, int length, int rows) {
         long newSize = start + Math.toIntExact(packedSize + rows - start);
         Rows none = tail.size() == 0 ? tail : new Rows(spec.width(), 0);
@@ -424,7 +441,7 @@ final class PagedArchive implements Archive, Part {
         tail = none;
     }
 
-    /** Notes where the next block starts, which does not count it yet. */
+    /** Notes where the next block starts, without counting it as a block yet. */
     private void enterBlock(long firstRow, long offset) {
         blocks.reserve((blockCount + 1L) * BLOCK_FIELDS * Long.BYTES);
         blocks.setLong((long) blockCount * BLOCK_FIELDS + FIRST_ROW, firstRow);

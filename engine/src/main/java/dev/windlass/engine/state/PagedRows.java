@@ -122,7 +122,10 @@ final class PagedRows implements AutoCloseable {
         return size++;
     }
 
-    /** Lays the rows out in the heap and copies them in bulk, because a restore runs this before single stores are optimised. */
+    /**
+     * Adds rows. It lays them out in the heap and copies them in bulk, because a restore runs this before the JIT has
+     * made single stores fast.
+     */
     void addAll(Rows source) {
         fields.reserve(((long) size + source.size()) * longsPerRow * Long.BYTES);
         long[] laidOut = new long[Math.min(source.size(), ROWS_PER_COPY) * longsPerRow];
@@ -164,7 +167,10 @@ final class PagedRows implements AutoCloseable {
         return length == 0 || text.matches(textOffset(slot), bytes, offset, length);
     }
 
-    /** Loads the values of some rows, in loops where no load decides a branch. So their cache misses overlap. Negative slots are passed over. */
+    /**
+     * Loads the values of some rows into the processor's cache, in loops where no load decides a branch. So their cache
+     * misses overlap. Negative slots are passed over.
+     */
     void prefetch(int[] slots, int from, int to, long[] scratch) {
         for (int index = from; index < to; index++) {
             scratch[index - from] = (atLeastZero(slots[index]) + 1L) * longsPerRow - 1;
@@ -209,7 +215,7 @@ final class PagedRows implements AutoCloseable {
         return count;
     }
 
-    /** Loads both ends of each text, since many lie in two cache lines. */
+    /** Loads both ends of each key's text into the processor's cache, since many lie in two cache lines. */
     void prefetchTexts(int[] slots, int from, int to) {
         if (textBytes == 0) {
             return;
@@ -274,7 +280,10 @@ final class PagedRows implements AutoCloseable {
         text.getBytes(from, target, offset, length);
     }
 
-    /** Drops all but the first rows. Their pages go back, or a job that asks for the room to add them again would count it twice. */
+    /**
+     * Drops all but the first rows. Their pages are freed, or a job that asks for the room to add them again would
+     * count it twice.
+     */
     void truncate(int newSize) {
         for (int slot = newSize; packed != null && slot < size; slot++) {
             setPair(slot, 1, 0, 0);

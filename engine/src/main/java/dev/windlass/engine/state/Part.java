@@ -1,6 +1,9 @@
 package dev.windlass.engine.state;
 
-/** What tables, archives and sets have in common: a history that can be cut at either end. */
+/**
+ * What tables, archives and sets have in common: a history of versions, whose newest can be rolled back and whose
+ * oldest can be forgotten.
+ */
 interface Part extends AutoCloseable {
     /** Starts the pass that leads to a version. */
     void begin(Version version);

@@ -23,10 +23,10 @@ sealed interface RowIndex permits KeyIndex, RowNumbers {
     /** Makes room for that many rows at once, which costs less than growing to it. The index must be empty. */
     default void expect(int size) {}
 
-    /** Enters the rows of a table that has been filled without its index. None may have been entered. */
+    /** Indexes the rows of a table that has been filled without its index. The index must be empty. */
     default void build() {}
 
-    /** Enters the rows that have been added behind its back. */
+    /** Indexes the rows that were added to the table directly. */
     default void catchUp() {}
 
     default void close() {}

@@ -26,7 +26,7 @@ record SetsReader(
         this(store, runs, sight, showsPast, _ -> {});
     }
 
-    /** Shows each value once, without what the enacted tombstones remove. */
+    /** Creates a reader that shows each value once, and leaves out those whose removal has been enacted. */
     SetsReader(RunStore store, Supplier<List<Run>> runs, long latestTime, long[] enacted) {
         this(
                 store,

@@ -6,9 +6,9 @@ import java.util.List;
 /** One partition's state as a published window left it, about to be written to a file. */
 public record StateImage(Outline outline, ImageFile.Draft pieces) {
     /**
-     * All of it that is not in its pieces.
+     * The part of an image that is not in its pieces.
      *
-     * @param window the last that it holds
+     * @param window the last window that it holds
      * @param floor the earliest window whose end state it holds
      * @param layout the names of its tables, archives and sets, in order
      */

@@ -30,15 +30,16 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * {@link Sets} as {@linkplain dev.windlass.engine.sets sorted runs}. A pass's runs can be rolled back, and are merged only once
- * their window is published. A merged run may hold later windows than the one being read, so a reader leaves out what is after its
- * window's latest time.
+ * {@link Sets} as {@linkplain dev.windlass.engine.sets sorted runs}. A pass's runs can be rolled back, and are merged
+ * only once their window is published. A merged run may hold later windows than the one being read, so a reader leaves
+ * out what is after its window's latest time.
  *
- * <p>A backlog of small windows would leave a run of a few entries for each, and merging those costs more than all else. So windows
- * that are committed together can {@linkplain #deferredChanges defer} their values to one run.
+ * <p>A backlog of small windows would leave a run of a few entries for each, and merging those costs more than all
+ * else. So windows that are committed together can {@linkplain #deferredChanges defer} their values to one run.
  *
- * <p>A merge may fold a value's spans of time across a lifted fence only if it has every tombstone that was set at that fence. So it
- * takes all runs from some age up to a window, and goes by that window's fences.
+ * <p>A merge may join a value's spans of time across a lifted {@linkplain Sets#fence fence} only if it has every
+ * removal that was made at that fence. So it takes all runs from some age up to a window, and goes by that window's
+ * fences.
  */
 final class StoredSets implements Sets, Part {
     /** The latest time of a store that is empty. */
@@ -64,7 +65,7 @@ final class StoredSets implements Sets, Part {
     /** Small runs stay in memory up to so many blocks. That is enough of them for a merge, and at most 1 MB. */
     private static final int MAX_BLOCKS_IN_MEMORY = 96;
 
-    /** That is about a page. */
+    /** How many blocks are checked for damage at a time. That is about a page. */
     private static final int CHECKED_BLOCKS = 8;
 
     /**
@@ -81,21 +82,27 @@ final class StoredSets implements Sets, Part {
     private final Marks latestTimes;
     private final VersionedTable fences;
 
-    /** Queries go through it beside a step. The oldest comes first. */
+    /** The runs, oldest first. Queries go through the list while a superstep runs. */
     private final List<Added> runs = new CopyOnWriteArrayList<>();
 
-    /** The pages of an attachment that is being taken in. */
+    /** The runs that are being loaded from the journal's merged copy of the sets, until all have arrived. */
     private final List<Run> adopted = new CopyOnWriteArrayList<>();
 
-    /** Of each lane, a fence that is known to stand, or 0. */
+    /**
+     * For each lane, a {@linkplain Sets#fence fence} that is known to be set, or 0. That spares a check for each
+     * removal.
+     */
     private final long[] checkedFences = new long[LANES];
 
-    /** Logged runs up to this window are passed over, since they came with an attachment. */
+    /**
+     * Runs in journal records up to this window are skipped, since they came with the journal's merged copy of the
+     * sets.
+     */
     private long adoptedThrough = CarriedState.NO_WINDOW;
 
     /**
-     * The first window that can be read. Earlier windows had values that this copy, or the writer of the attachment that it loaded,
-     * has purged.
+     * The first window that can be read. Earlier windows had values that this copy, or the node whose merged copy of
+     * the sets it loaded, has purged.
      */
     private volatile long firstWindow;
 
@@ -132,7 +139,10 @@ final class StoredSets implements Sets, Part {
         }
     }
 
-    /** A merge of all runs, with the last window that was forgotten by then, and what that had enacted. */
+    /**
+     * A merge of all runs that drops removed values. It has the last window that was forgotten by then, and the times
+     * up to which that window had enacted removals.
+     */
     private record Purge(long window, long[] enacted) {}
 
     /** What an image records of sets, apart from the indexes of their runs. */
@@ -292,7 +302,10 @@ final class StoredSets implements Sets, Part {
                 fencesAt(window).enacted());
     }
 
-    /** Reads all that a window needs to go on from: true last times, the tombstones that it has not enacted, and both sides of a fence. */
+    /**
+     * Reads entries with everything that a restore of a window needs: true last times, the removals that are not
+     * enacted yet, and separate spans on both sides of a fence.
+     */
     Entries readWhole(long window, Position from, int limit) {
         Fences then = fencesAt(window);
         long latest = latestTimeAt(Version.endOf(window));
@@ -343,7 +356,7 @@ final class StoredSets implements Sets, Part {
         return store.pack(entries);
     }
 
-    /** Returns a change that adds a run, which may be empty, and leaves the latest time of a window. */
+    /** Returns a change that adds a run, which may be empty, and sets the latest time to that of a window. */
     WindowChanges.SetsChanges changeOf(long window, byte[] blocks) {
         return new WindowChanges.SetsChanges(name, latestTimeAt(Version.endOf(window)), blocks);
     }
@@ -411,8 +424,9 @@ final class StoredSets implements Sets, Part {
     }
 
     /**
-     * Puts the adopted runs in place of all up to a window, which may hold a span whose tombstone has been purged. They show once the
-     * latest times of their windows have been applied.
+     * Replaces all runs up to a window with those loaded from the journal's merged copy. The old ones must go, since
+     * they may hold a value whose tombstone has been purged. The new ones show once their windows' latest times have
+     * been applied.
      */
     void endAdopting(long window) {
         replaced.endAdopting(!hasSettledRunAfter(window));
@@ -479,7 +493,7 @@ final class StoredSets implements Sets, Part {
         return merge;
     }
 
-    /** Ends the merge. One that is not whole leaves its inputs as they are. */
+    /** Ends the merge. If it is not {@code whole}, its inputs stay as they are. */
     void endMerge(boolean whole) {
         if (merge != null && whole) {
             foundMostlyNew = merge.foundMostlyNew() && (foundMostlyNew || merge.hasOldest());
@@ -495,13 +509,13 @@ final class StoredSets implements Sets, Part {
         merge = null;
     }
 
-    /** Deletes the files that neither a run nor the image needs. */
+    /** Deletes the files that neither a run nor the disk image needs. */
     void deleteUnused() {
         store.deleteExcept(liveFiles());
         replaced.deleteUnused(merge);
     }
 
-    /** Returns the size of the files that only the image needs. */
+    /** Returns the size of the files that only the disk image still needs. */
     long outdatedBytes() {
         return store.diskBytes() - store.diskBytes(liveFiles());
     }
@@ -537,8 +551,8 @@ final class StoredSets implements Sets, Part {
     @Override
     public boolean spill() {
         List<Run> inMemory = store.inMemory();
-        // A backfill adds thousands of runs a second, of which most have one entry. A full block has over a byte for
-        // each.
+        // Count blocks by their bytes too, at a byte for each entry. A backfill adds thousands of runs a second, of
+        // which most have one entry.
         long fullBlocks = Math.min(
                 inMemory.stream().mapToInt(Run::blocks).sum(),
                 inMemory.stream().mapToLong(Run::bytes).sum() / store.blockEntries());
@@ -552,13 +566,16 @@ final class StoredSets implements Sets, Part {
         return true;
     }
 
-    /** Sets are no part of a checkpoint, but have an attachment of their own. */
+    /** Returns 0, since sets are no part of a checkpoint. They have their own attachment in the journal. */
     @Override
     public long contentBytes() {
         return 0;
     }
 
-    /** Returns a check of each stretch of the runs that are on the disk. One that has been merged by its turn is passed over. */
+    /**
+     * Returns a check for damage of each stretch of the runs on the disk. A check does nothing if its run has been
+     * merged away meanwhile.
+     */
     Stream<Runnable> checks() {
         return Stream.concat(
                 allRuns().stream()
@@ -708,7 +725,10 @@ final class StoredSets implements Sets, Part {
         return new Fences(fences.asOf(window));
     }
 
-    /** Such a run may have been merged from earlier windows too. */
+    /**
+     * Tells whether a run that cannot be rolled back reaches beyond a window. Such a run may have been merged from
+     * earlier windows too.
+     */
     private boolean hasSettledRunAfter(long window) {
         return runs.stream().anyMatch(added -> added.by.equals(Version.EMPTY) && added.run.lastWindow() > window);
     }

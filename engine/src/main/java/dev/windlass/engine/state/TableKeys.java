@@ -98,7 +98,9 @@ abstract class TableKeys implements TableView {
         copiedBytes = (int) Math.min(copiedBytes, rows.textOffset(slot));
     }
 
-    /** Queries and a step may each ask for it, side by side. */
+    /**
+     * Returns the keys' text as one array. It is synchronized, since queries and a superstep may ask at the same time.
+     */
     private synchronized byte[] copyText(int textBytes) {
         if (heapCopy.length < textBytes) {
             heapCopy = Arrays.copyOf(heapCopy, Math.max(textBytes, textBytes + textBytes / 4));

@@ -36,7 +36,10 @@ final class TextEnds implements AutoCloseable {
         return highHalf << Integer.SIZE | Integer.toUnsignedLong(lowHalves.getInt(last));
     }
 
-    /** Loads the ends of some rows. For the thread that adds rows, once any has text. */
+    /**
+     * Loads the text ends of some rows into the processor's cache. It is for the thread that adds rows, once any has
+     * text.
+     */
     void prefetch(int[] slots, int from, int to, long[] scratch) {
         for (int index = from; index < to; index++) {
             scratch[index - from] = Math.clamp(slots[index], 0, count - 1) / (Long.BYTES / Integer.BYTES);

@@ -18,7 +18,7 @@ import java.lang.invoke.VarHandle;
  * row's new value. A reader loads them in the opposite order, so if it has seen the new value it also finds the old one.
  */
 final class UndoLog implements AutoCloseable {
-    /** Comes before every entry. */
+    /** Stands for no entry. It is less than every entry's number. */
     static final long NO_ENTRY = -1;
 
     private static final long MAX_DISTANCE = 0xffff_ffffL;
@@ -40,7 +40,7 @@ final class UndoLog implements AutoCloseable {
     private long base;
     private long size;
 
-    /** What an image says of an undo log, beside its pages. */
+    /** What a disk image stores about an undo log, beside its pages. */
     record Outline(long base, PageLog.Outline entries) {}
 
     UndoLog(PagePool pool, PagedRows rows, PageLog entries) {
@@ -60,7 +60,7 @@ final class UndoLog implements AutoCloseable {
         return new Fullness(size - base, MAX_DISTANCE);
     }
 
-    /** Loads the heads of some rows. */
+    /** Loads the {@link #heads} of some rows' blocks into the processor's cache. */
     void prefetch(int[] slots, int from, int to, long[] scratch) {
         int lastBlock = (int) (heads.capacityBytes() / Long.BYTES) - 1;
         for (int index = from; index < to; index++) {
@@ -74,8 +74,8 @@ final class UndoLog implements AutoCloseable {
     }
 
     /**
-     * Logs a row's present values, unless it has an entry of the pass that began when the log had that size. A job's stack may overflow in any call
-     * here, so the entry is whole or absent.
+     * Logs a row's present values, unless it has an entry of the pass that began when the log had that size. A job's
+     * stack may overflow in any call here, so it is written to leave the entry whole or absent.
      */
     void addOnce(int slot, long passStart) {
         long head = heads.getLongOrZero(slot / BLOCK_ROWS);
@@ -132,7 +132,10 @@ final class UndoLog implements AutoCloseable {
         size = logSize;
     }
 
-    /** Frees the entries before the given one. Now and then it counts the heads afresh, so that they fit in an int. */
+    /**
+     * Frees the entries before the given one. Now and then it moves {@link #base} forward, so that the entry numbers in
+     * the {@link #heads} fit in an int.
+     */
     void dropBefore(long entry) {
         long blocks = heads.capacityBytes() / Long.BYTES;
         if (entry - base > blocks) {
@@ -169,7 +172,7 @@ final class UndoLog implements AutoCloseable {
         return new Outline(base, entries.save(logSize * width * Long.BYTES, image));
     }
 
-    /** Comes after the rows have been loaded. */
+    /** Loads the log from a disk image. The table's rows must have been loaded first. */
     void load(Outline outline, ImageFile.Reader image) {
         base = outline.base();
         image.nextRows(Math.ceilDiv(rows.size(), BLOCK_ROWS), changed -> {
@@ -192,7 +195,10 @@ final class UndoLog implements AutoCloseable {
         return head >>> Integer.SIZE == 0 ? NO_ENTRY : base + (head >>> Integer.SIZE) - 1;
     }
 
-    /** Returns a head with that newest entry, which keeps from another only the rows that may have entries. */
+    /**
+     * Returns a value for {@link #heads} with that newest entry. From {@code head} it keeps only the bits of the rows
+     * that may have entries.
+     */
     private long headOf(long newest, long head) {
         return newest < base ? 0 : (newest - base + 1) << Integer.SIZE | (head & BLOCK_MASK);
     }

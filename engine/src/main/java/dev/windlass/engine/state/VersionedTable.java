@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class VersionedTable extends TableKeys implements Table, Part {
     /**
-     * Later passes, and reads of the latest published window, look at the running window's undo entries at random. So those stay in
-     * memory, up to one for each so many rows.
+     * Later passes, and reads of the latest published window, look at the running window's undo entries at random. So
+     * those stay in memory, up to one for each so many rows of the table.
      */
     private static final int ROWS_PER_RECENT_ENTRY = 8;
 
@@ -76,7 +76,7 @@ final class VersionedTable extends TableKeys implements Table, Part {
             PackedMarks.@Nullable Outline olderRowMarks,
             PackedMarks.@Nullable Outline olderUndoMarks) {}
 
-    /** {@code logs} makes a log for the end of a file name. */
+    /** {@code logs} creates a log, given the end of its files' names. */
     VersionedTable(
             String name,
             PagedRows rows,
@@ -257,7 +257,7 @@ final class VersionedTable extends TableKeys implements Table, Part {
         return Optional.of(new WindowChanges.TableChanges(name, added, updated, keys, firstWithKeys));
     }
 
-    /** Leaves the new rows out of the index. */
+    /** Applies a pass's changes. The new rows are not indexed yet. */
     void apply(WindowChanges.TableChanges changes) {
         rows.addAll(changes.added());
         Rows keys = changes.reused();
@@ -303,7 +303,7 @@ final class VersionedTable extends TableKeys implements Table, Part {
         undoMarks.dropThrough(version);
     }
 
-    /** Notes that passes after a version may be running, whose entries are not to be spilled yet. */
+    /** Notes that passes after a version may be running, whose undo entries are not to be spilled yet. */
     void noteFinished(Version version) {
         finished = version;
     }
@@ -314,7 +314,10 @@ final class VersionedTable extends TableKeys implements Table, Part {
         return undoLog.spillBefore(undoLog.size() - recentEntries) || rowMarks.spill() || undoMarks.spill();
     }
 
-    /** Rows pack to a third or less. Counted as they are in memory, they would let a journal keep that much more garbage. */
+    /**
+     * Estimates the table's packed size from a sample. Rows pack to a third or less, so their size in memory would let
+     * a journal keep that much more garbage before a checkpoint.
+     */
     @Override
     public long contentBytes() {
         if (rows.size() < SAMPLE_ROWS) {
@@ -331,7 +334,7 @@ final class VersionedTable extends TableKeys implements Table, Part {
         return sampleBytes * rows.size() / SAMPLE_ROWS;
     }
 
-    /** Returns that of the rows or of their old values, whichever is fuller. */
+    /** Returns the fullness of the rows or of their old values, whichever is nearer to its limit. */
     Fullness fullness(int maxRows) {
         return new Fullness(rows.size(), Math.min(maxRows, KeyIndex.MAX_ROWS)).orFuller(undoLog.fullness());
     }
@@ -342,7 +345,10 @@ final class VersionedTable extends TableKeys implements Table, Part {
         return changedRows.of(undoLog, undoSizeAt(before), undoSizeAt(Version.endOf(window)), sizeAt(before));
     }
 
-    /** Returns the table as a window left it. One thread may use the view, also beside a later pass, until the table is next reshaped. */
+    /**
+     * Returns the table as a window left it. One thread may use the view, also beside a later pass, until the table
+     * next begins a pass, is rolled back, forgets or spills.
+     */
     TableView asOf(long window) {
         return asOf(window, () -> {});
     }
@@ -388,7 +394,10 @@ final class VersionedTable extends TableKeys implements Table, Part {
                 && undoLog.hasInMemoryFrom(undoSizeAt(version));
     }
 
-    /** Adds the table to an image, as a window left it that will not be rolled back. The index is quicker to build than to read. */
+    /**
+     * Adds the table to an image, as a window left it that will not be rolled back. The index is left out, since it is
+     * quicker to build than to read.
+     */
     Outline save(long window, ImageFile.Draft image) {
         Version version = Version.endOf(window);
         TableView view = asOf(window);
@@ -407,7 +416,7 @@ final class VersionedTable extends TableKeys implements Table, Part {
         return new Outline(view.size(), oldValues, ofRows.recent(), ofUndo.recent(), ofRows.older(), ofUndo.older());
     }
 
-    /** Leaves the rows out of the index. */
+    /** Loads the table from a disk image. The rows are not indexed yet. */
     void load(Outline outline, ImageFile.Reader image) {
         while (rows.size() < outline.size()) {
             rows.addAll(image.next());
@@ -463,7 +472,7 @@ final class VersionedTable extends TableKeys implements Table, Part {
         }
     }
 
-    /** Adds the rows in some slots to others, each with its slot in place of its key. */
+    /** Copies the rows in some slots to {@code out}, each with its slot in place of its key. */
     private void addValues(int[] slots, int from, int to, Rows out) {
         for (int index = from; index < to; index++) {
             int row = out.add(slots[index]);

@@ -90,7 +90,7 @@ public record WindowChanges(
         }
     }
 
-    /** Returns about how much memory they take. */
+    /** Returns about how much memory the changes take. */
     public long bytes() {
         return tables.stream().mapToLong(TableChanges::bytes).sum()
                 + archives.stream()

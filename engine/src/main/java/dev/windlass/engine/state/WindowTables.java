@@ -17,13 +17,22 @@ import java.util.stream.Stream;
  * checkpoints are of finished windows, and so leave them out.
  */
 final class WindowTables implements Part {
-    /** Sets their changes apart from those of declared tables. Part of the stored format. */
+    /**
+     * Starts these tables' stored names, to set their changes apart from those of declared tables. Part of the stored
+     * format.
+     */
     private static final String PREFIX = "\0";
 
-    /** Taking this many rows out costs about as much as clearing the pages of a new table. */
+    /**
+     * A table with up to this many rows is emptied and reused. Taking that many rows out costs about as much as
+     * clearing the pages of a new table.
+     */
     private static final int MAX_ROWS_TO_REUSE = 1_000;
 
-    /** A window far larger than this is no guide to the next. */
+    /**
+     * A new table is sized like the last window's, but for at most this many rows, since a far larger window is no
+     * guide to the next.
+     */
     private static final int MAX_EXPECTED_ROWS = 1 << 18;
 
     private final int partition;
@@ -31,7 +40,7 @@ final class WindowTables implements Part {
     private final Map<String, VersionedTable> tables = new LinkedHashMap<>();
     private final Map<String, Integer> lastSizes = new HashMap<>();
 
-    /** No query reads these tables, so there is nobody to keep out. */
+    /** A lock that nobody else takes. No query reads these tables, so there is none to keep out. */
     private final Lock noQueries = new ReentrantLock();
 
     private Version current = Version.EMPTY;
@@ -101,7 +110,7 @@ final class WindowTables implements Part {
         if (table != null && table.width() == width) {
             return table;
         }
-        // An empty one may be left from another build of the job.
+        // An empty table of another width may be left from another build of the job, and is replaced.
         if (table != null && table.size() > 0) {
             throw new IllegalArgumentException("The window table '" + storedName.substring(PREFIX.length()) + "' has "
                     + table.width() + " fields, and not " + width);

@@ -9,8 +9,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListSet;
 
 /**
- * Tells a slow bulk lane from a lost one, to a node that still answers in the control lane. Both ends send something in the bulk lane, and
- * compare notes in the other. A line on which any byte arrives is only slow.
+ * Tells whether the connection for large messages (the bulk lane) to a node is only slow or is lost, while that node
+ * still answers in the control lane. Both ends send something in the bulk lane, and tell each other in the control lane
+ * what has arrived. A connection on which any byte arrives is only slow.
  */
 final class BulkLines {
     private static final long CHECK_MILLIS = 500;
@@ -18,7 +19,10 @@ final class BulkLines {
     /** A connection whose bytes go unacknowledged for this long is replaced. */
     private static final long STALL_MILLIS = 3_000;
 
-    /** Counting checks and not time means that a pause of either node accuses nobody. */
+    /**
+     * A connection counts as lost after so many failed checks. Checks are counted and not time, so that a pause of
+     * either node does not make it look lost.
+     */
     private static final int LOST_AFTER_CHECKS = 12;
 
     private final Rpc rpc;
@@ -43,7 +47,7 @@ final class BulkLines {
         return CompletableFuture.completedFuture(new Quiet(network.quietMillis(check.asker())));
     }
 
-    /** Checks the lines to and from a node, until both have carried something. */
+    /** Checks the bulk connections to and from a node, until both have carried something. */
     void watch(int self, int node) {
         if (watched.add(node)) {
             fibers.spawn(() -> {
@@ -62,12 +66,15 @@ final class BulkLines {
         }
     }
 
-    /** Any thread may call this. */
+    /** Returns the nodes whose bulk connection is lost. Any thread may call this. */
     Set<Integer> lost() {
         return lost;
     }
 
-    /** A node that does not answer at all is left to the pings. */
+    /**
+     * Tells whether the bulk connection with a node has carried nothing for long, in either direction. A node that does
+     * not answer at all is left to the pings.
+     */
     private boolean isStalled(int self, int node) {
         rpc.tell(node, new Transit.Chaser(null));
         try {

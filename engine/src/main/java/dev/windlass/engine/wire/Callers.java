@@ -30,7 +30,7 @@ public final class Callers {
         heardAt.put(new Call(caller, call), fibers.now());
     }
 
-    /** Tells whether the call is being served. */
+    /** Notes that a caller is still waiting, and tells whether its call is being served. */
     boolean remind(int caller, long call) {
         return heardAt.replace(new Call(caller, call), fibers.now()) != null;
     }

@@ -6,7 +6,7 @@ import dev.windlass.engine.memory.Reservation;
 @FunctionalInterface
 public interface Gate<Q> {
     /**
-     * Reserves for a request that has just arrived, until it is answered. It must not wait.
+     * Reserves memory for a request that has just arrived, until it is answered. It must not wait.
      *
      * @throws EngineException to refuse the request
      */

@@ -7,14 +7,20 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 
 /**
- * Finds links that are broken between nodes that are otherwise healthy. Only links in use are tested, and only once a
- * call on them is slow, so an idle cluster sends nothing.
+ * Finds connections that are broken between nodes that are otherwise healthy. Only connections in use are tested, and
+ * only once a call on them is slow, so an idle cluster sends nothing.
  */
 final class Reachability {
-    /** Counting pings and not time means that a pause of this node accuses nobody. */
+    /**
+     * A node is unreachable after so many unanswered pings. Pings are counted and not time, so that a pause of this
+     * node blames no other.
+     */
     private static final int UNREACHABLE_AFTER_PINGS = 5;
 
-    /** Soon enough to refuse a client before it gives up, and later than the coordinator notices a node that is down. */
+    /**
+     * A node is silent after so many unanswered pings. That is soon enough to refuse a client before it gives up, and
+     * later than the coordinator notices a node that is down.
+     */
     private static final int SILENT_AFTER_PINGS = 8;
 
     private final Fibers fibers;
@@ -48,13 +54,13 @@ final class Reachability {
         doubts.remove(node);
     }
 
-    /** Any thread may call this. */
+    /** Tells whether a node has left pings unanswered for {@link Rpc#LATE_MILLIS}. Any thread may call this. */
     boolean isLate(int node) {
         Doubt doubt = doubts.get(node);
         return doubt != null && fibers.now() - doubt.since() >= Rpc.LATE_MILLIS;
     }
 
-    /** Any thread may call this. */
+    /** Returns the nodes that {@linkplain #isLate are late}. Any thread may call this. */
     IntStream lateNodes() {
         return doubts.keySet().stream().mapToInt(Integer::intValue).filter(this::isLate);
     }

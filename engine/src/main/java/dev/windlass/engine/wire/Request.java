@@ -15,7 +15,7 @@ public interface Request<R extends Record> extends Message {
     /** The answer to a request that has nothing to report. */
     record Done() {}
 
-    /** Returns how long a call may take before the link to its node is tested. */
+    /** Returns how long a call may take before its node is pinged. */
     default long doubtAfterMillis() {
         return 400;
     }

@@ -35,7 +35,10 @@ public final class Rpc {
     /** How often a waiting call asks whether it is still wanted. */
     private static final long POLL_MILLIS = 100;
 
-    /** A transfer that still sends chasers after this long has its line checked. */
+    /**
+     * A transfer that is still waiting for its bytes to get through after this long has its connection checked by
+     * {@link BulkLines}.
+     */
     private static final long LINE_DOUBT_MILLIS = 2_500;
 
     private final int self;
@@ -113,7 +116,10 @@ public final class Rpc {
         serveNotices(type, fibers::runInTurn, handler);
     }
 
-    /** Like {@link #serveNotices}, for a handler that needs no turn and returns quickly. It runs on the network's thread. */
+    /**
+     * Like {@link #serveNotices}, for a handler that is thread-safe and returns quickly. It runs on the network's
+     * thread.
+     */
     public <N extends Record & Message> void serveNoticesAside(Class<N> type, BiConsumer<Integer, N> handler) {
         serveNotices(type, Runnable::run, handler);
     }
@@ -137,7 +143,7 @@ public final class Rpc {
         serve(type, /* mayWait= */ false, handler);
     }
 
-    /** Like {@link #serve}, for a handler that needs no turn. It runs on the network's thread, and its future never fails. */
+    /** Like {@link #serve}, for a thread-safe handler. It runs on the network's thread, and its future never fails. */
     public <R extends Record, Q extends Record & Request<R>> void serveAside(
             Class<Q> type, Function<Q, CompletableFuture<R>> handler) {
         addRoute(new Route(type, answerClassOf(type), Runnable::run, (sender, envelope) -> {
@@ -146,7 +152,10 @@ public final class Rpc {
         }));
     }
 
-    /** Like {@link #serve}, for large requests. The gate is asked on the network's thread, before one waits for a turn. */
+    /**
+     * Like {@link #serve}, for large requests. The gate is asked on the network's thread, before the request waits for
+     * a fiber.
+     */
     public <R extends Record, Q extends Record & Request<R>> void serveThrough(
             Gate<Q> gate, Class<Q> type, BiFunction<Q, Reservation, R> handler) {
         addRoute(new Route(type, answerClassOf(type), Runnable::run, (sender, envelope) -> {
@@ -220,9 +229,10 @@ public final class Rpc {
     }
 
     /**
-     * Like {@link #call}, for a request or an answer of any size. In the bulk lane their time {@linkplain Transit on the line} does
-     * not count, as long as the node answers pings and the line is not {@linkplain BulkLines lost}. {@code onArrival} sees the answer before it waits for the caller's turn, on
-     * any thread, and may drop it by throwing an {@link EngineException}.
+     * Like {@link #call}, for a request or an answer of any size. In the bulk lane their time
+     * {@linkplain Transit on the line} does not count, as long as the node answers pings and the line is not
+     * {@linkplain BulkLines lost}. {@code onArrival} sees the answer before the caller's fiber gets to run, on any
+     * thread, and may drop it by throwing an {@link EngineException}.
      */
     public <R extends Record, Q extends Record & Request<R>> R transfer(
             int node, Q request, long timeoutMillis, BooleanSupplier stillWanted, Consumer<R> onArrival) {
@@ -286,7 +296,10 @@ public final class Rpc {
         }
     }
 
-    /** Sends small requests side by side, each once, and returns the nodes that have not answered in time. Those are in doubt then. */
+    /**
+     * Sends small requests side by side, each once, and returns the nodes that have not answered in time. Those are
+     * then pinged until they answer.
+     */
     public <Q extends Record & Request<Request.Done>> List<Integer> callEach(
             Map<Integer, Q> requests, long timeoutMillis) {
         Map<Long, OpenCall> calls = new LinkedHashMap<>();
@@ -358,7 +371,7 @@ public final class Rpc {
         return bulkLines.lost().contains(node);
     }
 
-    /** Stops asking after nodes that are gone for good. */
+    /** Stops pinging nodes that are gone for good. */
     public void stopDoubting(Set<Integer> gone) {
         gone.forEach(reachability::heardFrom);
     }
@@ -381,7 +394,10 @@ public final class Rpc {
         return EngineException.unavailable("Node " + node + " did not answer node " + self);
     }
 
-    /** A caller that {@code mayWait} gives up its turn while a large frame is written. */
+    /**
+     * Sends a message. If the caller {@code mayWait}, a large frame is encoded on a compute thread while other fibers
+     * run.
+     */
     private void send(int node, Network.Lane lane, Envelope envelope, boolean mayWait) {
         // The engine bounds the size of its own messages, but a job decides how large its answers are. An answer is
         // therefore encoded even for this node itself, so that one that is too large fails wherever the partition is.

@@ -27,7 +27,10 @@ public final class StoredFormat<T> {
         this(description, type, message, FIRST_VERSION);
     }
 
-    /** For a cache whose meaning has changed, so that copies which are not {@linkplain #isCurrent current} are dropped. */
+    /**
+     * Creates a format with its own version. That is for a cache whose meaning has changed, so that copies which are
+     * not {@linkplain #isCurrent current} are dropped.
+     */
     public StoredFormat(String description, Class<T> type, String message, int version) {
         Descriptor descriptor = Schema.CURRENT.message(message);
         this.description = description;
@@ -38,7 +41,7 @@ public final class StoredFormat<T> {
         this.released = new Released(descriptor);
     }
 
-    /** For a type that is stored as another, whose fields are arranged differently. */
+    /** Creates the format of a type that is stored as another, whose fields are arranged differently. */
     public <S> StoredFormat(StoredFormat<S> stored, Function<T, S> toStored, Function<S, T> fromStored) {
         this.description = stored.description;
         this.version = stored.version;

@@ -9,14 +9,15 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Times a call in the bulk lane, and leaves out the time that its request and its answer spend on the line.
+ * Times a call in the bulk lane, and leaves out the time that its request and its answer spend in the network.
  *
  * <p>Neither end can see what waits in the buffers between them. But a connection keeps its order, so once a small
- * {@link Chaser} has been there and back, all that was sent before it has arrived or is lost. One chaser starts the node's time
- * to answer, and a second, sent when that is up, shows that no answer is on its way. One that overtakes only ends a call early.
+ * {@link Chaser} has been there and back, all that was sent before it has arrived or is lost. One chaser starts the
+ * node's time to answer, and a second, sent when that is up, shows that no answer is on its way. A chaser that
+ * overtakes, as after a new connection, only ends a call early.
  */
 final class Transit {
-    /** Most calls have ended by then, and so cost no chaser. */
+    /** The first {@link Chaser} is sent after this long. Most calls have ended by then, and so need none. */
     private static final long FIRST_CHASE_MILLIS = 400;
 
     /** How often a node that is still serving a call hears that its caller waits. */
@@ -31,7 +32,10 @@ final class Transit {
     private boolean requestIsThrough;
     private @Nullable CompletableFuture<Record> back;
 
-    /** It is answered at once. The refusal of a release that does not know it does as well. */
+    /**
+     * A small request that follows a call on the same connection, and is answered at once. A refusal from a release
+     * that does not know it serves just as well.
+     */
     record Chaser(@Nullable Long call) implements Request<Back> {
         @Override
         public Network.Lane lane() {
@@ -39,10 +43,15 @@ final class Transit {
         }
     }
 
-    /** {@code serving} tells whether the node is still at the call that the chaser names. */
+    /**
+     * The answer to a {@link Chaser}. {@code serving} tells whether the node is still working on the call that it
+     * names.
+     */
     record Back(boolean serving) {}
 
     /**
+     * Starts timing a call.
+     *
      * @param heardAt tells when the node last answered a ping
      * @param chase sends a chaser, whose answer completes the future
      */
@@ -71,11 +80,11 @@ final class Transit {
             back = null;
             chaseAt = now + (serving ? REMINDER_MILLIS : timeoutMillis - FIRST_CHASE_MILLIS);
         }
-        // Chasers would only pile up on the way to a silent node.
+        // Send a chaser only to a node that answers pings. They would only pile up on the way to a silent one.
         if (now >= chaseAt && heardAt.getAsLong() >= startedAt) {
             back = back == null ? new CompletableFuture<>() : back;
             chase.accept(back);
-            // A chaser can be lost too.
+            // Send it again soon, since a chaser can be lost too.
             chaseAt = now + Rpc.PING_MILLIS;
         }
         return false;

@@ -44,7 +44,7 @@ final class Attempt {
     /**
      * Starts an attempt.
      *
-     * @param soleAttempt held while it runs, because a cancelled predecessor may still be inside a step
+     * @param soleAttempt held while it runs, because a cancelled predecessor may still be inside a superstep
      * @param changed raised when a partition has been restored
      */
     Attempt(
@@ -67,7 +67,10 @@ final class Attempt {
         scope.spawnComputing(() -> soleAttempt.hold(this::run));
     }
 
-    /** Takes in a directive. A coordinator that names no batch may be a new one, which needs to hear of the last. */
+    /**
+     * Takes in the batch that a directive names. If it names none, the last batch's results are kept until they are
+     * recorded, since a new coordinator needs to hear of them.
+     */
     void direct(@Nullable Batch batch, Progress progress) {
         if (batch != null) {
             directed = batch;
@@ -95,7 +98,10 @@ final class Attempt {
         exchange.noteMissing(asker, missing);
     }
 
-    /** Damage can surface as any failure, also as one of the job, in whose code it is met. Only the cause is reported. */
+    /**
+     * Reports this attempt. If a partition has a damaged file, only that is reported, since damage can surface as any
+     * failure, even one of the job.
+     */
     Report.Looping report() {
         int[] damaged = damagedPartitions();
         return new Report.Looping(
@@ -140,13 +146,16 @@ final class Attempt {
         } catch (EngineException | UncheckedIOException e) {
             fail(e);
         } finally {
-            // The activity refers to the loop, and so to all of its memory.
+            // Drop the activity's description, which refers to the loop and would keep all of its memory alive.
             activity = () -> "";
             exchange.close();
         }
     }
 
-    /** No partition waits for the others to be restored, because reads of newly published windows wait for it. */
+    /**
+     * Rolls each partition back to the plan's base as soon as it is restored. None waits for the others, because reads
+     * of newly published windows wait for the roll-back.
+     */
     private void rollBack() {
         List<Partition> left = new ArrayList<>(partitions);
         while (!left.isEmpty()) {
@@ -168,7 +177,10 @@ final class Attempt {
         return run.run();
     }
 
-    /** A failure of scratch space may surface as one of the job, in whose code it is met. */
+    /**
+     * Ends the attempt with a failure. If scratch space has failed, that is reported instead, since it may surface as a
+     * failure of the job.
+     */
     private void fail(RuntimeException surfaced) {
         if (failure != null) {
             return;

@@ -49,7 +49,10 @@ final class BatchRun {
 
     private static final int HEAP_PER_SPARE_BYTE = 4;
 
-    /** How often the spare heap may be halved. With less heap than that leaves, a job would hardly make progress. */
+    /**
+     * How often the heap for the job's own work may be halved after a lack of memory. With less heap than that leaves,
+     * a job would hardly make progress.
+     */
     private static final int MOST_HALVINGS_OF_SPARE = 3;
 
     private static final int USUAL_SUPERSTEPS = 5;
@@ -69,13 +72,15 @@ final class BatchRun {
     private final List<Report.Result> results = new ArrayList<>();
     private final List<List<WindowChanges>> changesByPartition;
 
-    /** For each window whose input has been taken and that has not started, each partition's share. */
+    /**
+     * For each window whose input has been taken but whose loop has not started, each partition's part of that pass.
+     */
     private final Deque<List<WindowLoop.Share>> unstarted = new ArrayDeque<>();
 
     /** Each partition's pass over the last window whose input has been taken. */
     private final Preparer.Pass[] passes;
 
-    /** Saves the batch's first window, until that has finished. */
+    /** Saves the loop of the batch's first window part-way, until that window has finished. */
     private @Nullable Cutter cutter;
 
     private int started;
@@ -294,7 +299,10 @@ final class BatchRun {
         return (ofNode >> Math.min(MOST_HALVINGS_OF_SPARE, batch.halvings())) / Math.max(1, partitions.size());
     }
 
-    /** A window that has closed has its spare time on top of the supersteps that its input usually takes. */
+    /**
+     * Returns how many supersteps the job may still spend on its own work in a window. One that has closed gets its
+     * spare time on top of the supersteps that its input usually takes.
+     */
     private IntUnaryOperator spareSupersteps(int index) {
         boolean isOvertime = batch.spareTime().isOvertime();
         if (!isOvertime && index > 0 && index < batch.windows().length - 1) {
@@ -373,8 +381,8 @@ final class BatchRun {
     }
 
     /**
-     * Appends the batch's records to the partitions' journals in one turn, so that they share network writes and disk syncs. The
-     * input is released only now, since a failure during the pass would have to read it again.
+     * Appends the batch's records to the partitions' journals all at once, so that they share network writes and disk
+     * syncs. The input is released only now, since a failure during the pass would have to read it again.
      */
     private void sync(List<Integer> places, FollowerNews news) {
         Map<Integer, StateLog.Entry> entries = new LinkedHashMap<>();

@@ -7,7 +7,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
-/** Runs partitions' turns beside the fibers, and adds up how long a loop has waited for them. */
+/** Runs partitions' work on the compute threads, and adds up how long a loop has waited for them. */
 record ComputeThreads(Fibers fibers, int count, int lightRows, AtomicLong busyNanos, AtomicLong mailedRows)
         implements Threads {
     private static final long ALONE_MILLIS = 3;
@@ -23,7 +23,10 @@ record ComputeThreads(Fibers fibers, int count, int lightRows, AtomicLong busyNa
         return Math.ceilDiv(busyNanos.get(), 1_000_000);
     }
 
-    /** With few rows, other threads are woken only once the work has turned out to be long all the same. */
+    /**
+     * Runs work on few rows on one thread at first, and wakes others only once it has turned out to be long all the
+     * same.
+     */
     @Override
     public void share(int copies, long rows, Consumer<BooleanSupplier> task) {
         if (copies == 1 || rows >= lightRows || !endsAlone(task)) {

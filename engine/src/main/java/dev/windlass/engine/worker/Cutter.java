@@ -23,26 +23,34 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Saves the loop of one pass between supersteps once it has run for long, and resumes it from there.
+ * Saves the loop of one pass between supersteps once it has run for long, and resumes it from there. The saved loop is
+ * called a <em>cut</em>.
  *
  * <p>Any member may ask for a cut, on a barrier, and then all write theirs before the next superstep. Passing the next
- * barrier proves that all have, and the owner of partition 0 then has the coordinator record it. A member that writes a cut so
- * knows that the last but one is recorded, and keeps only these three.
+ * barrier proves that all have, and the owner of partition 0 then has the coordinator record it. So a member that
+ * writes a cut knows that the last but one is recorded, and keeps only these three.
  *
- * <p>A member that has no room for its part says so on that next barrier. The cut is then not recorded, and the pass makes no other.
- * The room may be on the heap or on the disks. When the disks run out, {@link StateLog#tidy} also drops the stored cuts, even the
- * recorded one. An attempt that misses a part of its cut fails, and the next one starts the window again.
+ * <p>A member that has no room for its part says so on that next barrier. The cut is then not recorded, and the pass
+ * makes no other. The room may be on the heap or on the disks. When the disks run out, {@link StateLog#tidy} also drops
+ * the stored cuts, even the recorded one. An attempt that misses a part of its cut fails, and the next one starts the
+ * window again.
  */
 final class Cutter {
     private static final Logger LOG = LoggerFactory.getLogger(Cutter.class);
 
-    /** A loop that ends sooner is cheaper to run again than to save. */
+    /** The least time before a loop is saved. One that ends sooner is cheaper to run again than to save. */
     private static final long MIN_INTERVAL_MILLIS = 5_000;
 
-    /** About what one partition's cut costs the voters, who serve all partitions. It is the first guess at a cut's time. */
+    /**
+     * About what saving one partition's loop costs the voters, who serve all partitions. It gives the first guess at
+     * how long saving takes.
+     */
     private static final long MILLIS_PER_PARTITION = 3;
 
-    /** Keeps the time spent on cuts under a tenth. */
+    /**
+     * A loop runs this many times as long as saving it took before it is saved again, which keeps saving under a tenth
+     * of its time.
+     */
     private static final int INTERVAL_PER_CUT_MILLI = 10;
 
     private static final int KEPT_CUTS = 3;
@@ -71,7 +79,7 @@ final class Cutter {
         this.dueAt = firstDueAt();
     }
 
-    /** Tells whether the plan has a cut of a batch's first pass. */
+    /** Tells whether the plan has a saved loop from which a batch's first pass resumes. */
     static boolean resumes(Plan plan, Batch batch) {
         Attachment.Cut cut = plan.resume();
         return cut != null
@@ -79,7 +87,10 @@ final class Cutter {
                 && batch.pass() == plan.base().passesOver(cut.window());
     }
 
-    /** Restores the loop from the plan's cut, apart from the input that is in the log. This node may have more partitions than it saved. */
+    /**
+     * Restores the loop from the save that the plan names, apart from the input that is in the log. This node may have
+     * more partitions than it saved.
+     */
     void resume(LoopMemory memory) {
         Attachment.Cut cut = Objects.requireNonNull(plan.resume());
         node.fibers()
@@ -91,7 +102,7 @@ final class Cutter {
         dueAt = firstDueAt();
     }
 
-    /** Tells whether this member asks for a cut at the coming barrier. */
+    /** Tells whether this member asks for the loop to be saved at the coming barrier. */
     boolean isDue() {
         return node.fibers().now() >= dueAt
                 || loop.position().barriers() + 1 - lastCutBarriers
@@ -102,12 +113,15 @@ final class Cutter {
         return isSaving;
     }
 
-    /** Tells whether this member has had no room for a cut. */
+    /** Tells whether this member has had no room to save the loop. */
     boolean hasFailed() {
         return failed;
     }
 
-    /** Does what is to be done once the loop has moved past a barrier. */
+    /**
+     * After a barrier, has the last save recorded by the coordinator, and saves the loop again if a member has asked
+     * for that.
+     */
     void afterBarrier(Tally total) {
         if (failed || total.cutFailed()) {
             return;
@@ -121,7 +135,7 @@ final class Cutter {
         if (total.cutWanted() && loop.canCut()) {
             writes.add(() -> cut(total.usedCache()));
         }
-        // Both need only end before the next barrier.
+        // Record the last save and write the next side by side. Both need only end before the next barrier.
         isSaving = true;
         node.fibers().forEach(writes, Runnable::run);
         isSaving = false;
@@ -156,7 +170,10 @@ final class Cutter {
         dueAt = end + intervalAfter(end - start);
     }
 
-    /** An earlier pass may have left a cut of the same name, which must not be taken for this one. */
+    /**
+     * Stops saving this pass for lack of room. It also deletes any save of the same name from an earlier pass, which
+     * must not be taken for this one.
+     */
     private void giveUp(Attachment.Cut cut, String whatIsFull) {
         LOG.warn("{} no room to save window {}, so a failure would start its pass again", whatIsFull, window);
         failed = true;

@@ -30,8 +30,9 @@ final class FollowerNews {
     }
 
     /**
-     * The report of a pass could overtake a notice, and a cut would then leave the standby without a window that is published.
-     * So the standbys that readers turn to get a moment to confirm it, unless they are known to be late.
+     * Tells the standbys, and waits a moment for those that serve reads to confirm, unless they are known to be late.
+     * Otherwise the pass's report could overtake the news, and a network failure would then leave a standby without a
+     * published window.
      */
     void tellAndWait() {
         Map<Integer, Follow.Moved> awaited = new TreeMap<>();

@@ -73,13 +73,16 @@ final class Loader {
             });
             wanted = page.next();
         } catch (RuntimeException e) {
-            // A part of the page may be in the state.
+            // Start again from the first page, since a part of this one may be in the state.
             wanted = Page.FIRST;
             throw EngineException.unavailable("Partition " + page.partition() + " could not take a page: " + e);
         }
     }
 
-    /** Storing may take longer than a call, so it goes on between the calls that ask about it. */
+    /**
+     * Stores the loaded state, and waits a while for that. Storing may take longer than a call, so it goes on between
+     * the calls that ask about it.
+     */
     private void awaitStored(long window) {
         if (!storing) {
             storing = true;
@@ -103,7 +106,10 @@ final class Loader {
         }
     }
 
-    /** Each page must have been read before the next is asked for, since only then is it known whether there is one. */
+    /**
+     * The loaded state as pages of a checkpoint. Each must be read before the next is asked for, since only then is it
+     * known whether there is one.
+     */
     private final class Pages implements Iterator<Supplier<byte[]>> {
         private final long window;
         private long position = Page.FIRST;

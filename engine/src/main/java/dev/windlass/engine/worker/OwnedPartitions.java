@@ -45,7 +45,7 @@ final class OwnedPartitions {
     private long adoptedEpoch;
     private Disk.@Nullable Space reportedSpace;
 
-    /** Runs while every partition can log input. */
+    /** Measures for how long every partition has been able to log input. */
     private final Timeout accepting;
 
     /** {@code onChange} is told when what the node has to report may have changed, and must raise {@code changed}. */
@@ -129,7 +129,7 @@ final class OwnedPartitions {
         }
     }
 
-    /** Returns one side of a partition, after a short wait for it to be restored. */
+    /** Returns a partition's input log or its state log, after a short wait for it to be restored. */
     <T> T restored(int number, Function<Partition, Optional<T>> side) {
         Supplier<Optional<T>> current =
                 () -> Optional.ofNullable(partitions.get(number)).flatMap(side);
@@ -192,7 +192,8 @@ final class OwnedPartitions {
                         logs.stream()
                                 .mapToLong(log -> log.backlog().records(firstOpen))
                                 .sum()),
-                // A pass shows how much room the input really needs, which mostly leaves some for more.
+                // Ask for a pass also when a batch was refused for lack of room. A pass shows how much room the input
+                // really needs, which mostly leaves some for more.
                 admission.holdsFullPass() || admission.credit().wantedBytes() > 0,
                 logs.stream().mapToLong(log -> log.backlog().lastWindow()).reduce(CarriedState.NO_WINDOW, Math::max),
                 admission.backlogBytes(),
@@ -225,7 +226,10 @@ final class OwnedPartitions {
         return reportedSpace;
     }
 
-    /** This node may have missed plans, and the others may still be opening what those gave them. */
+    /**
+     * Takes this node's share of the limit on opening journals. It counts the moves of plans that this node has missed
+     * too, since other nodes may still be opening those partitions.
+     */
     private void shareOpeningLimit(Plan plan) {
         long ownFirstMove = IntStream.range(0, plan.owners().length)
                 .filter(partition -> plan.owners()[partition] == node.id())

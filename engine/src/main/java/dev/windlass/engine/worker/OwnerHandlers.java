@@ -41,20 +41,26 @@ import java.util.function.LongPredicate;
 
 /** Answers the requests that go to a partition's owner. */
 final class OwnerHandlers {
-    /** The fiber that answers. */
+    /** About the memory of the fiber that answers. */
     private static final int CALL_BYTES = 2 << 10;
 
-    /** Enough to keep the threads busy while a request that has got its turn wakes up. */
+    /**
+     * How many partitions answer a query at once, for each core. It is enough to keep the threads busy while the next
+     * waiting request wakes up.
+     */
     private static final int PARTITIONS_AT_ONCE_PER_CORE = 4;
 
-    /** The rest of the memory for answers is for requests that have their turn. */
+    /** The share of the memory for answers that waiting requests may take. The rest is for those being answered. */
     private static final double WAITING_SHARE = 0.5;
 
     private final NodeContext node;
     private final ClusterView view;
     private final OwnedPartitions partitions;
     private final BooleanSupplier attemptIsReady;
-    /** Exports and backups take turns, so that few of their pages are in the heap, and other reads find a thread. */
+    /**
+     * Limits the reads for exports and backups that run at once, so that few of their pages are in the heap, and other
+     * reads find a thread.
+     */
     private final Permits bulkReads;
 
     private final QueryTurns turns;
@@ -113,7 +119,10 @@ final class OwnerHandlers {
         node.rpc().serve(BackupCalls.LoadPage.class, handlers::loadPage);
     }
 
-    /** The cluster's exports are few, and each has one round of questions under way for each of its streams. */
+    /**
+     * Reserves memory for a request. An export's is never refused, since exports are few, and each has one round of
+     * questions under way for each of its streams.
+     */
     private Reservation reserveFor(Ask ask) {
         long bytes = CALL_BYTES
                 + node.memory()
@@ -134,7 +143,9 @@ final class OwnerHandlers {
         return log;
     }
 
-    /** It is never refused, since a backlog that fills the node is just what it asks about. */
+    /**
+     * Counts a request's memory. It is never refused, since a backlog that fills the node is just what it asks about.
+     */
     private Reservation roomFor(FindInput request) {
         Reservation room = node.memory().openGauge(Use.INPUT);
         room.resize(2 * node.memory().sizeOf(request.covering()));
@@ -166,7 +177,10 @@ final class OwnerHandlers {
         return node.fibers().compute(() -> Pager.read(node, state, request.window(), request.position()));
     }
 
-    /** Waits for the attempt to be ready, because one that began before the restore first rolls everything back. */
+    /**
+     * Loads a page of a backup. It is refused until this node's attempt is ready, because one that began before the
+     * restore first rolls everything back.
+     */
     private BackupCalls.Wanted loadPage(BackupCalls.LoadPage request) {
         Loader loader =
                 partitions.restored(request.partition(), Partition::state).loader();
@@ -177,7 +191,7 @@ final class OwnerHandlers {
         return new BackupCalls.Wanted(loader.load(origin.window(), request.page()));
     }
 
-    /** A brief query costs less than a turn would. */
+    /** Answers a query. A brief one skips the line of {@link QueryTurns}, since it costs less than queueing would. */
     private Ask.Answers answer(Ask ask, Reservation request) {
         Query query = node.catalog().requireQuery(ask.query());
         if (ask.bulk()) {
@@ -186,13 +200,14 @@ final class OwnerHandlers {
         if (query.handler() instanceof Query.BriefHandler) {
             return gather(begin(ask, query, request, () -> {}));
         }
-        // One that waits in line has no use for the oldest reservation's right to pass the limit.
+        // While this request waits in line, let another be the oldest reservation, which may pass the limit on memory.
         request.stepAside();
         List<CompletableFuture<PartitionRows>> answers;
         try (QueryTurns.Turn turn = turns.await(ask, request.bytes())) {
             request.rejoin();
             answers = begin(ask, query, request, turn::noteAnswered);
-            // A long one goes on without its turn, or all others of its kind would be refused until its end.
+            // Give up the place after a while even if the query goes on, or all others of its kind would be refused
+            // until its end.
             node.fibers()
                     .awaitDone(
                             CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new)),

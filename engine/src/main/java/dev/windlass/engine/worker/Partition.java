@@ -103,7 +103,7 @@ final class Partition {
                 .map(CompletableFuture::join);
     }
 
-    /** Returns what its restored sides have not forgotten. */
+    /** Returns the windows that its state and its input have not forgotten, as far as they are restored. */
     Kept kept() {
         return new Kept(state.log == null ? 0 : state.log.firstKept(), input.log == null ? 0 : input.log.firstKept());
     }
@@ -117,7 +117,7 @@ final class Partition {
         return input.trouble().isEmpty() ? state.trouble() : input.trouble();
     }
 
-    /** The input must be restored. */
+    /** Returns what divides this partition's input into passes. The input must be restored. */
     Preparer preparer() {
         return Objects.requireNonNull(preparer);
     }
@@ -129,7 +129,10 @@ final class Partition {
         }
     }
 
-    /** Comes just before {@link #close}, and tells whether the copy in memory outlasts that. */
+    /**
+     * Tries to keep the state in memory as a standby's copy, and tells whether it could. Call it just before
+     * {@link #close}.
+     */
     boolean handOver(Plan next) {
         isHandedOver = state.log != null && state.log.handOver(next);
         return isHandedOver;
@@ -157,14 +160,17 @@ final class Partition {
         log.keepVerdictsIn(scope);
         scope.spawn(() -> preparer().run(shared.preparing()));
         try (log) {
-            // A backup also holds ordered input of later windows.
+            // The partition for ordered submissions keeps its input during a backup, which also holds those of later
+            // windows.
             keepTidy(() -> shared.upkeep()
                     .run(() ->
                             log.tidy(number == LoopContext.ORDERED_PARTITION ? replica.backedUp() : Long.MAX_VALUE)));
         }
     }
 
-    /** If this fails, the restore loads the copy itself, and keeps trying. */
+    /**
+     * Loads the local copy ahead of the restore. If this fails, the restore loads the copy itself, and keeps trying.
+     */
     private void loadAhead(Replica replica) {
         try {
             shared.restoring().hold(replica::load);
@@ -220,7 +226,7 @@ final class Partition {
         /** Takes the journal over, unless that has been done. */
         Journal open() {
             if (journal == null) {
-                // Reads wait for the state alone.
+                // Open the state's journal before any input's, since reads wait only for the state.
                 boolean urgent = this == state;
                 journal = insist(() -> Journal.open(
                         node.storage(),

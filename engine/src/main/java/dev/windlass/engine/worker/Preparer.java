@@ -74,7 +74,10 @@ final class Preparer {
         work.raise();
     }
 
-    /** Makes all input wait for a loop that a version has not taken. What is prepared of it stays. */
+    /**
+     * Goes back to a version, so that all input which it has not taken waits for a pass again. What is prepared of that
+     * input stays.
+     */
     void goOnFrom(Version base, PassMarks marks) {
         nextPasses.entrySet().removeIf(next -> next.getValue().number() != base.passesOver(next.getKey()));
         int passes = base.passesOver(base.window());
@@ -102,7 +105,10 @@ final class Preparer {
         return log.backlog().weight(window);
     }
 
-    /** Gives away a window's next pass, with as much input as fits in a {@linkplain PassSize#shareOf share} that is halved so often. */
+    /**
+     * Hands out a window's next pass, with as much input as fits in a {@linkplain PassSize#shareOf share} of the room,
+     * after that is halved {@code halvings} times.
+     */
     Pass take(long window, long share, int halvings) {
         Pass prepared = nextPass(window);
         // After a halving the pass starts anew, since more input may be prepared than it may now take.
@@ -114,7 +120,7 @@ final class Preparer {
         return take(pass, PassSize.of(node, share >> halvings, pass.number(), waiting));
     }
 
-    /** Gives away a window's next pass, with all input that is left. */
+    /** Hands out a window's next pass, with all input that is left. */
     Pass takeAll(long window) {
         return take(nextPass(window), PassSize.ALL);
     }
@@ -128,12 +134,15 @@ final class Preparer {
         return newPass(prepared.number(), start);
     }
 
-    /** Returns a loop for a window's next pass into which a cut can be restored. */
+    /** Returns a loop for a window's next pass into which a saved loop can be restored. */
     PartitionLoop emptyLoop(long window) {
         return newLoop(window, nextPass(window).number());
     }
 
-    /** Takes a window's next pass for a loop that was restored from a cut, with exactly the input that the loop had when it was saved. */
+    /**
+     * Takes a window's next pass for a loop that was restored from a save, with exactly the input that the loop had
+     * when it was saved.
+     */
     Pass takeRestored(long window, PartitionLoop restored) {
         Pass prepared = nextPass(window);
         long records = node.fibers().compute(restored::savedRecords);
@@ -231,7 +240,8 @@ final class Preparer {
         try {
             loop.prepareAhead(batches, maxBytes, node.memory());
         } catch (EngineException _) {
-            // The loop throws it again when its window runs, which is where a job's failure is reported.
+            // Ignore it here. The loop throws it again when its window runs, which is where a job's failure is
+            // reported.
         }
     }
 
@@ -240,8 +250,9 @@ final class Preparer {
     }
 
     /**
-     * Drops what was prepared of a window before earlier ones got their input, as when clients send a queue in any order.
-     * One pass's worth beyond the room stays, or every batch for an earlier window would have a later one prepared again.
+     * Returns a window's next pass, but starts it afresh if it has prepared more than {@code room}, as happens when
+     * earlier windows get input later. One pass's worth beyond the room is tolerated, or every batch for an earlier
+     * window would have a later one prepared again.
      */
     private Pass nextPassWithin(long window, long room) {
         Pass next = nextPass(window);

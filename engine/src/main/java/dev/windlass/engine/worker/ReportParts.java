@@ -11,7 +11,10 @@ final class ReportParts {
     private final Part<Report.Program> program = new Part<>();
     private Report.Receipt receipt = Report.Receipt.NONE;
 
-    /** Takes in the newest directive's. That of a new coordinator names no report. */
+    /**
+     * Takes in the newest directive's receipt, which names the last report that the coordinator has. A new
+     * coordinator's names none.
+     */
     void noteReceipt(Report.Receipt latest) {
         receipt = latest;
     }

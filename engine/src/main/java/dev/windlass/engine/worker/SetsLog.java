@@ -14,18 +14,19 @@ import java.util.Optional;
 import java.util.function.Supplier;
 
 /**
- * Keeps a partition's sets small in its journal. Each pass logs its runs with its other changes, and repeats pile up there. Once they take
- * enough room, the owner attaches its merged runs, and then takes the runs out of the records that those cover. So the journal's share
- * follows the distinct values, however many windows are kept.
+ * Keeps a partition's sets small in its journal. Each pass logs its sorted runs of new entries with its other changes,
+ * so repeated values pile up there. Once they take enough room, the owner attaches a merged copy of the sets to the
+ * journal, and then strips the runs from the records that this covers. So the journal's share follows the distinct
+ * values, however many windows are kept.
  */
 final class SetsLog {
-    /** The sets are attached anew once their repeats in the journal take this share of what that writes. */
+    /** A new merged copy of the sets is written once the repeats in the journal take this share of its size. */
     private static final double REPEATS_SHARE = 0.4;
 
-    /** Doing so costs three ledgers, which is not worth less than this share of a full one. */
+    /** A new merged copy costs three ledgers, so it is written only to free at least 1/8 of a full ledger. */
     private static final int LEAST_REPEATS_PER_SEGMENT = 8;
 
-    /** A ledger that has hardly any runs is left as it is. */
+    /** A ledger is not rewritten if more than this share of it would be kept. */
     private static final double MOST_KEPT_SHARE = 0.9;
 
     private final NodeContext node;
@@ -33,7 +34,7 @@ final class SetsLog {
     private final MemoryCopy copy;
     private final AllSets sets;
 
-    /** The part of the journal whose runs are attached, and may still be in its records. */
+    /** The part of the journal whose sets' entries are in the merged copy, and may still be in its records too. */
     private Span toThin;
 
     SetsLog(NodeContext node, Journal journal, MemoryCopy copy) {
@@ -57,7 +58,10 @@ final class SetsLog {
         return attached().filter(last -> last.window() >= window).isPresent() ? 0 : sets.bytes();
     }
 
-    /** Writes that. The window must be published. */
+    /**
+     * Writes a merged copy of the sets, unless the journal has one that covers the window. The window must be
+     * published.
+     */
     void cover(long window) {
         if (bytesToCover(window) > 0) {
             attach();
@@ -86,7 +90,10 @@ final class SetsLog {
         toThin = attachment.replaces();
     }
 
-    /** Once it is done it says so in the attachment's name, so that the next owner does not read those records again. */
+    /**
+     * Strips the sets' entries from the next records that the merged copy covers. When all are done it says so in the
+     * copy's name, so that the next owner does not read those records again.
+     */
     private void thin() {
         Attachment.Sets last = attached().orElseThrow();
         boolean hasEnded = journal.hasEndedBefore(toThin.end());

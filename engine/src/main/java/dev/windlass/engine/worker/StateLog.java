@@ -38,8 +38,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The owner's side of one partition's carried state: it writes the journal from which every {@link Replica} follows.
  *
- * <p>The journal holds the changes of every kept window, and a checkpoint stands in for all older ones. Being of a window
- * long past, it never changes while it is written, so it holds nothing up.
+ * <p>The journal holds the changes of every kept window, and a checkpoint stands in for all older ones. The checkpoint
+ * is of a window long past, whose state never changes while it is written, so it holds nothing up.
  */
 final class StateLog {
 
@@ -66,8 +66,8 @@ final class StateLog {
     private Version lastPass;
 
     /**
-     * Later windows may be published without a pass that is in the state here. That can be from the moment at which a new plan
-     * drops the pass until it has been rolled back.
+     * The state here is as committed for the published windows up to this one. Later ones may be published without a
+     * pass that it has, from the moment at which a new plan drops that pass until it is rolled back.
      */
     private long exactThrough;
 
@@ -121,7 +121,10 @@ final class StateLog {
         isInPass = true;
     }
 
-    /** Leaves the copy to a standby and tells so, if the state is exactly the journal's and the very next plan keeps all of it. */
+    /**
+     * Turns the copy in memory into a standby's, and tells whether it did. That needs the state to be exactly the
+     * journal's, and the very next plan to keep all of it.
+     */
     boolean handOver(Plan next) {
         boolean isAtRest = exactThrough == Long.MAX_VALUE && !isInPass && lastAppend.isDone() && !loader.wasUsed();
         if (!isAtRest
@@ -130,7 +133,7 @@ final class StateLog {
                 || state.damage().isDone()) {
             return false;
         }
-        // That plan may have published further windows already.
+        // Claim only the windows that this copy knows of, since the next plan may have published further ones already.
         exactThrough = copy.published();
         replica.handOver();
         return true;
@@ -178,7 +181,10 @@ final class StateLog {
                 follower, new Follow.Move(state.partition(), end, hands && follower == standby ? record : null)));
     }
 
-    /** A plan keeps a restore's changes before they have been made, so its base then says nothing about the journal. */
+    /**
+     * Describes the journal's end for standbys. During a restore it never counts as rolled back, since the plan's base
+     * then includes changes that are not made yet.
+     */
     private Follow.End end() {
         Progress progress = node.view().progress();
         boolean rolledBack = exactThrough == Long.MAX_VALUE && !progress.isRestoring();
@@ -196,7 +202,8 @@ final class StateLog {
 
     /**
      * Stores a restored window as the first checkpoint. That is as of the window before, and unlike later ones it also
-     * holds the window's own changes, for which the journal has no record. An empty record follows, as an anchor for images.
+     * holds the window's own changes, for which the journal has no record. An empty record follows, since a disk image
+     * must refer to a record.
      */
     void startFrom(long window, Iterable<Supplier<byte[]>> pages) {
         journal.attach(new Attachment.Checkpoint(window - 1), pages, _ -> true);
@@ -286,7 +293,7 @@ final class StateLog {
         return records;
     }
 
-    /** Reads a cut and passes its parts to {@code handler}, on compute threads. */
+    /** Reads a saved loop and passes its parts to {@code handler}, on compute threads. */
     void readCut(Attachment.Cut cut, LoopMemory memory, Consumer<CutPart> handler) {
         journal.readAttachment(
                 cut,
@@ -300,12 +307,12 @@ final class StateLog {
     }
 
     /**
-     * Forgets the windows that are no longer kept, and merges runs. Writes a checkpoint if that frees enough, and an image if that shortens a
-     * restore enough.
+     * Forgets the windows that are no longer kept, and merges runs. Writes a checkpoint if that frees enough, and a
+     * disk image if that shortens a restore enough.
      */
     void tidy(Upkeep upkeep) {
-        // On a full disk, cuts go: they can be computed again, and their window may need the room. This comes first,
-        // since the rest may fail on a full disk.
+        // On a full disk, drop the saved loops: they can be computed again, and their window may need the room. This
+        // comes first, since the rest may fail on a full disk.
         if (node.view().isOutOfDisk()) {
             dropCutsExcept(List.of());
             journal.collectGarbage();
@@ -347,7 +354,10 @@ final class StateLog {
         return copy.extents().firstPositionAfter(copy.extents().expiredThrough(), copy.anchoredFrom());
     }
 
-    /** Only whole ledgers can be deleted. Until one has expired a checkpoint would free nothing, so the open one is ended first. */
+    /**
+     * Offers to write a checkpoint if that would free a ledger. Only whole ledgers can be deleted, so otherwise it ends
+     * the open one first.
+     */
     private void compact(Upkeep upkeep) {
         Extents extents = copy.extents();
         if (journal.segmentsBefore(firstNeeded()) > 0) {

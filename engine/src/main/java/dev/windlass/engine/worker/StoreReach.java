@@ -9,16 +9,17 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
 /**
- * Finds out whether a node is cut off from the ledgers or the metadata. Those have ports of their own, so it may still answer the
- * coordinator. It looks when its journals are stuck, when its writers meet silence, and when another node has found a cut.
+ * Finds out whether a node is cut off from the ledgers or the metadata. Those have ports of their own, so it may still
+ * answer the coordinator. It checks when its journals are stuck, when several stores fail to answer its writes, and
+ * when another node has found itself cut off.
  *
- * <p>The voters' stores stand for all. Any two nodes, and any zone that may be lost, have a minority of the voters. So of the two sides
- * of such a cut only the smaller finds itself cut off, however large the cluster is.
+ * <p>It tries only the voters' stores. Any two nodes, and any zone that may be lost, have a minority of the voters. So
+ * of the two sides of such a cut only the smaller finds itself cut off, however large the cluster is.
  */
 final class StoreReach {
     private static final long INTERVAL_MILLIS = 1_000;
 
-    /** It has no value, so the answer is small. */
+    /** The metadata key that is read as a test. It has no value, so the answer is small. */
     private static final String PROBE_KEY = "reach";
 
     private final NodeContext node;
@@ -35,13 +36,19 @@ final class StoreReach {
         this.isStuck = isStuck;
     }
 
-    /** This node may be behind the same cut, and would otherwise find that only once it has been given their partitions. */
+    /**
+     * Notes the nodes that are cut off, and checks this node if there are new ones. It may be behind the same network
+     * fault, and would otherwise find that only once it has been given their partitions.
+     */
     void noteCutOff(Set<Integer> nodes) {
         hasNewsOfACut |= !cutOffNodes.containsAll(nodes);
         cutOffNodes = nodes;
     }
 
-    /** Returns what this node is cut off from, in words, or nothing. That holds while the cut does, also once its partitions are gone. */
+    /**
+     * Returns what this node is cut off from, in words, or nothing. That lasts as long as the fault, even once the node
+     * has lost its partitions.
+     */
     String cut() {
         if (!watching && hasReasonToLook()) {
             watching = true;

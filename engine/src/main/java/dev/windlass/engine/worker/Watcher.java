@@ -40,10 +40,13 @@ final class Watcher {
     private int[] downNodes = {};
     private volatile Stall lastStall = new Stall(0, 0, 0);
 
-    /** Belongs to the pulse's thread. */
+    /** Counts this process's stalls. Only the thread of the {@link dev.windlass.engine.platform.Pulse} uses it. */
     private int stalls;
 
-    /** Work that drags on while this node reports is no single pause, and keeps further samples from being taken. */
+    /**
+     * How long the running test computation has taken so far. If it drags on while this node reports, that is no single
+     * pause, and it keeps further samples from being taken.
+     */
     private IntSupplier unfinishedWork = () -> 0;
 
     private record Stall(int number, long millis, long endedAt) {}
@@ -64,7 +67,10 @@ final class Watcher {
         Arrays.stream(nodes).forEach(peers::remove);
     }
 
-    /** A peer's mean also shows one that stalls only now and then. This node's own figures leave a single pause out. */
+    /**
+     * Returns the measurements. A peer's figure is a mean, which also shows one that stalls only now and then. This
+     * node's own figures leave a single pause out.
+     */
     Timings timings() {
         Stall stall = lastStall;
         return new Timings(
@@ -83,18 +89,19 @@ final class Watcher {
 
     private void probePeers() {
         node.view().changed().await(() -> node.view().term() > 0);
-        // All nodes hear their first coordinator at once, and must not stay in step.
+        // Start after a random delay. All nodes hear their first coordinator at once, and must not probe in step.
         fibers.sleep(scheduler.random().nextLong(INTERVAL_MILLIS));
         while (true) {
             List<Integer> watched = nextNodes();
             peers.keySet().retainAll(watched);
-            // All go at once, since waking up with cold caches costs more than a probe.
+            // Probe all peers at once, since waking up with cold caches costs more than a probe.
             for (int peer : watched) {
                 Samples samples = peers.computeIfAbsent(peer, _ -> new Samples(PEER_SAMPLES));
                 fibers.spawn(() -> probe(peer, samples));
             }
             if (!node.view().isInContact()) {
-                // Nobody says who is down, and their silence would pass for the delay of a typical node.
+                // Drop the samples while there is no coordinator to say which nodes are down, or their silence would
+                // pass for a typical delay.
                 peers.clear();
             }
             fibers.sleep(fibers.spaced(INTERVAL_MILLIS / 2 + about(INTERVAL_MILLIS / 2)));
@@ -117,7 +124,10 @@ final class Watcher {
                 .toList();
     }
 
-    /** The time to wake up counts too, since a process that runs only now and then is fast whenever it does. */
+    /**
+     * Keeps timing a fixed computation on this machine. The time to wake up counts too, since a process that runs only
+     * now and then is fast whenever it does.
+     */
     private void timeOwnMachine() {
         while (true) {
             long pauseMillis = about(INTERVAL_MILLIS);
@@ -140,13 +150,19 @@ final class Watcher {
         ended.complete(null);
     }
 
-    /** The clock is read on the thread that ends the work, so that a wait for the fibers' turn is left out. */
+    /**
+     * Returns how long some work has taken so far. Its end is timed on its own thread, so that any wait for other
+     * fibers is left out.
+     */
     private IntSupplier stopwatch(long start, CompletableFuture<?> work) {
         CompletableFuture<Long> end = work.thenApply(_ -> fibers.now());
         return () -> Math.clamp(end.getNow(fibers.now()) - start, 0, Probe.LIMIT_MILLIS);
     }
 
-    /** A fixed rhythm could keep step with a process that is stopped at intervals, and never meet a stop. */
+    /**
+     * Returns a random time around {@code millis}. A fixed rhythm could keep step with a process that is stopped at
+     * intervals, and never meet a stop.
+     */
     private long about(long millis) {
         return scheduler.random().nextLong(millis / 2, millis * 3 / 2);
     }

@@ -96,7 +96,10 @@ public final class Worker {
         return node.lineup().nodes().allMatch(other -> other == node.id() || view.isDown(other));
     }
 
-    /** Handles a directive from the coordinator. The answer goes out in the same turn, so that an idle node wakes no fiber for it. */
+    /**
+     * Handles a directive from the coordinator. The answer is sent from this very call, so that an idle node wakes no
+     * fiber for it.
+     */
     private void hear(int sender, Directive directive) {
         long term = view.term();
         long epoch = partitions.epoch();

@@ -6,16 +6,22 @@ import java.util.Deque;
 import java.util.function.LongSupplier;
 
 /**
- * The clock by which writers lapse. It stands still while the cluster is deaf to them. Afterwards it owes them as long again, up to one
- * detour: by then a client has paused or met a node that was gone, and needs that long to be back.
+ * The clock by which named writers lapse. It stands still while the cluster cannot take their calls. Afterwards nobody
+ * lapses for as long again, up to one time-out and retry, since a client that has paused or tried a dead node needs
+ * that long to be back.
  */
 final class LapseClock {
-    /** A longer step means that this process was paused. */
+    /**
+     * If two steps of this clock are further apart, this process was paused, and the time between them does not count.
+     */
     private static final long LONGEST_STEP_MILLIS = 500;
 
     private static final int MAX_STOPS = 64;
 
-    /** A stretch of monotonic time in which this clock stood still. The first also stands for all that is not known. */
+    /**
+     * A stretch of monotonic time in which this clock stood still. The first one also covers all time before it, of
+     * which nothing is known.
+     */
     private record Stop(long from, long to) {}
 
     private final LongSupplier monotonicMillis;
@@ -24,7 +30,7 @@ final class LapseClock {
     private long steppedAt;
     private long owedMillis;
 
-    /** {@code deafMillis} is how long the cluster has been deaf until now. */
+    /** {@code deafMillis} is for how long the cluster has been unable to take writers' calls until now. */
     LapseClock(LongSupplier monotonicMillis, long deafMillis) {
         this.monotonicMillis = monotonicMillis;
         this.steppedAt = monotonicMillis.getAsLong();
@@ -32,7 +38,7 @@ final class LapseClock {
         this.owedMillis = Math.clamp(deafMillis, 0, Retries.DETOUR_MILLIS);
     }
 
-    /** Takes in whether the cluster has been hearing since the last step. */
+    /** Advances the clock, if the cluster has been taking writers' calls since the last step. */
     void step(boolean hearing) {
         long millis = sinceStep();
         steppedAt += millis;
@@ -45,7 +51,9 @@ final class LapseClock {
         }
     }
 
-    /** Starts afresh, when there is nobody to whom the cluster may have been deaf. */
+    /**
+     * Starts afresh with no extra time owed. It is for when there are no writers whose calls could have been missed.
+     */
     void settle() {
         long from = steppedAt;
         steppedAt = monotonicMillis.getAsLong();
@@ -53,7 +61,7 @@ final class LapseClock {
         owedMillis = 0;
     }
 
-    /** Tells whether nobody may lapse yet, whatever the time. */
+    /** Tells whether no writer may lapse yet, because the cluster has lately been unable to take calls. */
     boolean owesTime() {
         return owedMillis > 0;
     }
@@ -62,7 +70,10 @@ final class LapseClock {
         return time;
     }
 
-    /** Returns the time for a call that comes now, so that the next step does not age it by time from before it. */
+    /**
+     * Returns this clock's time for a call that comes now. It includes the time since the last step, so that the next
+     * step does not make the call look older than it is.
+     */
     long stamp() {
         return time + Math.min(sinceStep(), LONGEST_STEP_MILLIS);
     }

@@ -9,13 +9,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 
 /**
- * The marks that this node's replies have shown. A mark is not stored, so a new coordinator collects them from the nodes. It then
- * neither shows an older one nor waits for the writers to repeat theirs.
+ * Remembers the writers' marks that this node has told clients. A mark is not stored, so a new coordinator collects
+ * them from the nodes. It then neither tells a client an older one nor waits for the writers to repeat theirs.
  */
 final class MarkMemory {
     private final NodeContext node;
 
-    /** The latest come last. */
+    /** The marks, with the most recently told last. */
     private final LinkedHashMap<Registration, Long> marks = new LinkedHashMap<>();
 
     private record Registration(String name, long call) {}
@@ -32,7 +32,10 @@ final class MarkMemory {
                                 .toList()));
     }
 
-    /** Comes before the replies. What only the coordinator's node knew would be lost with it, so it tells another. */
+    /**
+     * Remembers marks before clients are told of them. The coordinator's own node also sends them to another, since
+     * they would otherwise be lost with it.
+     */
     void noteShown(List<Shown> shown) {
         shown.forEach(this::remember);
         if (node.view().coordinator() == node.id() && !shown.isEmpty()) {

@@ -24,13 +24,15 @@ public final class Writer {
     }
 
     /**
-     * Part of the stored format.
+     * What is stored of a writer. Part of the stored format.
      *
      * @param fromWindow the first open window when it was registered
-     * @param silentMillis how much of its time-out is used up; unless that is 0, it has made no call since this was stored
+     * @param silentMillis how much of its time-out is used up; unless that is 0, it has made no call since this
+     *     was stored
      * @param calledAt the cluster's time of its last call
      * @param registration the call that registered it
-     * @param replays whether it has called during a restored cluster's replay, and has not caught up since that ended
+     * @param replays whether it has called during a restored cluster's replay, and has not caught up since that
+     *     ended
      */
     record Saved(
             WriterId id,
@@ -153,7 +155,10 @@ public final class Writer {
         mark = Math.max(mark, time);
     }
 
-    /** Tells whether its page must be stored anew, because that calls it silent. */
+    /**
+     * Notes a call, and tells whether the writer's page must be stored again, because it records a silence that has now
+     * ended.
+     */
     boolean noteCall(long earshotTime, long clusterTime) {
         boolean wasSilent = savedSilenceMillis > 0;
         heardAt = earshotTime;
@@ -162,7 +167,10 @@ public final class Writer {
         return wasSilent;
     }
 
-    /** Tells whether its page must be stored anew, because its silence has grown by that step or used up its time-out. */
+    /**
+     * Notes the writer's silence so far. It tells whether its page must be stored again, because the silence has grown
+     * by {@code stepMillis} or has used up the time-out.
+     */
     boolean noteSilence(long earshotTime, long stepMillis) {
         long silentMillis = Math.min(silentMillis(earshotTime), timeout());
         boolean hasGrown = silentMillis >= Math.min(savedSilenceMillis + stepMillis, timeout())

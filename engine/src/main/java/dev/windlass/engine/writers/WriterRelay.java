@@ -33,14 +33,21 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes the calls of writers from one node to the coordinator. A window may be waiting for a mark, so it goes at once, unless a
- * relay has only just left. Calls then share the next, and the coordinator's work does not grow with their number.
+ * Takes the calls of writers from one node to the coordinator. A window may be waiting for a mark, so a call is sent at
+ * once, unless a message has only just left. Calls then share the next message, and the coordinator's work does not
+ * grow with their number.
  */
 public final class WriterRelay {
-    /** Holds all nodes together to 4,000 relays a second. */
+    /**
+     * A node's messages are one millisecond apart for each this many nodes, which holds all nodes together to 4,000 a
+     * second.
+     */
     private static final int NODES_PER_MILLI_APART = 4;
 
-    /** Batches only show that a writer lives. Once a node has passed that on, it can wait so many rounds to do so again. */
+    /**
+     * A writer's batches only show that it is alive. Once a node has told the coordinator that, it can wait so many
+     * rounds to do so again.
+     */
     private static final int ROUNDS_BETWEEN_SIGNS = 2;
 
     private final NodeContext node;
@@ -49,7 +56,7 @@ public final class WriterRelay {
     private final MarkMemory memory;
     private final AtomicLong nextCall;
 
-    /** What the coordinator last said of the writers that send to this node, the latest last. */
+    /** The marks that the coordinator last gave for the writers that send to this node, the most recent last. */
     private final LinkedHashMap<String, Long> marks = new LinkedHashMap<>();
 
     /** How many calls of each writer are arriving or waiting in this node. */
@@ -65,13 +72,13 @@ public final class WriterRelay {
         final List<Order> orders = new ArrayList<>();
         final Set<String> sending = new LinkedHashSet<>();
 
-        /** When those signs of life were first sent that are only being repeated. */
+        /** For signs of life that are being sent again after a failure, when each was first sent. */
         final Map<String, Long> firstSentAt = new LinkedHashMap<>();
 
         final CompletableFuture<Outcomes> outcomes = new CompletableFuture<>();
         long dueAt = Long.MAX_VALUE;
 
-        /** Whether something in it was not to wait at all. */
+        /** Whether this message has something that had to be sent at once. */
         boolean isUrgent;
     }
 
@@ -88,12 +95,12 @@ public final class WriterRelay {
         return (ROUNDS_BETWEEN_SIGNS + 1) * Directive.roundMillis(lineup);
     }
 
-    /** This is for threads that are not fibers. */
+    /** Registers or renews a writer through the coordinator. This is for threads that are not fibers. */
     public WriterState mark(WriterId id, long mark, WriterTerms terms) {
         return Objects.requireNonNull(send(id, mark, terms).state());
     }
 
-    /** This is for threads that are not fibers. */
+    /** Ends a writer through the coordinator. This is for threads that are not fibers. */
     public void end(WriterId id) {
         var _ = send(id, null, WriterTerms.UNCHANGED);
     }
@@ -124,7 +131,8 @@ public final class WriterRelay {
 
     private void addSign(String name) {
         if (next.sending.size() < MAX_WRITERS && next.sending.add(name)) {
-            // Any other writer may be about to lapse.
+            // Send the sign of life at once, unless one has just been sent for this writer. Otherwise it may be about
+            // to lapse.
             relayBy(quietUntil.getOrDefault(name, Long.MIN_VALUE));
         }
     }
@@ -174,7 +182,8 @@ public final class WriterRelay {
             load.sending.forEach(name -> quietUntil.put(name, until));
             callsUnderWay.keySet().forEach(this::noteSending);
             fibers.spawn(() -> relay(load));
-            // Signs of life that have waited are rare by themselves, and must not keep a mark waiting.
+            // Pause only after an urgent message. Mere signs of life are spaced out already, and a pause after them
+            // would keep a mark waiting.
             if (load.isUrgent) {
                 fibers.sleep(node.lineup().count() / NODES_PER_MILLI_APART);
             }
@@ -202,7 +211,7 @@ public final class WriterRelay {
             load.outcomes.complete(outcomes);
         } catch (EngineException e) {
             load.outcomes.completeExceptionally(e);
-            // Their batches may have been answered, so nobody else repeats these.
+            // Send the signs of life again. Their batches may have been answered, so no client will repeat them.
             load.sending.forEach(name -> repeatSign(name, load.firstSentAt.getOrDefault(name, now)));
         }
     }

@@ -35,14 +35,16 @@ import org.slf4j.LoggerFactory;
  *
  * <ol>
  *   <li>No window closes that ends after the earliest mark.
- *   <li>A writer counts from before its registration is stored until after its end is. So whatever fails, a coordinator waits for
- *       every writer that has been told that it is registered, and for none that windows have passed.
- *   <li>A writer's mark is not stored for its own sake. A successor starts from an earlier one, and asks each node's {@link MarkMemory}.
- *   <li>A writer lapses after its time-out by the {@link LapseClock}. A long silence is stored, or changes of coordinator would keep
- *       a dead writer for ever, and so the call that breaks it must be stored too.
- *   <li>One that has named no time-out also stays while its next call may be meeting one absent node after another.
- *   <li>One that calls during a restored cluster's replay has its mark stored, and does not lapse. That lasts beyond the switch to
- *       the wall clock, until its mark has passed that moment or it says that it has caught up.
+ *   <li>A writer counts from before its registration is stored until after its end is. So whatever fails, a
+ *       coordinator waits for every writer that has been told that it is registered, and for none that windows have
+ *       passed.
+ *   <li>A writer's mark is not stored for its own sake. A successor starts from an earlier one, and asks each
+ *       node's {@link MarkMemory}.
+ *   <li>A writer lapses after its time-out by the {@link LapseClock}. A long silence is stored, or changes of
+ *       coordinator would keep a dead writer for ever, and so the call that breaks it must be stored too.
+ *   <li>One that has named no time-out also stays while its next call may be trying one absent node after another.
+ *   <li>One that calls during a restored cluster's replay has its mark stored, and does not lapse. That lasts
+ *       beyond the switch to the wall clock, until its mark has passed that moment or it says that it has caught up.
  * </ol>
  *
  * <p>A hold differs only in that its mark is stored, since its client may not call again for an hour.
@@ -58,10 +60,16 @@ public final class Writers {
     private static final long AWAITED_STEP_MILLIS = 1_000;
     private static final long IDLE_STEP_MILLIS = 10_000;
 
-    /** The default time-out has room for one detour of a call that is begun this long after the last. */
+    /**
+     * A writer is expected to call again within this time. The default time-out leaves room after that for the call to
+     * try one silent node.
+     */
     private static final long NEXT_CALL_MILLIS = WriterTerms.DEFAULT_TIMEOUT.toMillis() - Retries.DETOUR_MILLIS;
 
-    /** A writer may have died with a whole zone of nodes, and its window is still to be published within 90 s. */
+    /**
+     * The longest that a writer is kept because its call may be trying absent nodes. It may have died with a whole
+     * zone, and its window must still be published within 90 s.
+     */
     private static final long LONGEST_DETOURS_MILLIS = 60_000;
 
     private static final long RECENT_MILLIS = Duration.ofMinutes(15).toMillis();
@@ -78,7 +86,7 @@ public final class Writers {
         /** Tells whether a writer's calls get through, and its batches get their verdicts. */
         boolean isHearing();
 
-        /** Tells whether a call that was begun by that time of the cluster may still be on its way past absent nodes. */
+        /** Tells whether a call that was begun by that time of the cluster may still be trying absent nodes. */
         boolean mayStillDetour(long begunBy);
 
         Senders senders();
@@ -136,7 +144,7 @@ public final class Writers {
         });
     }
 
-    /** Returns the window before which nobody objects to closing. */
+    /** Returns the first window that a writer or a hold keeps open. */
     public long firstHeld() {
         return byMark.isEmpty()
                 ? Long.MAX_VALUE
@@ -162,7 +170,7 @@ public final class Writers {
         return Optional.ofNullable(byName.get(id)).filter(writer -> !writer.isEnding());
     }
 
-    /** Registers a writer while that window is the first open one, or renews it. It throws if there is no room. */
+    /** Registers or renews a writer, given the first open window. It throws if there is no room. */
     public Writer mark(WriterId id, long mark, WriterTerms terms, long firstOpen, long call) {
         Writer known = find(id).orElse(null);
         Writer writer = known == null ? register(id, mark, firstOpen, call) : known;
@@ -359,7 +367,9 @@ public final class Writers {
                 && office.mayStillDetour(writer.calledAt() + NEXT_CALL_MILLIS);
     }
 
-    /** Thousands may lapse together, and one of them tells as much. */
+    /**
+     * Counts a lapse, and logs it if {@code isLogged}. Thousands may lapse together, and one log line tells as much.
+     */
     private void noteLapse(Writer writer, boolean isLogged) {
         if (isLogged) {
             LOG.warn(
