@@ -62,6 +62,7 @@ It does little for `near-each`, whose keys share the young runs' blocks anyway. 
 Now a round leaves when every search of the party has added its request (`719e2a60`). Running all calls on one worker would save the threads' wake-ups, about a tenth of the time. We did not build that: one large search would hold up all others, and memory would no longer be counted for each call.
 
 With the nodes alone on eight cores of a quiet machine, three runs of that commit gave a p99 of 23 to 29 ms at 2,000 a second and 36 to 42 ms at 4,000, and 43,000 to 47,000 queries of `near-each`.
+At `0410ff67`, while five other clusters loaded the machine's other cores, three runs gave 30 to 40 ms at 2,000 a second and 34,000 to 37,000 queries. At `1eeea601`, without those, they had given 22 to 27 ms and 44,000 to 47,000. The two commits were not run side by side, so it is open whether the load or the code makes the difference.
 A window's lag rose from 55 to 59 ms at the median beside `near`, and to 120 ms beside `near-each` at full speed.
 
 The floor is far lower. `near-each` takes 100 µs a query, of which the store is half. A call of `near` takes 2.3 ms at 2,000 a second and 1.4 ms at 4,000, so much of it is the fixed cost of rounds: two messages, and a task for each partition.

@@ -46,7 +46,7 @@ Nothing that is stored has changed.
 | The memo itself | | 0.8 s |
 | Sorting links by kind, after the kind's offset was worked out with fewer reads | 2.2 s | 0.8 s |
 
-The machine was less busy in the second pair, so compare the ratios. A plain loop in place of `Arrays.equals` for the prefixes came after that, and was not timed by itself. [Performance](../../../docs/performance.md#caps) has the figures of a quiet machine.
+The machine was less busy in the second pair, so compare the ratios. A plain loop in place of `Arrays.equals` for the prefixes came after that, and was not timed by itself. [Performance](../../../docs/performance.md#caps) has three runs with cores of their own, on payments from other seeds: 1.18 to 1.20 for this traffic.
 
 ## Checks
 
@@ -59,6 +59,6 @@ The machine was less busy in the second pair, so compare the ratios. A plain loo
 
 ## What is left
 
-- The memo has room for about one pair for every three ids. If all pairs repeat equally often, it spares little.
+- The memo has room for about one pair for every three ids. If all pairs repeat equally often, it spares little. With 9 such neighbours at each id and a cap of 10, the ratio is still 1.6. Cheaper reads of blocks are the next thing to try for that.
 - A bucket has 24 entries, so an id with more neighbours than that, all of which repeat, is still read. Its cap is then high, so that is rare unless it is nearly full.
 - A read still passes over the id's links of kinds that cannot bind.
