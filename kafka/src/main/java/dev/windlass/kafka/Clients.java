@@ -38,10 +38,11 @@ public final class Clients {
 
     private Clients() {}
 
-    /** Overwrites the settings that the promises depend on. */
+    /** Returns a consumer. It overrides those of the user's settings on which counting each record once depends. */
     public static Consumer<byte[], byte[]> consumer(Map<String, Object> config, IsolationLevel isolation) {
-        // Use the classic group protocol. Under the newer one, an evicted member commits as no member at all. Kafka
-        // accepts that while the group is empty, so a source that wakes from a pause could move the offsets back.
+        // Use the classic group protocol. Under the newer one, an evicted member's commit looks like one from outside
+        // the group. Kafka accepts that while the group is empty, so a source that wakes from a pause could move the
+        // offsets back.
         config.put(ConsumerConfig.GROUP_PROTOCOL_CONFIG, GroupProtocol.CLASSIC.name());
         config.remove(ConsumerConfig.GROUP_REMOTE_ASSIGNOR_CONFIG);
         config.put(ConsumerConfig.METADATA_MAX_AGE_CONFIG, METADATA_AGE_MILLIS);

@@ -3,7 +3,7 @@ package dev.windlass.kafka;
 import java.util.concurrent.Future;
 import org.apache.kafka.common.KafkaException;
 
-/** Takes what work in the background has come to. */
+/** Gets the result or the failure of a background task that has ended. */
 public final class Futures {
     private Futures() {}
 

@@ -9,7 +9,10 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 
-/** Logs each cause of an outage once, however often it tries again, and one line when the outage is over. */
+/**
+ * Logs each cause of an outage once, however often the source or sink tries again, and one line when the outage is
+ * over.
+ */
 public final class Outages {
     /** Failures with shorter breaks between them are one outage. */
     static final Duration CALM = Duration.ofSeconds(10);
@@ -20,7 +23,7 @@ public final class Outages {
         final Set<String> causes = new HashSet<>();
         final long startNanos;
 
-        /** When the failures stopped, unless they go on. */
+        /** When the failures stopped, or empty while they go on. */
         OptionalLong calmSinceNanos = OptionalLong.empty();
 
         Outage(long startNanos) {
@@ -44,7 +47,10 @@ public final class Outages {
         }
     }
 
-    /** Ends the outages that have not been noted for a while. Call it only when all that they held up was tried again. */
+    /**
+     * Ends the outages for which no failure has been noted for a while. Call it only after all the work that they
+     * held up has been tried again.
+     */
     public void endCalmOnes(long nowNanos) {
         current.forEach((dependency, outage) -> {
             long calmSince = outage.calmSinceNanos.orElse(nowNanos);
@@ -57,7 +63,7 @@ public final class Outages {
         });
     }
 
-    /** Any thread may call this. */
+    /** Returns the services that are failing now. Any thread may call this. */
     public Set<Dependency> waitingFor() {
         return Set.copyOf(current.keySet());
     }

@@ -42,7 +42,10 @@ public record SourceSettings(
         return "SourceSettings[topic=" + topic + ", group=" + group + "]";
     }
 
-    /** On a live topic, a window waits for the longer of the grace and the time after which a partition is idle. */
+    /**
+     * Returns by how much the idle time exceeds the grace, or zero. On a live topic, a window waits for the longer
+     * of the two.
+     */
     public Duration idleBeyondGrace() {
         return idleAfter.compareTo(grace) > 0 ? idleAfter.minus(grace) : Duration.ZERO;
     }

@@ -14,12 +14,18 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 
-/** Finds the windows that have changes. A run of empty ones can be millions long, so it searches by their totals. */
+/**
+ * Finds the windows in which rings have changed. A run of unchanged ones can be millions long, so it searches by
+ * the windows' totals instead of reading each.
+ */
 record ChangedWindows(WindlassClient client, SinkSettings settings) {
-    /** Bounds how long a stop goes unnoticed. */
+    /** The longest wait for a new window in one call, so that a request to stop is noticed soon. */
     private static final Duration WAIT = Duration.ofSeconds(1);
 
-    /** A cluster closes no window that is over a year ahead. */
+    /**
+     * A window this far in the future is taken for a mistake, since a cluster closes none that is over a year
+     * ahead.
+     */
     private static final Duration REACH = Duration.ofDays(400);
 
     /** Returns the progress of a sink that has written nothing. */
@@ -67,7 +73,7 @@ record ChangedWindows(WindlassClient client, SinkSettings settings) {
         return Optional.of(changed);
     }
 
-    /** Tells whether the cluster keeps a window that has these records' changes. */
+    /** Tells whether the cluster still keeps a window, and that window has all the changes in these Kafka records. */
     boolean hasAll(long number, Set<String> records) {
         Set<String> missing = new HashSet<>(records);
         kept(number, Duration.ZERO).ifPresent(window -> {
@@ -90,7 +96,10 @@ record ChangedWindows(WindlassClient client, SinkSettings settings) {
                         .formatted(unwritten, kept - 1, settings.topic(), settings.stepsToBeginAnew()));
     }
 
-    /** A sink that was given a time for a window would wait for ever, and look healthy. */
+    /**
+     * Tells whether a window's number lies implausibly far in the future. A sink that was given a timestamp in
+     * place of a window's number would otherwise wait for ever, and look healthy.
+     */
     boolean isOutOfReach(long window) {
         return window
                 > Instant.now().plus(REACH).toEpochMilli()

@@ -42,7 +42,7 @@ final class Changes implements Iterator<Changes.Change>, AutoCloseable {
 
     @Override
     public boolean hasNext() {
-        // A node would give up on an export that stayed unread while the merges are written.
+        // Open the export of splits only after the last merge, since a node gives up on an export that stays unread.
         if (!rest.hasNext() && !isAtSplits) {
             isAtSplits = true;
             export.close();

@@ -15,9 +15,12 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 
-/** Holds a sink's progress against the topic itself. The two lie on different partitions, and Kafka can lose the end of either. */
+/**
+ * Checks a sink's stored progress against the records in the topic of changes. The two lie on different partitions,
+ * and Kafka can lose the end of either.
+ */
 record ChangesTopic(SinkSettings settings, int partitionCount) {
-    /** Returns where a sink begins that takes the topic as it is. */
+    /** Returns the present ends of the topic's partitions, for a sink that begins after whatever the topic holds. */
     Ends present() {
         try (LogReader reader = new LogReader(settings.kafka(), IsolationLevel.READ_UNCOMMITTED)) {
             return new Ends(
@@ -31,7 +34,7 @@ record ChangesTopic(SinkSettings settings, int partitionCount) {
         try (LogReader reader = new LogReader(settings.kafka(), IsolationLevel.READ_COMMITTED)) {
             requireNoLoss(ends.window(), partition -> hasLostItsEnd(reader, partition, ends, present));
             lastEndAfter(ends).ifPresent(last -> {
-                // A partition that was added later need not have that window.
+                // Check that this window was not lost in part. A partition that was added later need not have it.
                 requireNoLoss(
                         last.window(),
                         partition -> partition.partition() < ends.offsets().size()
@@ -45,7 +48,10 @@ record ChangesTopic(SinkSettings settings, int partitionCount) {
         }
     }
 
-    /** It waits for any open transaction, which may yet commit an end. */
+    /**
+     * Returns the last end-of-window record after the given offsets, if any. It waits for any open transaction,
+     * which may yet commit one.
+     */
     Optional<End> lastEndAfter(Ends ends) {
         Ends present = present();
         try (LogReader reader = new LogReader(settings.kafka(), IsolationLevel.READ_COMMITTED)) {
@@ -55,7 +61,7 @@ record ChangesTopic(SinkSettings settings, int partitionCount) {
         }
     }
 
-    /** Returns each partition's last change, if that is one of a window. */
+    /** Returns the last change in each partition, where that belongs to the given window. */
     Set<String> lastChangesOf(long window) {
         Ends present = present();
         try (LogReader reader = new LogReader(settings.kafka(), IsolationLevel.READ_COMMITTED)) {
@@ -87,7 +93,10 @@ record ChangesTopic(SinkSettings settings, int partitionCount) {
         });
     }
 
-    /** What retention has taken was there for the readers. */
+    /**
+     * Tells whether Kafka has lost the record that ends the sink's last window in a partition. Deletion by
+     * retention is no loss, since readers had their chance to see the record.
+     */
     private static boolean hasLostItsEnd(LogReader reader, TopicPartition partition, Ends ends, Ends present) {
         long after = ends.after(partition.partition());
         return ends.window() != Ends.NO_WINDOW

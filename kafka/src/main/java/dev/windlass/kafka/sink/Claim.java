@@ -39,7 +39,7 @@ final class Claim {
 
     /** Claims the topic at the first call. Later ones throw if another sink has claimed it since. */
     void uphold(ProgressTopic topic) throws InterruptedException, ExecutionException {
-        // A predecessor's open transaction would hide the claims behind it.
+        // Read uncommitted records too: an earlier sink's open transaction would hide the claims written after it.
         Optional<String> latest = isMade ? topic.last(KEY::equals, IsolationLevel.READ_UNCOMMITTED) : Optional.empty();
         if (latest.isEmpty() || isOfEarlierSink(latest.get())) {
             write();
@@ -49,7 +49,10 @@ final class Claim {
         }
     }
 
-    /** By its start alone, a sink whose clock is slow could never take over. */
+    /**
+     * Tells whether a claim is that of a sink which was still waiting for Kafka when this one started. If start
+     * times alone decided, a sink whose clock is slow could never take over.
+     */
     private boolean isOfEarlierSink(String claim) {
         Matcher times = WITH_TIMES.matcher(claim);
         return times.matches()

@@ -42,7 +42,8 @@ record Cleanup(SinkSettings settings, Admin admin) {
             return Objects.requireNonNull(
                     admin.describeConfigs(List.of(topic)).all().get().get(topic));
         } catch (ExecutionException e) {
-            // A sink needs no right to read settings. It still stops if its progress is gone.
+            // Skip the check if the sink has no right to read the topic's settings. It still stops if its progress is
+            // gone.
             if (!(e.getCause() instanceof AuthorizationException)) {
                 throw e;
             }

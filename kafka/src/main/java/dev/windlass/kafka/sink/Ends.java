@@ -13,8 +13,9 @@ import org.apache.kafka.common.header.Header;
 /**
  * Where the sink's records end in the topic.
  *
- * @param window the last that has records, or {@link #NO_WINDOW}
- * @param offsets for each partition that of the window's end, or else the last before the sink began
+ * @param window the last window that has records, or {@link #NO_WINDOW}
+ * @param offsets for each partition, the offset of the record that ends that window, or else the last offset before
+ *     the sink began
  */
 record Ends(long window, List<Long> offsets) {
     static final long NO_WINDOW = -1;

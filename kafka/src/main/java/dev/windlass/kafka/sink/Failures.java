@@ -12,8 +12,8 @@ import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.protocol.Errors;
 
 /**
- * Tells which failures of an open {@link Outlet} a new one would meet again. All others pass, whatever Kafka calls them: an error
- * that is fatal to a producer is none to the next.
+ * Tells which failures are permanent, so that opening a new {@link Outlet} would not help. All others are
+ * temporary, whatever Kafka calls them: an error that is fatal to one producer does not affect the next.
  */
 final class Failures {
     /** The sink must not go on. The message names the remedy. */
@@ -31,7 +31,7 @@ final class Failures {
 
     private Failures() {}
 
-    /** Kafka's clients wrap what has gone wrong, to any depth. */
+    /** Returns a failure and its chain of causes, since Kafka's clients wrap the real error to any depth. */
     static List<Throwable> causesOf(Throwable failure) {
         return Stream.iterate(failure, Objects::nonNull, Throwable::getCause).toList();
     }
@@ -45,7 +45,8 @@ final class Failures {
                     PolicyViolationException _,
                     RecordTooLargeException _,
                     InterruptException _ -> true;
-            // The producer passes on only the words of this one.
+            // The producer reports an invalid transaction time-out only in its message, with no exception type of its
+            // own.
             default -> String.valueOf(cause.getMessage()).contains(Errors.INVALID_TRANSACTION_TIMEOUT.message());
         });
     }

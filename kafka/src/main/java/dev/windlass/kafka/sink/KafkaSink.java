@@ -16,8 +16,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Writes each window's changes to a topic, once and in order. Its progress has one home: a record that is committed in the same
- * transaction as the changes. So after any failure it only has to open a new {@link Outlet}, and go on from what that finds.
+ * Writes each window's changes to a topic, once and in order. Its progress is stored only in a record that is
+ * committed in the same transaction as the changes. So after any failure it only has to open a new {@link Outlet},
+ * and go on from what that finds.
  */
 public final class KafkaSink {
     private static final Logger LOG = LoggerFactory.getLogger(KafkaSink.class);
@@ -31,14 +32,20 @@ public final class KafkaSink {
     private final Outages outages = new Outages(LOG);
     private final AtomicLong changes = new AtomicLong();
 
-    /** The last window that took longer than a transaction may. Once can be a pause of this process. */
+    /**
+     * The last window whose writing outlasted the transaction time-out. One such failure may be just a pause of
+     * this process.
+     */
     private long overlongWindow = -1;
 
     private boolean hasHadProgress;
     private volatile long caughtUpNanos = System.nanoTime();
     private volatile boolean stopping;
 
-    /** The sink outlasts any outage. The client's patience is only how soon it notices {@link #stop} during one. */
+    /**
+     * Creates a sink, which waits out any outage. The client's retry time decides only how soon it notices
+     * {@link #stop} during one.
+     */
     public KafkaSink(SinkSettings settings, WindlassClient client) {
         this.settings = settings;
         this.client = client;
@@ -63,7 +70,8 @@ public final class KafkaSink {
                 }
                 client.stayWith(clusterId);
                 if (beginning == null) {
-                    // Windows that are published while Kafka is down belong in the topic.
+                    // Choose the first window before connecting to Kafka, so that windows published while Kafka is down
+                    // are written too.
                     beginning = windows.start(clusterId);
                 }
                 try (Outlet outlet = new Outlet(settings)) {
@@ -81,7 +89,7 @@ public final class KafkaSink {
         stopping = true;
     }
 
-    /** Any thread may call this. */
+    /** Returns the sink's counters. Any thread may call this. */
     public SinkStats stats() {
         return new SinkStats(changes.get(), Duration.ofNanos(System.nanoTime() - caughtUpNanos), outages.waitingFor());
     }
@@ -126,7 +134,10 @@ public final class KafkaSink {
         }
     }
 
-    /** Windows without changes are not stored as written. The totals show the same to a successor, even once they have expired. */
+    /**
+     * Writes a window's changes, and returns the progress after it. Nothing is stored for a window without changes:
+     * the next sink sees from the cluster's totals that it had none, even once it has expired.
+     */
     private Written write(Outlet outlet, WindowReader window, Written before) throws InterruptedException {
         Written after = Written.after(before.clusterId(), window.summary());
         if (!before.isUnchangedIn(window.summary())) {

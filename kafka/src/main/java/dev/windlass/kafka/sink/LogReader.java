@@ -29,13 +29,19 @@ final class LogReader implements AutoCloseable {
                 consumer.beginningOffsets(List.of(partition), Outlet.PATIENCE).get(partition));
     }
 
-    /** A reader of committed records stops short of any open transaction. */
+    /**
+     * Returns the offset at which a partition ends for this reader. With read-committed isolation, that is before
+     * any open transaction.
+     */
     long end(TopicPartition partition) {
         return Objects.requireNonNull(
                 consumer.endOffsets(List.of(partition), Outlet.PATIENCE).get(partition));
     }
 
-    /** Returns what the last record between two offsets says, of those that say anything. The search starts at the end. */
+    /**
+     * Searches backwards between two offsets, and returns the first non-empty result that the function gives for a
+     * record.
+     */
     <T> Optional<T> last(
             TopicPartition partition,
             long first,

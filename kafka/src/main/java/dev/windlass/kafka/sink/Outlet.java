@@ -42,8 +42,9 @@ import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.utils.Utils;
 
 /**
- * One producer's time as the topic's only writer. Each window's changes go into one transaction with the progress behind them.
- * After any failure an outlet is closed. Opening the next settles the last transaction, so the stored progress tells what became of it.
+ * One Kafka producer, for as long as it is the topic's only writer. Each window's changes go into one transaction
+ * with the sink's new progress. After any failure the outlet is closed. Opening the next one commits or aborts the
+ * last transaction, so the stored progress tells what became of it.
  */
 final class Outlet implements AutoCloseable {
     static final Duration PATIENCE = Duration.ofSeconds(15);
@@ -134,8 +135,8 @@ final class Outlet implements AutoCloseable {
             stored(IsolationLevel.READ_UNCOMMITTED).map(Progress::written).ifPresent(requireUsable);
             claim.uphold(progress);
             producer.initTransactions();
-            // initTransactions also fences a successor that has started just now, but that one finds its claim still
-            // standing and comes back.
+            // Check the claim again. initTransactions also shuts out a newer sink that has started just now, but that
+            // one will find that its claim is still the latest, and take over.
             claim.uphold(progress);
             abortWhatHangs();
             Optional<Progress> stored = stored(IsolationLevel.READ_COMMITTED);
@@ -150,7 +151,8 @@ final class Outlet implements AutoCloseable {
     }
 
     /**
-     * Stores the first progress. If a sink has been here before, only the operator knows which window the readers lack.
+     * Stores the first progress. If an earlier sink has written to the topic, only the operator knows which window
+     * the readers lack.
      *
      * @param windows tells whether a window whose end names no cluster is this cluster's
      */
@@ -229,7 +231,10 @@ final class Outlet implements AutoCloseable {
         return new ChangesTopic(settings, partitions);
     }
 
-    /** Checks that the topics are still the same ones. A producer goes by names, and by a count of partitions that may be minutes old. */
+    /**
+     * Checks that the topics have not been recreated or given more partitions. A producer would not notice: it goes
+     * by names, and by a count of partitions that may be minutes old.
+     */
     private void lookAtTopics() throws InterruptedException {
         try {
             TopicDescription changes = describe(admin, settings.topic());

@@ -18,7 +18,8 @@ record ProgressTopic(SinkSettings settings, Admin admin) {
     Optional<String> last(Predicate<String> keys, IsolationLevel isolation)
             throws InterruptedException, ExecutionException {
         TopicPartition partition = new TopicPartition(settings.progressTopic(), 0);
-        // A consumer's own end would stop short of a transaction whose marker is still on its way.
+        // Ask the admin client for the end. A consumer's own end would stop short of a transaction whose commit marker
+        // is still on its way.
         long end = admin.listOffsets(Map.of(partition, OffsetSpec.latest()))
                 .partitionResult(partition)
                 .get()

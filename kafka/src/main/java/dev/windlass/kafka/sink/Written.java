@@ -25,8 +25,8 @@ record Written(String clusterId, long next, long accounts, long components, long
     }
 
     /**
-     * Without a retraction, every change adds an account or joins two components. So if the totals are the same, no window up to that one
-     * has any.
+     * Tells whether no ring has changed up to a later window. Without a retraction, every change adds an account or
+     * joins two components, so equal totals mean that there was none.
      */
     boolean isUnchangedIn(Window later) {
         return later.accounts() == accounts

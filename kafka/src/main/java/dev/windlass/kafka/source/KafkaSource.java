@@ -73,14 +73,17 @@ import org.slf4j.LoggerFactory;
 public final class KafkaSource {
     private static final Logger LOG = LoggerFactory.getLogger(KafkaSource.class);
 
-    /** A window needs room for one batch of each partition, whatever later windows those reach into. So they share this many links. */
+    /**
+     * The links that the partitions' batches share. The cluster must have room for one batch of each partition
+     * before a window can close, even if those batches reach into later windows.
+     */
     private static final int LINKS_OF_FIRST_BATCHES = 16 * Batch.SAFE_LINKS;
 
     private static final int MIN_BATCH_LINKS = 200;
 
     /**
-     * The feeds together may take this fraction of the heap. The rest is for their last fetches, the consumer's buffers and the
-     * batches.
+     * The fetched records of all partitions may take this fraction of the heap (one eighth). The rest is for their
+     * last fetches, the consumer's buffers and the batches.
      */
     private static final int HEAP_SHARE_OF_FEEDS = 8;
 
@@ -108,7 +111,10 @@ public final class KafkaSource {
     private volatile long lastRoundNanos = System.nanoTime();
     private volatile boolean stopping;
 
-    /** Creates a source, which waits out any outage. The client's patience decides only how soon it notices {@link #stop} during one. */
+    /**
+     * Creates a source, which waits out any outage. The client's retry time decides only how soon it notices
+     * {@link #stop} during one.
+     */
     public KafkaSource(SourceSettings settings, WindlassClient client, RecordParser parser) {
         this(settings, client, parser, Runtime.getRuntime().maxMemory());
     }
@@ -239,7 +245,8 @@ public final class KafkaSource {
                     });
                 }
             } catch (NamedField.Unseen e) {
-                // It ends as at a stop, since a source with a corrected name could not repeat its last batches.
+                // A named field is in no record so far. End as at a normal stop, so that the last verdicts are stored:
+                // a source with a corrected name could not repeat these batches to learn them.
                 LOG.info("This source starts again with a search, since {}", e.getMessage());
             } finally {
                 readers.shutdownNow();
@@ -332,7 +339,8 @@ public final class KafkaSource {
     private Consumer<byte[], byte[]> newConsumer(int fetchBytes) {
         Map<String, Object> config = new HashMap<>();
         config.put(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, Feeds.RECORDS_PER_POLL);
-        // A broker gets one fetch at a time, so a busy partition waits out each fetch for the idle ones.
+        // Keep fetches short. A broker gets one fetch at a time, so a busy partition must wait while one waits for idle
+        // partitions.
         config.put(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, 20);
         config.put(ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG, fetchBytes);
         config.put(ConsumerConfig.RECEIVE_BUFFER_CONFIG, Selectable.USE_DEFAULT_BUFFER_SIZE);
@@ -344,7 +352,7 @@ public final class KafkaSource {
         return Clients.consumer(config, IsolationLevel.READ_COMMITTED);
     }
 
-    /** Applies the verdicts that have arrived to their feeds. */
+    /** Passes each verdict that has arrived to the {@code Feed} that reads the batch's partition. */
     private void settle(Feeds feeds, ClusterClock clock) {
         for (Feed feed : List.copyOf(feeds.all())) {
             feed.pendingBatch().flatMap(PendingBatch::outcome).ifPresent(outcome -> {
@@ -395,7 +403,8 @@ public final class KafkaSource {
         switch (failure) {
             case WindlassException call
             when PASSING.contains(call.status()) ->
-                // A refusal is the same cause whichever node gave it.
+                // Note a refusal without the node's address, so that the same refusal from several nodes is logged
+                // once.
                 outages.note(Dependency.CLUSTER, call.refusal().orElse(cause), System.nanoTime());
             case RetriableException _ -> outages.note(Dependency.KAFKA, cause, System.nanoTime());
             case RebalanceInProgressException _, CommitFailedException _, UnknownMemberIdException _ ->

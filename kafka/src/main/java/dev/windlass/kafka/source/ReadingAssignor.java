@@ -56,7 +56,7 @@ public sealed class ReadingAssignor implements ConsumerPartitionAssignor, Config
     private Member self = new Member(0, 0);
     private String group = "";
 
-    /** Puts it into a consumer's settings. */
+    /** Adds this assignor to a consumer's settings, wrapped around the configured ones. */
     static void install(Map<String, Object> config, String reading) {
         config.put(READING, UUID.nameUUIDFromBytes(reading.getBytes(UTF_8)).getMostSignificantBits());
         List<?> chosen = namesIn(config.getOrDefault(STRATEGY, ""));
@@ -133,7 +133,7 @@ public sealed class ReadingAssignor implements ConsumerPartitionAssignor, Config
         return new GroupAssignment(assignments);
     }
 
-    /** Returns nothing for another program, or an earlier release. */
+    /** Returns how a member reads the topic, or nothing if it is another program or a source of an earlier release. */
     private static Optional<Member> memberOf(Subscription subscription) {
         return Optional.ofNullable(subscription.userData())
                 .filter(data -> data.remaining() >= ADDED_BYTES && data.getLong(data.limit() - Long.BYTES) == SIGN)

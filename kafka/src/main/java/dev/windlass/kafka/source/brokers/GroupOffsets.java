@@ -134,7 +134,10 @@ public record GroupOffsets(SourceTopic topics, SourceSettings settings) {
         return described.map(topic -> topics.namesOf(topic.partitions())).orElse(Set.of());
     }
 
-    /** The end is taken to be before any open transaction, so that none is read in part. */
+    /**
+     * Returns the partitions' offsets at a place, such as the start or the end. The end is taken to be before any
+     * open transaction, so that none is read in part.
+     */
     private Map<TopicPartition, Long> offsets(Set<TopicPartition> partitions, OffsetSpec place)
             throws InterruptedException, ExecutionException {
         var places = partitions.stream().collect(toMap(partition -> partition, _ -> place));

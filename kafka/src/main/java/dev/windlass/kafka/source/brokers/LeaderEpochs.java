@@ -10,7 +10,10 @@ import java.util.Set;
 import java.util.concurrent.Future;
 import org.apache.kafka.common.TopicPartition;
 
-/** Keeps asking partitions' leaders for their epochs, and never waits for one. A quiet partition shows no other sign. */
+/**
+ * Polls partitions' leaders for their epochs, without blocking. In a partition with no new records, that is the
+ * only sign of a change of leader.
+ */
 public final class LeaderEpochs {
     private static final Duration INTERVAL = Duration.ofMillis(200);
 
@@ -49,7 +52,7 @@ public final class LeaderEpochs {
         return epochs;
     }
 
-    /** Returns the partitions for which the last question got no answer. */
+    /** Returns the partitions whose leaders did not answer the last request for their epoch. */
     public Set<TopicPartition> silent() {
         return silent;
     }

@@ -49,8 +49,9 @@ public final class LogProbe implements AutoCloseable {
     }
 
     /**
-     * Marks the partitions that only seem to have nothing more. A leader shows consumers no record that a follower in sync
-     * lacks, for up to 45 s if that follower has failed. But it tells where its own epoch ends, and that counts all records.
+     * Flags the partitions that seem to be read to their end, but whose leader has more records. A leader hides
+     * from consumers any record that an in-sync follower lacks, for up to 45 s if that follower has failed. But it
+     * tells where its own epoch ends, and that counts all records.
      */
     public synchronized List<PartitionSighting> withHiddenRecords(List<PartitionSighting> sightings) {
         Map<Integer, Position> seemingEnds = sightings.stream()
@@ -70,7 +71,7 @@ public final class LogProbe implements AutoCloseable {
                 endsOfEpochs(epochs, SourceTopic.END_OFFSET_PATIENCE)
                         .forEach((partition, end) -> seemingEnds.remove(partition.partition(), end));
             } catch (RetriableException _) {
-                // A leader that does not answer may have anything.
+                // A leader that does not answer may have hidden records, so its partition stays flagged.
             }
         }
         byLeader.values().forEach(asked -> asked.keySet().forEach(partition -> unknown.remove(partition.partition())));
@@ -92,11 +93,11 @@ public final class LogProbe implements AutoCloseable {
                             .toList(),
                     SourceTopic.END_OFFSET_PATIENCE);
         } catch (RetriableException _) {
-            // The next look tries again.
+            // Ignored: the next periodic check of the partitions tries again.
         }
     }
 
-    /** Lends a reader, until the next call. It is not to be closed. */
+    /** Returns a reader of a partition, which is valid until the next call. The caller must not close it. */
     public Rereading recordsOf(TopicPartition partition) {
         return new Rereading(reader, partition);
     }
@@ -123,7 +124,8 @@ public final class LogProbe implements AutoCloseable {
         } catch (LeaderLog.Gap _) {
             log = Optional.empty();
         }
-        // Answers from two leaders, or from two topics of one name, describe no log at all.
+        // Check that the leader and the topic are still the same, since answers from two different ones describe no
+        // real log.
         if (topics.endOf(partition, PATIENCE).epoch() > leaderEpoch) {
             throw leaderChanged(partition);
         }

@@ -72,7 +72,7 @@ public final class SourceTopic implements AutoCloseable {
     /**
      * Checks that the topic exists, and creates the dead-letter topic with the brokers' defaults if it does not.
      *
-     * @return the form of this very topic's commits for a cluster
+     * @return the reader and writer of the group's commits, bound to this topic's id and to the cluster
      */
     public Commits prepare(String clusterId) throws InterruptedException {
         try {
@@ -99,7 +99,7 @@ public final class SourceTopic implements AutoCloseable {
         }
     }
 
-    /** Returns what tells this Kafka from others. */
+    /** Returns the id of the Kafka cluster. */
     public String kafkaId() throws InterruptedException {
         try {
             var options = new DescribeClusterOptions().timeoutMs((int) Clients.ANSWER_PATIENCE.toMillis());
@@ -163,7 +163,7 @@ public final class SourceTopic implements AutoCloseable {
                     .map(config -> config.get(name))
                     .map(ConfigEntry::value);
         } catch (ExecutionException _) {
-            // The source needs no right to read a topic's settings.
+            // Treat the setting as unknown, since the source need not have the right to read a topic's settings.
             return Optional.empty();
         }
     }
@@ -205,7 +205,7 @@ public final class SourceTopic implements AutoCloseable {
         var _ = partitionsOf(commits);
     }
 
-    /** Asks a broker, since a consumer's own list is seconds old. */
+    /** Returns the topic's partitions. It asks a broker, since a consumer's own list is seconds old. */
     public List<TopicPartitionInfo> partitionsOf(Commits commits) throws InterruptedException {
         try {
             return describe(commits.topic(), Clients.ANSWER_PATIENCE)

@@ -8,8 +8,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a change of a tag out of windows from before it was written. On the manual clock a change gets the first open window, and in
- * a restored cluster that lies in the past. So there a change waits until the windows have reached its record's timestamp.
+ * Keeps a change of a tag from landing in a window earlier than the time when its record was written. On the manual
+ * clock a change gets the first open window, and in a restored cluster that lies in the past. So there a change
+ * waits until the windows have reached its record's timestamp.
  */
 final class ChangeDates {
     private static final Logger LOG = LoggerFactory.getLogger(ChangeDates.class);
@@ -18,8 +19,8 @@ final class ChangeDates {
     private static final long MAX_CLOCK_LEAD_MILLIS = 60_000;
 
     /**
-     * If the windows are more than 30 years behind a timestamp, they count their own time, such as from 0, and the two cannot be
-     * compared.
+     * If the windows are more than 30 years behind a timestamp, the links use a time scale of their own, such as
+     * one from 0, and the two cannot be compared.
      */
     private static final long MAX_HISTORY_MILLIS = Duration.ofDays(30 * 365).toMillis();
 

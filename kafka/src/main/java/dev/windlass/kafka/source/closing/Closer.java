@@ -25,24 +25,37 @@ import org.apache.kafka.common.errors.RetriableException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells the cluster what the {@link Watermark} decides: on the manual clock by closing the windows, and on the wall clock
- * or in a restored cluster only by the mark of the {@link GroupWriter}. It looks at the partitions in the background, one look at a time.
+ * Tells the cluster what the {@link Watermark} decides: on the manual clock by closing the windows, and on the wall
+ * clock or in a restored cluster only by the mark of the {@link GroupWriter}. A <em>look</em> is one check of where
+ * all partitions stand. Looks run in the background, one at a time.
  */
 public final class Closer {
     private static final Duration MIN_LOOK_INTERVAL = Duration.ofMillis(100);
 
-    /** It takes three looks to see that a partition has passed a window, so they come faster while one has just become due. */
+    /**
+     * The short interval between checks of the partitions, used while a window has just become due. It takes three
+     * checks to see that a partition has passed a window.
+     */
     private static final Duration HASTY_LOOK_INTERVAL = Duration.ofMillis(10);
 
     private static final Duration HASTE = Duration.ofMillis(500);
 
-    /** A longer time between two looks is a pause of this source, in which it could read nothing. */
+    /**
+     * The most time between two checks of the partitions that counts as waiting for a lagging one. A longer gap is
+     * a pause of this source, in which it could read nothing.
+     */
     private static final Duration MAX_COUNTED_INTERVAL = Duration.ofSeconds(2);
 
-    /** How long a status is reused, since fetching one takes longer than all the rest of a look. */
+    /**
+     * How long the cluster's status is reused, since fetching it takes longer than all the rest of a check of the
+     * partitions.
+     */
     private static final Duration MAX_STATUS_AGE = Duration.ofMillis(500);
 
-    /** After this long without a sure status, the cluster counts as lost. It is longer than a change of coordinator takes. */
+    /**
+     * After this long without a {@linkplain #isSure complete} status, the cluster counts as lost. It is longer than
+     * a change of coordinator takes.
+     */
     private static final Duration CLUSTER_PATIENCE = Duration.ofSeconds(15);
 
     private final WindlassClient client;
@@ -71,10 +84,13 @@ public final class Closer {
     /** In a restored cluster, whether the backed-up cluster's windows closed as time passed. It is null until that is known. */
     private @Nullable Boolean wasOriginalLive;
 
-    /** The end of the last look, or of a later outage. */
+    /**
+     * From when the time spent waiting for lagging partitions is counted: the end of the last check, or of a later
+     * outage.
+     */
     private volatile long countedFromNanos = System.nanoTime();
 
-    /** The running look, if any. While it runs, only its thread uses the fields below. */
+    /** The running background check of the partitions, if any. While it runs, only its thread uses the fields below. */
     private @Nullable Future<Boolean> look;
 
     private long lookedAtNanos = System.nanoTime();
@@ -85,13 +101,16 @@ public final class Closer {
 
     private long topicDueNanos = System.nanoTime();
 
-    /** A source that stops at each start is as good as stopped, and must not use up the group's hold. */
+    /**
+     * Whether this source's waiting time counts towards the group's limit for lagging partitions. A source that
+     * fails at each start reads nothing, and must not use that time up.
+     */
     private boolean countsForGroup;
 
-    /** When the first of the latest looks began that all got no sure status. */
+    /** Since when every check has failed to get a complete status from the cluster. */
     private OptionalLong unsureSinceNanos = OptionalLong.empty();
 
-    /** The status must be {@linkplain #isSure sure}. */
+    /** Creates a closer from a status of the cluster, which must be {@linkplain #isSure complete}. */
     public Closer(
             SourceSettings settings,
             WindlassClient client,
@@ -124,12 +143,12 @@ public final class Closer {
         return status.firstOpenWindow() != null && status.clusterTime() != null;
     }
 
-    /** Returns the last status that was sure. */
+    /** Returns the last status of the cluster that was {@linkplain #isSure complete}. */
     public Status cluster() {
         return cluster;
     }
 
-    /** Returns the time before which links were late at the last look. */
+    /** Returns the time before which links were late, as of the last check of the partitions. */
     public long openFrom() {
         return cluster.startOf(Objects.requireNonNullElse(cluster.firstOpenWindow(), 0L));
     }
@@ -139,8 +158,9 @@ public final class Closer {
     }
 
     /**
-     * Tells whether a partition should send no more until the others have come nearer, or its leap is checked. It holds an earlier
-     * window till that check, so its batches would take the room that the cluster keeps for that window's links.
+     * Tells whether a partition should pause sending, because it is far ahead of the others or a jump in its times
+     * awaits a check. Until that check it keeps an earlier window open, so its batches would take the room that the
+     * cluster keeps for that window's links.
      */
     public boolean holdsBack(OwnPartition feed) {
         FirmTime time = feed.firmTime();
@@ -163,8 +183,8 @@ public final class Closer {
     }
 
     /**
-     * Tells whether a first look has ended. Until then, the group's writer may not exist, and a commit that must stop the source may
-     * not have been seen.
+     * Tells whether the first check of the partitions has ended. Until then, the group's writer may not exist, and
+     * a commit that must stop the source may not have been seen.
      */
     public boolean hasLooked() {
         return hasLooked;
@@ -178,7 +198,7 @@ public final class Closer {
         return watermark;
     }
 
-    /** Returns how many the topic had at the last look. */
+    /** Returns how many partitions the topic had at the last check. */
     public int partitions() {
         return partitions;
     }
@@ -193,7 +213,7 @@ public final class Closer {
                 : Duration.ofNanos(lookIntervalNanos - (System.nanoTime() - lookedAtNanos));
     }
 
-    /** Starts a look if one is due, or throws why the last one has failed. */
+    /** Starts a background check of the partitions if one is due, or throws the failure of the last one. */
     public void tend(Collection<? extends OwnPartition> feeds, ExecutorService background) {
         Future<Boolean> ended = look;
         if (ended != null && ended.isDone()) {
@@ -218,7 +238,10 @@ public final class Closer {
                         .findFirst());
     }
 
-    /** Lets the windows close that all partitions have passed. It returns false if the cluster's status is not sure. */
+    /**
+     * Lets the windows close that all partitions have passed. It returns false if the cluster's status is
+     * incomplete.
+     */
     private boolean look(long waitedNanos, boolean isStarting, List<TagMarks.Unsent> changes)
             throws InterruptedException {
         try {
@@ -257,7 +280,7 @@ public final class Closer {
             topicDueNanos = System.nanoTime() + MAX_COUNTED_INTERVAL.toNanos();
         }
         if (isReplaying && tagMarks.tend(changes, ends, cluster) && !cluster.awaitingSenders()) {
-            // Look again soon, since the whole replay may be waiting for this source to notice that a window has
+            // Check again soon, since the whole replay may be waiting for this source to notice that a window has
             // opened.
             lookIntervalNanos = HASTY_LOOK_INTERVAL.toNanos();
             statusDueNanos = System.nanoTime();
@@ -297,7 +320,7 @@ public final class Closer {
         }
     }
 
-    /** Returns whether the new one is sure. */
+    /** Fetches the cluster's status again, and returns whether it is {@linkplain #isSure complete}. */
     private boolean renewStatus() {
         unsureSinceNanos = OptionalLong.of(unsureSinceNanos.orElse(System.nanoTime()));
         Status latest = client.recentStatus();
@@ -344,7 +367,8 @@ public final class Closer {
         partitions = sightings.size();
         countsForGroup |= sightings.stream().anyMatch(sighting -> sighting.end() == null);
         long lookNanos = System.nanoTime() - start;
-        // An unreachable partition makes each look slow, and the others still need their share of the time.
+        // Wait at least as long as this check took. An unreachable partition makes each check slow, and the other
+        // partitions still need their share of the time.
         lookIntervalNanos = Math.max(minLookInterval(nowMillis).toNanos(), lookNanos);
         long countedNanos = waitedNanos + Math.min(lookNanos, SourceTopic.END_OFFSET_PATIENCE.toNanos());
         boolean counts = cluster.ready() && !isStarting;

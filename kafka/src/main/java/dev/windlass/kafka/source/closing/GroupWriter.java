@@ -116,9 +116,9 @@ public final class GroupWriter {
     }
 
     /**
-     * Ends the writer that this group had for an earlier, deleted topic of the same name. Call it once the present writer is
-     * registered, so that no window closes between the two. The earlier writer is found through a stored key, since a topic of
-     * another Kafka cluster may have the same name and group.
+     * Unregisters the named writer that this group had for an earlier, deleted topic of the same name. Call it once
+     * the present writer is registered, so that no window closes between the two. The earlier writer is found
+     * through a stored key, since a topic of another Kafka cluster may have the same name and group.
      */
     void succeed(SourceTopic topics, LastingKeys keys) throws InterruptedException {
         if (hasSucceeded) {

@@ -7,7 +7,10 @@ import dev.windlass.kafka.source.time.Watermark;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps a group's {@link Hold} in the cluster, so that a source goes on counting where the others have left off. */
+/**
+ * Stores in the cluster how long a group has waited for lagging partitions (its {@link Hold}), so that a source
+ * goes on counting where the others have left off.
+ */
 final class StoredHold {
     private static final Duration INTERVAL = Duration.ofMillis(500);
 
@@ -26,7 +29,7 @@ final class StoredHold {
         key = keys.prefix() + "hold";
     }
 
-    /** Tells the watermark what earlier sources have stored, unless it has heard that. */
+    /** Gives the watermark the waiting time that earlier sources have stored, unless that has been done already. */
     void recall() {
         if (known == null) {
             Hold earlier = Hold.parse(keys.get(key).memo());
@@ -35,7 +38,10 @@ final class StoredHold {
         }
     }
 
-    /** Stores the hold if it has changed. Call it often: it asks the cluster only while there is a hold, or has just been one. */
+    /**
+     * Stores the time waited for lagging partitions if it has changed. Call it often: it asks the cluster only
+     * during such a wait, or just after one.
+     */
     void store() {
         Hold own = Hold.parse(watermark.hold().word());
         if (own.equals(known) || System.nanoTime() - dueNanos < 0) {

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * {@code 7/POSITION/[MARK_FROM:CHECKSUM]/BEGINNING[,TIME@POSITION]...[,TIME!POSITION]...}.
  */
 public record BackupPlace(Position position, @Nullable RecordChecksum mark, TimeBounds floors) {
-    /** The text for a place in a partition that is not known. */
+    /** The stored text that says that it is not known how far a partition had been read. */
     public static final String UNKNOWN = "?";
 
     /** Separates the place from the rest of a memo, which is the text in which the cluster stores a {@link Bookmark}. The place comes last. */

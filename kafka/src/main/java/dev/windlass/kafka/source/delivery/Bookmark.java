@@ -24,13 +24,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param turn how many bookmarks the partition has had
  * @param progress the records that have their verdicts
- * @param mark null if the last of them is not known
- * @param latestTimestamp none of them has a later one. It is {@link #ANY_TIMESTAMP} if that is not known.
+ * @param mark the checksum of the last record read, or null if that is not known
+ * @param latestTimestamp the latest timestamp of any record read. It is {@link #ANY_TIMESTAMP} if that is not known.
  * @param knownFrom records before this offset were skipped, or sent by a release that kept no account of them
  * @param askedAt the group's offset when a source stopped for an operator's answer, or {@link #NOT_ASKED}
  * @param batch the last records, if their verdict is not yet in {@code times}, {@code rejections} and the milestones
- * @param milestones those of the windows that the cluster has chosen
- * @param reach those of the latest window that any link has gone to by its own time
+ * @param milestones where the batches moved to a later window that the cluster chose
+ * @param reach where the links first reached a later window by their own times
  */
 public record Bookmark(
         long turn,
@@ -50,7 +50,10 @@ public record Bookmark(
     public static final String FORMAT = "7";
     static final String FORMAT_WITHOUT_PLACE = "6";
 
-    /** So many records, all of the position's epoch, from an offset up to the position. */
+    /**
+     * The records of a bookmark's batch: their first offset and their number. They end at the bookmark's position,
+     * and all have its leader epoch.
+     */
     public record Batch(long from, int records) {}
 
     public static Bookmark startingAt(Position place) {
@@ -81,7 +84,10 @@ public record Bookmark(
         return new BackupPlace(position(), mark, floors);
     }
 
-    /** Returns the bookmark of the next turn, whose batch has the entries, if any, and takes the partition to {@code end}. */
+    /**
+     * Returns the bookmark for the next batch, which has these records, if any, and advances the partition to
+     * {@code end}.
+     */
     public Bookmark next(List<ParsedRecord> entries, Position end) {
         return new Bookmark(
                 turn + 1,
@@ -98,7 +104,7 @@ public record Bookmark(
                 reach);
     }
 
-    /** Returns this bookmark after the verdict on its batch. */
+    /** Returns this bookmark with the verdict on its batch: the times reached and the records rejected. */
     public Bookmark settled(LinkTimes reached, List<Span> rejected) {
         return new Bookmark(
                 turn,
@@ -211,7 +217,10 @@ public record Bookmark(
                 reach);
     }
 
-    /** Goes on at a place that has been checked against the log, so that no question is left. */
+    /**
+     * Returns this bookmark moved to a position that has been checked against Kafka's log. That clears any open
+     * question to the operator.
+     */
     public Bookmark resumed(ReadProgress checked, RecordChecksum last, long known, long nowMillis) {
         long timestamp = latestTimestamp == ANY_TIMESTAMP ? nowMillis : latestTimestamp;
         return new Bookmark(

@@ -17,21 +17,31 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /**
- * The one home of a partition's progress: keys that last, in the cluster. For any thread.
+ * Stores a Kafka partition's progress in the cluster, under keys that do not expire. Any thread may use it.
  *
- * <p>A partition's batches are numbered, and each brings its {@link Bookmark} along. A source sends turn N + 1 only once it knows
- * that the cluster has turn N, and the cluster takes one batch for each turn. So the batches form a single chain, however many
- * sources believe that they own the partition, and however late a batch arrives. One that loses a turn hears a 409 or a 422, and reads
+ * <p>A partition's batches are numbered. The number is the batch's <em>turn</em>, and each batch carries its
+ * {@link Bookmark}. A source sends turn N + 1 only once it knows that the cluster has turn N, and the cluster takes
+ * one batch for each turn. So the batches form a single chain, however many sources believe that they own the
+ * partition, and however late a batch arrives. A source whose turn another has taken gets a 409 or a 422, and reads
  * the latest bookmark again.
  */
 public final class BookmarkStore {
-    /** A partition's turns cycle through so many keys, which spreads its links over the nodes. Part of the stored format. */
+    /**
+     * A partition's batches use this many keys in rotation, which spreads its links over the nodes. Part of the
+     * stored format.
+     */
     static final int KEYS = 32;
 
-    /** Pages of rejections cycle through so many keys. Part of the stored format. */
+    /**
+     * The stored pages that list a partition's rejected records use this many keys in rotation. Part of the stored
+     * format.
+     */
     private static final int PAGE_KEYS = 4_096;
 
-    /** How many pages of rejections are kept. The remaining keys are for the pages of a turn that is under way. */
+    /**
+     * How many pages of rejected offsets are kept. The remaining keys are for the pages of the batch that is being
+     * sent.
+     */
     public static final int KEPT_PAGES = PAGE_KEYS - Delivery.MAX_BATCH_RECORDS / Rejections.SPANS_PER_PAGE - 1;
 
     private final LastingKeys keys;
@@ -42,12 +52,18 @@ public final class BookmarkStore {
         prefix = keys.prefix() + partition + "-";
     }
 
-    /** Sends a turn's links, or its changes of a tag, which must be all additions or all removals. */
+    /**
+     * Sends the partition's batch with the given sequence number. It has links, or changes of a tag, which must be
+     * all additions or all removals.
+     */
     LastingKeys.Reply send(Turn turn, List<CompactLinks> links, List<TagChange> changes, UnaryOperator<Batch> placing) {
         return keys.send(prefix + turn.number() % KEYS, turn, links, changes, placing);
     }
 
-    /** Returns the latest turn that the cluster has taken. Its number is 0 if there is none. */
+    /**
+     * Returns the sequence number and stored text of the partition's latest batch in the cluster. The number is 0
+     * if there is none.
+     */
     public Turn latest() throws InterruptedException {
         List<Callable<Turn>> questions = IntStream.range(0, KEYS)
                 .<Callable<Turn>>mapToObj(key -> () -> get(Integer.toString(key)))
@@ -68,7 +84,7 @@ public final class BookmarkStore {
         keys.offer(prefix + name, turn);
     }
 
-    /** Records the windows that a bookmark's batch has gone to. Call it before the next turn. */
+    /** Records the windows that a bookmark's batch has gone to. Call it before the partition's next batch. */
     public Bookmark noteWindows(Bookmark stored, Delivery.Judgement judgement) {
         Supplier<String> place = () -> placeBefore(stored);
         return noteChosenWindow(stored, judgement.chosenWindow())
@@ -110,8 +126,9 @@ public final class BookmarkStore {
     }
 
     /**
-     * Stores the spans that a bookmark has no room for, and returns it without them. A page bears the number of the first turn
-     * that relies on it. So it replaces one that was left by a source which lost an earlier turn, and no such source can replace it.
+     * Stores the ranges of rejected offsets that do not fit a bookmark in separate pages, and returns the bookmark
+     * without them. A page is stored under the sequence number of the first batch that relies on it. So it replaces
+     * a page left by a source whose earlier batch lost to another's, and no such source can replace it.
      */
     public Bookmark shelve(Bookmark bookmark) {
         long page = bookmark.rejections().pages();
@@ -122,7 +139,10 @@ public final class BookmarkStore {
         return bookmark.with(bookmark.rejections().paged());
     }
 
-    /** Returns a page's spans, or none if a later page has taken its key. The latest spans count as the last page. */
+    /**
+     * Returns one stored page of rejected offset ranges, or none if a later page has reused its key. The ranges in
+     * the bookmark itself count as the last page.
+     */
     public List<Span> page(Rejections rejections, long page) {
         if (page == rejections.pages()) {
             return rejections.latest();
@@ -131,7 +151,7 @@ public final class BookmarkStore {
         return words[0].equals(Long.toString(page)) ? Rejections.spansOf(words[1]) : List.of();
     }
 
-    /** Returns the first page that is kept and has a span past an offset, or else the last. */
+    /** Returns the first kept page of rejected offsets that reaches past an offset, or else the last page. */
     public long firstPageAfter(Rejections rejections, long offset) {
         long low = Math.max(0, rejections.pages() - KEPT_PAGES);
         long high = rejections.pages();

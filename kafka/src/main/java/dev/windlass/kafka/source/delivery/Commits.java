@@ -32,7 +32,7 @@ public record Commits(String topic, String topicId, String group, String cluster
      * @param isByTool whether another program has set the offset, which is then all that it tells
      */
     public record Commit(long offset, Position read, boolean isSending, LinkTimes times, boolean isByTool) {
-        /** Returns a bare commit at an offset, which no reader of the partition has made. */
+        /** Returns a commit that has only an offset, and none of the progress that a source adds. */
         public static Commit at(long offset) {
             return new Commit(offset, Position.at(offset), false, LinkTimes.NONE, false);
         }
@@ -66,7 +66,7 @@ public record Commits(String topic, String topicId, String group, String cluster
                         commit.times().word()));
     }
 
-    /** Throws for a commit that does not tell what this cluster has got of this topic. */
+    /** Parses a commit of the group. Throws if it does not tell what this cluster has received of this topic. */
     public Commit read(TopicPartition partition, OffsetAndMetadata commit) {
         long offset = commit.offset();
         String[] words = commit.metadata().split(" ", -1);

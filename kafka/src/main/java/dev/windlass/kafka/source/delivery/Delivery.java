@@ -55,10 +55,11 @@ public record Delivery(
     /**
      * What became of a batch's records.
      *
-     * @param shownTimes those that tell how far its partition has come, in order
-     * @param links how many keep the partition from being idle. In a backfill late ones do, since timely ones may follow them.
-     * @param chosenWindow the one that the cluster has given to its changes or its restamped links, or 0
-     * @param reachedWindow the latest in which a link that counts has its time, or 0
+     * @param shownTimes the link times that tell how far the partition has come, in order
+     * @param links how many links count against the partition being idle. In a backfill late ones count too, since
+     *     links that are not late may follow them.
+     * @param chosenWindow the window that the cluster gave to the batch's changes of a tag or restamped links, or 0
+     * @param reachedWindow the latest window in which an accepted link has its time, or 0
      */
     @SuppressWarnings("ArrayRecordComponent")
     public // It is never compared.
@@ -69,7 +70,10 @@ public record Delivery(
         }
     }
 
-    /** Tells whether another batch has taken the turn. */
+    /**
+     * Tells whether a batch was refused because another batch of the partition has already taken its sequence
+     * number.
+     */
     public static boolean isLostTurn(RuntimeException failure) {
         return failure instanceof WindlassException call
                 && (call.status() == KEY_REUSED || call.status() == HttpURLConnection.HTTP_CONFLICT);
@@ -89,17 +93,17 @@ public record Delivery(
                 cluster.startOf(bookmark.milestones().window()));
     }
 
-    /** Restamps no link. */
+    /** Sends a batch and returns its verdict, with no bounds on the links' times and without restamping late links. */
     Judgement judge(Turn turn, List<ParsedRecord> entries) {
         return judge(turn, entries, TimeBounds.UNKNOWN, /* isRestamping= */ false, 0);
     }
 
     /**
-     * Turns a batch's records into links, changes of tags and dead letters. A link outside the {@link TimeBounds} gets a dead letter
-     * as late.
+     * Turns a batch's records into links, changes of tags and dead letters. A link outside the {@link TimeBounds}
+     * gets a dead letter as late.
      *
-     * @param lastStamp the time to which links were last restamped. A node that lags could choose an earlier one, which the
-     *     {@link Milestones} could not record.
+     * @param lastStamp the time to which links were last restamped. A node that lags could choose an earlier one,
+     *     but the {@link Milestones} can record only rising windows.
      */
     private Judgement judge(
             Turn turn, List<ParsedRecord> entries, TimeBounds floors, boolean isRestamping, long lastStamp) {
@@ -139,7 +143,8 @@ public record Delivery(
             long time = Math.max(entry.time(), Math.max(lastStamp, reply.restampedTo()));
             if (!own.isEmpty() || (wasSent && entry.fault() != null)) {
                 letters.add(letterFor(entry, own, ends[place], time));
-                // Late links count, or the few from fast clocks among them would seem to come in a row.
+                // Keep the time only for some reasons, such as late. If late links were dropped, the few links from
+                // fast clocks among them would seem to come in a row.
                 times[place] = SHOWING_TIME.contains(letters.getLast().reason()) ? times[place] : LinkTimes.UNKNOWN;
             } else if (wasSent && isRestamping) {
                 retractions
@@ -211,7 +216,10 @@ public record Delivery(
                         CountedLinks.with(entry.record(), doubt.counting().stream()));
     }
 
-    /** Returns nothing if the cluster has judged other links in this turn, or has read the same ones by other rules. */
+    /**
+     * Sends a batch again to learn its verdict. Returns nothing if the cluster has other links under its sequence
+     * number, or has read the same ones by other rules.
+     */
     public static Optional<Judgement> repeat(Supplier<Judgement> batch) {
         try {
             return Optional.of(batch.get());
@@ -226,7 +234,8 @@ public record Delivery(
     private Batch placed(Batch links, boolean isRestamping) {
         Batch batch = links.holding(heldTime);
         if (cluster.isOnManualClock()) {
-            // One partition may be far ahead of the watermark without being wrong, but not far ahead of the present.
+            // Accept links up to a few windows past the present. One partition may be far ahead of the watermark
+            // without being wrong, but not far ahead of the present.
             long present = cluster.windowOf(clock.millis());
             batch = batch.acceptedUntil(cluster.startOf(present + cluster.futureWindows() + 1));
         }

@@ -47,7 +47,7 @@ public final class EarlierBookmark {
 
     private final List<String> words;
 
-    /** The latest turn, and if there is more, what is known of records before the listed ranges. */
+    /** The number of the latest batch, and optionally what is known of records before the listed ranges. */
     private final String[] turnAndEarlier;
 
     EarlierBookmark(String text) {
@@ -69,11 +69,12 @@ public final class EarlierBookmark {
             return Optional.of(committed.finish(latest.number(), /* isCommit= */ true, delivery, log, parser));
         }
         if (stored == null) {
-            // Before its first batch, it noted where release 0.3.0 had left off.
+            // Before its first batch, release 0.4.0 stored the offset at which release 0.3.0 had left off.
             long offset = delivery.bookmarkStore().get("earlier").number();
             return offset == 0 ? Optional.empty() : Optional.of(Bookmark.startingAt(Position.at(offset)));
         }
-        // No commit tells which later batches may still be on their way, so their turns are used up with empty batches.
+        // No commit tells which later batches may still be on their way. Send empty batches under their sequence
+        // numbers, so that the cluster refuses them if they arrive.
         for (long turn = stored.turn() + 1; turn <= stored.turn() + MAX_UNDER_WAY; turn++) {
             var _ = delivery.judge(new Turn(turn, latest.memo()), List.of());
         }
@@ -92,7 +93,10 @@ public final class EarlierBookmark {
         return new LinkTimes(number(9), number(18), number(19), number(10), number(11), number(12));
     }
 
-    /** Takes each batch to its verdict. Of one that the log lacks, nothing is sent, which shuts it out unless it has arrived. */
+    /**
+     * Gets a verdict on each batch that release 0.4.0 had under way. If Kafka's log lacks a batch's records, an
+     * empty batch takes its number, which shuts it out unless it has already arrived.
+     */
     private Bookmark finish(long takenTurn, boolean isCommit, Delivery delivery, Rereading log, RecordParser parser)
             throws InterruptedException {
         List<Range> counted = judged();
@@ -223,7 +227,7 @@ public final class EarlierBookmark {
         return spans;
     }
 
-    /** Returns the offset at which the word's spans end. */
+    /** Parses a stored list of rejected offset ranges into {@code spans}, and returns the offset at which they end. */
     private static long addOwed(String word, long from, List<Span> spans) {
         List<String> parts = List.of(word.split(",", -1));
         long offset = from;

@@ -18,10 +18,14 @@ import java.util.UUID;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** The cluster's keys that last, as one group uses them for one topic. Those of tags are apart from those of links. For any thread. */
+/**
+ * Reads and writes the keys in which the cluster keeps one group's progress in one topic. Such a key lasts until a
+ * write with a higher sequence number (a {@link Turn}) replaces it. Sources of tags and of links have separate
+ * keys. Any thread may use it.
+ */
 public final class LastingKeys {
     /**
-     * The cluster's reply to a turn.
+     * The cluster's reply to a batch.
      *
      * @param rejected the rejected links, in order
      * @param changedWindow the window of its changes of a tag, or 0
@@ -38,7 +42,10 @@ public final class LastingKeys {
     private final String prefix;
     private final String writer;
 
-    /** The tag that the records change, or null if they have links. Its calls then carry the turns. */
+    /**
+     * The tag that the records change, or null if they have links. With a tag, progress is stored through the tag's
+     * calls instead of with batches of links.
+     */
     private final @Nullable Tag tag;
 
     public LastingKeys(WindlassClient client, Commits commits, @Nullable String tag) {
@@ -52,7 +59,7 @@ public final class LastingKeys {
         return "kafka-" + UUID.nameUUIDFromBytes(String.join(" ", names).getBytes(UTF_8)) + "-";
     }
 
-    /** Returns how the keys start that belong to this group and topic. */
+    /** Returns the prefix of the keys that belong to this group and topic. */
     public String prefix() {
         return prefix;
     }
@@ -70,7 +77,7 @@ public final class LastingKeys {
         return client.backups().savedTurn(tag == null ? name : name + "-tags");
     }
 
-    /** Stores a memo, unless the key has that turn or a later one. */
+    /** Stores a text under a key, unless the key already has this sequence number or a higher one. */
     public void offer(String key, Turn turn) {
         try {
             var _ = send(key, turn, List.of(), List.of(), batch -> batch);
@@ -81,7 +88,10 @@ public final class LastingKeys {
         }
     }
 
-    /** Sends a turn's links, or its changes of a tag, which must be all additions or all removals. */
+    /**
+     * Sends a numbered batch under a key. It has links, or changes of a tag, which must be all additions or all
+     * removals.
+     */
     Reply send(String key, Turn turn, List<CompactLinks> links, List<TagChange> changes, UnaryOperator<Batch> placing) {
         if (tag != null) {
             List<String> accounts = changes.stream().map(TagChange::account).toList();

@@ -13,12 +13,16 @@ public record Milestones(long count, long window) {
     /** The milestones of a bookmark from a release that kept none. */
     public static final Milestones NOT_KEPT = new Milestones(-1, 0);
 
-    /** Milestones cycle through so many keys, which covers over a day of the shortest windows. Part of the stored format. */
+    /**
+     * Milestones, which record where a partition's batches moved to a later window, use this many keys in rotation.
+     * That covers over a day of the shortest windows. Part of the stored format.
+     */
     static final int KEYS = 1 << 17;
 
     /**
-     * The milestones of a partition's reach cycle through so many keys. Every window has one, but they only guard against a reset to
-     * too late an offset. Part of the stored format.
+     * The milestones that record the latest window which a partition's links have reached use this many keys in
+     * rotation. Every window has one, but they only guard against a reset to too late an offset. Part of the stored
+     * format.
      */
     static final int REACH_KEYS = 1 << 12;
 

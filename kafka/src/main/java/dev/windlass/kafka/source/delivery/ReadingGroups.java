@@ -7,7 +7,10 @@ import dev.windlass.client.Turn;
  * {@code kafka-readers-0} and on. Its memo is {@code PREFIX/WRITER}, and its turn is one more than the number of its partitions.
  */
 public final class ReadingGroups {
-    /** A source that closes windows as time passes gives this key a turn. A backup has it also if the wall clock did that. */
+    /**
+     * The key that a source sets if it closes windows as time passes. A backup also has it if the cluster ran on
+     * the wall clock.
+     */
     public static final String LIVE_KEY = "kafka-live";
 
     private static final String KEY = "kafka-readers-";
@@ -22,7 +25,10 @@ public final class ReadingGroups {
         this.keys = keys;
     }
 
-    /** Makes sure that backups see a partition, which must come before its first batch. */
+    /**
+     * Lists this group and a partition in the cluster, so that backups include the partition's progress. Call it
+     * before the partition's first batch.
+     */
     public void enter(int partition) {
         String own = keys.prefix() + "/" + keys.writer();
         if (isLive && listedPartitions == 0) {
@@ -31,7 +37,8 @@ public final class ReadingGroups {
         while (listedPartitions <= partition) {
             Turn entry = keys.get(KEY + slot);
             if (entry.number() == 0) {
-                // Offer turn 1 only: a higher turn could take the slot from a group that has just got it.
+                // Write with sequence number 1 only, which succeeds only on a free key. A higher one could take the key
+                // from a group that has just got it.
                 keys.offer(KEY + slot, new Turn(1, own));
             } else if (!entry.memo().equals(own)) {
                 slot++;

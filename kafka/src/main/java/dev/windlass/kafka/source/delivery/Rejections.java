@@ -16,7 +16,10 @@ import java.util.stream.Stream;
 public record Rejections(long pages, List<Span> latest) {
     public static final Rejections NONE = new Rejections(0, List.of());
 
-    /** The spans of rejections in one page, which take up to 2,700 bytes of a memo. */
+    /**
+     * How many ranges of rejected offsets go into one stored page. They take up to 2,700 of a key's 4,096
+     * characters.
+     */
     public static final int SPANS_PER_PAGE = 128;
 
     /** The reasons for a rejection. Each is stored as its index in this list. */
@@ -57,7 +60,10 @@ public record Rejections(long pages, List<Span> latest) {
                         pages, Stream.concat(latest.stream(), later.stream()).toList());
     }
 
-    /** Returns the pages that must be stored before the rest {@linkplain #paged fits a memo}. */
+    /**
+     * Returns the full pages of rejected ranges that must be stored separately, so that
+     * {@linkplain #paged the rest} fits a bookmark.
+     */
     List<List<Span>> newPages() {
         List<List<Span>> full = new ArrayList<>();
         for (int end = SPANS_PER_PAGE; end < latest.size(); end += SPANS_PER_PAGE) {
@@ -71,7 +77,10 @@ public record Rejections(long pages, List<Span> latest) {
         return new Rejections(pages + more, List.copyOf(latest.subList(more * SPANS_PER_PAGE, latest.size())));
     }
 
-    /** Writes {@code EPOCH:OFFSET:LENGTH:REASON,} for each, in base 36. Epochs and offsets count from the span before. */
+    /**
+     * Writes {@code EPOCH:OFFSET:LENGTH:REASON,} for each span, in base 36. Epochs and offsets count from the span
+     * before.
+     */
     public static String wordOf(List<Span> spans) {
         StringBuilder word = new StringBuilder();
         Span before = new Span(0, 0, 0, "");

@@ -57,7 +57,10 @@ public final class RestoredRetractions {
     private final Duration idleAfter;
     private final Duration maxHold;
 
-    /** Gives, for a partition, places before which the backed-up cluster had restamped no link to a given time or later. */
+    /**
+     * For a partition, gives pairs of a position and a time: the backed-up cluster had restamped no link before
+     * that position to that time or later.
+     */
     private final IntFunction<List<BackedUp>> stampsOf;
 
     private final Map<Integer, List<BackedUp>> knownStamps = new ConcurrentHashMap<>();
@@ -106,8 +109,8 @@ public final class RestoredRetractions {
     }
 
     /**
-     * Decides how many of the records after a bookmark go into the next batch, and to which window at the earliest. A batch has one
-     * milestone, so only its first record can raise that window.
+     * Decides how many of the records after a bookmark go into the next batch, and to which window at the earliest.
+     * A batch stores only one such window, so only its first record can raise that window.
      */
     public Cut cut(Bookmark before, List<ParsedRecord> entries, Status cluster) {
         long openFrom = openFrom(cluster);
@@ -138,7 +141,7 @@ public final class RestoredRetractions {
         long due = untilAtOrBefore(entry.timestamp() - grace.toMillis());
         if (lastWritten == LinkTimes.UNKNOWN) {
             // Nothing is known of earlier records. Only a link that is late here too is then certain to have been
-            // restamped.
+            // restamped. So only then assume that the retraction had been passed.
             return entry.time() < openFrom ? due : 0;
         }
         // A pause counts as idle only if it began around the retraction. A much later one is just a break in the

@@ -21,7 +21,7 @@ public record TimeBounds(long beginning, List<BackedUp> backups, List<BackedUp> 
         this(beginning, backups, List.of());
     }
 
-    /** A backup has those links of the records before a position that are before a time, unless they were rejected. */
+    /** Says that a backup has every accepted link that is before both a position in the partition and a time. */
     public record BackedUp(Position until, long time) {
         /**
          * Tells whether a record is one of those before the position. One of a later epoch is not: it has taken the place of a
@@ -46,8 +46,8 @@ public record TimeBounds(long beginning, List<BackedUp> backups, List<BackedUp> 
     }
 
     /**
-     * Returns these bounds without the group's beginning. The cluster itself rejects a link from before that, unless it is asked to
-     * restamp.
+     * Returns these bounds without the lower one, the time at which the group began. The cluster itself rejects a
+     * link from before that, unless it is asked to restamp.
      */
     TimeBounds withoutBeginning() {
         return new TimeBounds(LinkTimes.UNKNOWN, backups, ceilings);
@@ -62,7 +62,7 @@ public record TimeBounds(long beginning, List<BackedUp> backups, List<BackedUp> 
         return new TimeBounds(beginning, backups, otherCeilings);
     }
 
-    /** Leaves out what concerns only records before an offset. */
+    /** Returns these bounds without those that concern only records before an offset. */
     public TimeBounds from(long offset) {
         return new TimeBounds(beginning, past(offset, backups), past(offset, ceilings));
     }

@@ -16,8 +16,9 @@ import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Commits how far the feeds have come, while they go on. A consumer follows a topic's name, and would read a new topic from the old
- * one's offsets. So the topic's id is checked before each commit, and between the fetch of a record and its batch.
+ * Commits the group's offsets while reading goes on. A consumer follows a topic's name, and would read a new topic
+ * from the old one's offsets. So the topic's id is checked before each commit, and between the fetch of a record
+ * and its batch.
  */
 public final class Committer {
     /** The most partitions in one commit. A broker must fit all of a commit into one message, and each partition takes up to 300 bytes. */
@@ -25,7 +26,10 @@ public final class Committer {
 
     private final Takeover.Means means;
 
-    /** The running check, if any. Its result is how far each feed had fetched when it began. */
+    /**
+     * The running check of the topic's id, if any. Its result is how far each partition had been fetched when it
+     * began.
+     */
     private @Nullable Future<Map<Feed, Long>> check;
 
     private int unanswered;
@@ -69,7 +73,10 @@ public final class Committer {
         }
     }
 
-    /** Returns once Kafka has all that has changed. It refuses that from a member that has lost the partitions. */
+    /**
+     * Commits all changed offsets, and waits until Kafka has them. Kafka refuses if this member has lost the
+     * partitions.
+     */
     public void commitNow(Collection<Feed> feeds) throws InterruptedException {
         for (var part : changes(feeds)) {
             means.topics().requireSameTopic(means.commits());

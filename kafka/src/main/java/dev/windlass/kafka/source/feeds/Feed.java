@@ -40,12 +40,13 @@ import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One partition under one leader: its bookmark, and the records fetched from there on. Those are parsed in the background, and go to
- * the cluster one batch at a time. The first batch is empty. It stores where the feed starts, and shuts out a predecessor's batch that
- * may still be on its way.
+ * Reads one Kafka partition under one leader. It holds the partition's progress (its bookmark), and the records
+ * fetched from there on. Those are parsed in the background, and go to the cluster one batch at a time. The first
+ * batch is empty. It stores where the feed starts, and shuts out a predecessor's batch that may still be on its
+ * way.
  */
 public final class Feed implements OwnPartition {
-    /** A feed's share of the heap has room for so many uncompressed fetches. */
+    /** A partition's share of the heap has room for this many uncompressed fetches. */
     public static final int FETCHES = 4;
 
     /** The most bytes in a batch, so that it fits the smallest node's limit of 4 MiB. */
@@ -57,13 +58,16 @@ public final class Feed implements OwnPartition {
     /** Fewer records than this are parsed at once on the calling thread, which saves them waiting for another round. */
     private static final int RECORDS_WORTH_A_THREAD = 500;
 
-    /** So many bytes of a record's links are included in {@link #HEAP_PER_RECORD}. */
+    /** This many bytes of a record's links are already counted in {@link #HEAP_PER_RECORD}. */
     private static final int BYTES_OF_A_LINK = 64;
 
     /** One record in so many is parsed at once, to tell how much room the links of the others will take. */
     private static final int RECORDS_PER_SAMPLE = 64;
 
-    /** Each turn stores the verdict on the one before, so a busy partition needs no turn for that alone. */
+    /**
+     * How long a partition waits for more records before it sends an empty batch to store the last verdict. Each
+     * batch stores the verdict on the one before, so a busy partition needs no empty ones.
+     */
     private static final Duration REST_AFTER = Duration.ofSeconds(1);
 
     private static final long ALL_STORED = Long.MAX_VALUE;
@@ -154,7 +158,10 @@ public final class Feed implements OwnPartition {
         return Optional.ofNullable(pendingBatch);
     }
 
-    /** Returns nothing until the cluster knows where the feed starts, since a commit replaces the offset that an operator has set. */
+    /**
+     * Returns a commit to make, if any. There is none until the cluster has stored where reading starts, since a
+     * commit replaces the offset that an operator has set.
+     */
     Optional<Commit> newCommit() {
         Position read = new Position(bookmark.offset(), leaderEpoch());
         boolean isReplaying = !bookmark.floors().from(read.offset()).backups().isEmpty();
@@ -170,8 +177,8 @@ public final class Feed implements OwnPartition {
     }
 
     /**
-     * Tells whether the feed has made its first commit. It sends no record before that, since a successor trusts no epoch that is
-     * later than the commit's.
+     * Tells whether this feed has made its first commit. It sends no record before that, since the partition's next
+     * reader trusts no leader epoch that is later than the commit's.
      */
     @Override
     public boolean hasCommitted() {
@@ -187,7 +194,8 @@ public final class Feed implements OwnPartition {
     }
 
     /**
-     * Adds records as far as it has room, since a fetch may unpack to any size. It ends at the first that is not this log's.
+     * Adds records as far as it has room, since a fetch may unpack to any size. The feed ends at the first record
+     * that is not from this leader's log.
      *
      * @param next may lie past the last record, because a transaction's markers take offsets too
      * @return whether the feed goes on
@@ -227,7 +235,7 @@ public final class Feed implements OwnPartition {
                 .sum();
     }
 
-    /** Returns the offset of the first record that it has not taken. */
+    /** Returns the offset of the first record that has not been added to this feed. */
     long nextOffset() {
         return position.offset();
     }
@@ -240,7 +248,10 @@ public final class Feed implements OwnPartition {
         return !ended;
     }
 
-    /** Tells whether it has room for a fetch, or may borrow some, until it holds the batch that is under way and the next. */
+    /**
+     * Tells whether to fetch more records for this partition. It needs room in its own share of the heap, or leave
+     * to borrow from other partitions, and stops once it holds two full batches.
+     */
     boolean wantsMore(boolean mayBorrow) {
         return !ended
                 && bytes < maxBytes - maxBytes / FETCHES
@@ -248,12 +259,18 @@ public final class Feed implements OwnPartition {
                 && (mayBorrow || spareRecords() > 0);
     }
 
-    /** Returns how many more records its share of the heap has room for. It is negative if it has borrowed. */
+    /**
+     * Returns how many more records fit this partition's share of the heap. It is negative if it has borrowed from
+     * other partitions' shares.
+     */
     long spareRecords() {
         return maxBytes / HEAP_PER_RECORD - records;
     }
 
-    /** Tells whether its batch has a verdict, and the next is in hand, so that more fetching would only keep that waiting. */
+    /**
+     * Tells whether the last batch has ended and the records of the next are here, so that more fetching would only
+     * delay sending them.
+     */
     boolean isKeptWaiting() {
         return pendingBatch != null && pendingBatch.hasEnded() && !wantsMore(/* mayBorrow= */ false);
     }
@@ -262,7 +279,7 @@ public final class Feed implements OwnPartition {
         return pendingBatch != null || !parsing.isEmpty();
     }
 
-    /** Fetches no more. The records that are here may be the last copies, so they are still delivered. */
+    /** Stops fetching. The records already fetched are still delivered, since Kafka may have lost its copies. */
     void end() {
         ended = true;
     }
@@ -272,7 +289,10 @@ public final class Feed implements OwnPartition {
         return ended && pendingBatch == null && records == 0 && !(mayRest() && unstoredFrom != ALL_STORED);
     }
 
-    /** Decides on the next batch, if none is under way. One with no records moves the bookmark past offsets that have none. */
+    /**
+     * Forms the next batch, if none is under way. An empty batch moves the stored progress past offsets that have
+     * no records.
+     */
     public void cut(int share, Status cluster, Predicate<ParsedRecord> isDue) {
         while (!parsing.isEmpty()
                 && parsing.getFirst().entries().isDone()
@@ -331,14 +351,17 @@ public final class Feed implements OwnPartition {
         return count;
     }
 
-    /** Starts to deliver the batch, if there is one and that is not under way. */
+    /** Starts to send the pending batch, if there is one and it is not being sent already. */
     public void send(Takeover.Means means, DeadLetters deadLetters, ExecutorService senders) {
         if (pendingBatch != null) {
             pendingBatch.send(means.deliveryOf(bookmarkStore, partition()), deadLetters, senders);
         }
     }
 
-    /** Gives up a batch that was too large, so that a smaller one takes its turn. It returns false if there can be none. */
+    /**
+     * Drops a batch that was too large, so that a smaller one is sent under its number. Returns false if it cannot
+     * be made smaller.
+     */
     public boolean shrink() {
         List<ParsedRecord> batch = Objects.requireNonNull(pendingBatch).entries();
         maxBatchBytes =
@@ -347,7 +370,10 @@ public final class Feed implements OwnPartition {
         return batch.size() > 1;
     }
 
-    /** Decides on an empty batch that stores the last verdict, if that spares the next reader from repeating its batch. */
+    /**
+     * Forms an empty batch that stores the last verdict, if that spares the partition's next reader from sending
+     * the last batch again to learn it. Returns whether it did.
+     */
     public boolean rest() {
         if (!mayRest()) {
             return false;
@@ -356,7 +382,10 @@ public final class Feed implements OwnPartition {
         return true;
     }
 
-    /** Rests if no batch follows. A successor can hear the verdict only as long as Kafka has the records. */
+    /**
+     * Forms an empty batch to store the last verdict, if that had rejections or no batch has followed for a while.
+     * The next reader could learn that verdict only as long as Kafka has the records.
+     */
     public void restIfDue() {
         if (unstoredFrom != ALL_STORED || System.nanoTime() - settledAtNanos >= REST_AFTER.toNanos()) {
             var _ = rest();
@@ -383,17 +412,23 @@ public final class Feed implements OwnPartition {
         bookmark = bookmark.with(bookmark.times().withFirm(firmTime.at(bookmark.offset())));
     }
 
-    /** Takes a time that holds the window of every undelivered link that a producer had kept back. */
+    /**
+     * Records a time that the partition may reach after a broker's failure. It keeps open the window of every
+     * undelivered link that a producer had buffered.
+     */
     void noteCleared(long time) {
         bookmark = bookmark.with(bookmark.times().clearedUntil(time));
     }
 
-    /** Tells the partition's later readers, and sources that start, how long to wait for its producers. */
+    /**
+     * Records until when the partition's producers may still be buffering records after a broker's failure, so that
+     * other sources wait for them too.
+     */
     public void noteRecovery(long recoveredAt) {
         bookmark = bookmark.with(bookmark.times().recoveringUntil(recoveredAt));
     }
 
-    /** Moves on past the batch, which has its verdict. */
+    /** Advances the partition's progress past the pending batch, which has got its verdict. */
     public void settle(PendingBatch.Outcome outcome, long nowMillis) {
         List<ParsedRecord> batch = Objects.requireNonNull(pendingBatch).entries();
         pendingBatch = null;
@@ -418,13 +453,13 @@ public final class Feed implements OwnPartition {
         takeFirmTime();
     }
 
-    /** Goes on writing the letters that are owed, or throws why an attempt has failed. */
+    /** Goes on writing the dead letters that Kafka did not take in time, or throws the failure of an attempt. */
     public void writeOwedLetters(OwedLetterWriter letterWriter) {
         lost.pay(partition, letterWriter);
         owed.pay((from, until) -> letterWriter.start(partition, bookmarkStore, bookmark.rejections(), from, until));
     }
 
-    /** Returns for how long letters have been owed without any being written. */
+    /** Returns for how long dead letters have been waiting without any being written. */
     public Duration lettersOverdue() {
         return owed.overdue();
     }

@@ -36,15 +36,15 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The partitions that this member of the group reads. A partition waits until its leader's log has been surveyed, and is
- * then read by a feed. At any sign that the log may have changed, the feed delivers what it holds and the partition waits
- * again. A partition that is taken away is simply forgotten.
+ * The partitions that this member of the group reads. A partition waits until its first unread record has been
+ * found in its leader's log, and is then read by a {@link Feed}. At any sign that the log may have changed, the
+ * feed delivers what it holds and the partition waits again. A partition that is taken away is simply forgotten.
  */
 public final class Feeds implements ConsumerRebalanceListener {
     private static final Logger LOG = LoggerFactory.getLogger(Feeds.class);
     private static final Duration QUIET_POLL = Duration.ofMillis(50);
 
-    /** Bounds how long a verdict goes unnoticed. */
+    /** The time-out of a poll while a batch is under way. It is short, so that the verdict is noticed soon. */
     private static final Duration BUSY_POLL = Duration.ofMillis(2);
 
     /** The most records in one poll. It is small, since a poll unpacks its records before a feed can refuse them. */
@@ -124,13 +124,13 @@ public final class Feeds implements ConsumerRebalanceListener {
                 + partitions.stream().map(TopicPartition::partition).sorted().toList();
     }
 
-    /** Fetches what arrives within a moment, until each feed has enough for another batch. */
+    /** Fetches the records that arrive within a moment, until each partition has enough for another batch. */
     public void fetch(Predicate<Feed> isAwaited, Duration untilLook) throws InterruptedException {
         // The poll comes first, since the other steps can fail until it has brought this member back into its group.
         try {
             poll(isAwaited, untilLook);
         } catch (NoOffsetForPartitionException _) {
-            // The poll brought a partition that has no commit, and that is admitted below.
+            // Ignored: the poll brought a newly assigned partition that has no commit. Its start is found below.
         } catch (OffsetOutOfRangeException refusal) {
             refusal.offsetOutOfRangePartitions().keySet().stream()
                     .filter(assigned::contains)
@@ -147,8 +147,8 @@ public final class Feeds implements ConsumerRebalanceListener {
                 committer.isBusy() || feeds.values().stream().anyMatch(Feed::isBusy) ? BUSY_POLL : QUIET_POLL;
         timeout = Duration.ofNanos(Math.clamp(untilLook.toNanos(), BUSY_POLL.toNanos(), timeout.toNanos()));
         for (int poll = 0; poll < 2 * (POLLS_PER_BATCH + feeds.size()); poll++, timeout = Duration.ZERO) {
-            // A full cluster takes about one batch a second from a partition, so one that a window waits for needs
-            // large ones.
+            // A partition that a window waits for may borrow heap from the others. A full cluster takes about one batch
+            // a second from a partition, so that one needs large batches.
             boolean mayBorrow =
                     feeds.values().stream().mapToLong(Feed::spareRecords).sum()
                             > -bytesPerFeed * feeds.size() / Feed.HEAP_PER_RECORD;
@@ -161,7 +161,8 @@ public final class Feeds implements ConsumerRebalanceListener {
             });
             ConsumerRecords<byte[], byte[]> records = consumer.poll(timeout);
             if (reconnections.happened()) {
-                // Only a broker that has been restored from a backup changes its log under the same leader epoch.
+                // Check every log again after a reconnection: a broker that was restored from a backup has changed its
+                // log without a new leader epoch.
                 feeds.keySet().forEach(this::end);
                 return;
             }
@@ -196,7 +197,10 @@ public final class Feeds implements ConsumerRebalanceListener {
         }
     }
 
-    /** Forgets a feed whose turn another source's batch has taken, so that it starts again from the cluster's bookmark. */
+    /**
+     * Forgets a partition's feed after another source's batch has taken its sequence number, so that reading starts
+     * again from the progress stored in the cluster.
+     */
     public void drop(Feed feed) {
         feeds.remove(feed.topicPartition());
         consumer.pause(List.of(feed.topicPartition()));

@@ -45,7 +45,8 @@ public final class LeapChecks {
         });
         feeds.stream()
                 .filter(feed -> feed.firmTime().needsCheck())
-                // Partitions that cannot be read must not keep the others from their turns.
+                // Start with the partitions that have failed least, so that unreadable ones cannot keep the others from
+                // being checked.
                 .sorted(Comparator.comparingInt((Feed feed) -> feed.firmTime().failedChecks())
                         .thenComparingLong(feed -> closer.watermark().timeHeldBy(feed.partition())))
                 .limit(MAX_CHECKS - underWay.size())

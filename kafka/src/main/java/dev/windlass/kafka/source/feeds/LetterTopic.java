@@ -22,7 +22,7 @@ public final class LetterTopic {
         this.background = background;
     }
 
-    /** Looks for the topic while letters are overdue, or throws why the last look has failed. */
+    /** Checks that the dead-letter topic exists while letters are overdue, or throws the failure of the last check. */
     public void tend(Collection<Feed> feeds) {
         Future<?> last = check;
         if (last != null && last.isDone()) {

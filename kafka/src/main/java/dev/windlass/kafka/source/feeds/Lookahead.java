@@ -25,20 +25,24 @@ import org.apache.kafka.common.errors.RetriableException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Looks ahead in partitions whose batches get no verdict. A window waits until later links show that it is complete, and a full
- * cluster takes those only once the window has closed. But to read them shows as much as to deliver them.
+ * Reads ahead in partitions whose batches get no verdict, to break a deadlock. A window waits until later links
+ * show that it is complete, and a full cluster takes those only once the window has closed. Reading their times
+ * shows as much as delivering them.
  */
 public final class Lookahead {
     private static final Duration INTERVAL = Duration.ofSeconds(1);
 
-    /** The most looks ahead at once. Each has a consumer of its own. */
+    /** The most partitions that are read ahead at once. Each has a consumer of its own. */
     private static final int MAX_TRIPS = 4;
 
     private static final int OFFSETS_PER_STEP = 20_000;
 
     /**
-     * @param end where the partition ended at {@code atMillis}, if the look has come that far
-     * @param coversKeptBack whether it has seen all that producers kept back after a failure */
+     * What reading ahead in a partition has found.
+     *
+     * @param end where the partition ended at {@code atMillis}, if the reading has come that far
+     * @param coversKeptBack whether it has seen all the records that producers buffered during a broker's failure
+     */
     private record Finding(TimePreview preview, @Nullable Position end, long atMillis, boolean coversKeptBack) {}
 
     private static final class Watch {
@@ -66,7 +70,10 @@ public final class Lookahead {
         closer = means.closer();
     }
 
-    /** Gives the feeds what has been found, and starts to look in those that keep a window waiting. */
+    /**
+     * Applies the results of finished reads to their partitions, and starts to read ahead in those that keep a
+     * window waiting.
+     */
     public void tend(Collection<Feed> feeds) {
         watches.keySet().retainAll(Set.copyOf(feeds));
         long now = System.nanoTime();
@@ -113,7 +120,7 @@ public final class Lookahead {
         });
     }
 
-    /** Returns the offset that it has come to. An open transaction stops it before the end. */
+    /** Reads ahead in a partition, and returns the offset reached. An open transaction stops it before the end. */
     private long look(TopicPartition partition, long from, long atLeastUntil, Position end, TimePreview preview)
             throws InterruptedException {
         try (Rereading log = new Rereading(means.settings(), partition)) {
@@ -135,8 +142,8 @@ public final class Lookahead {
     }
 
     /**
-     * Applies what a look ahead has found to the partition's time, by the same rules that {@link PartitionTime} has for delivered
-     * links.
+     * Applies what reading ahead has found to the partition's time, by the same rules that {@link PartitionTime}
+     * has for delivered links.
      */
     private void take(Future<Finding> trip, Feed feed, Watch watch) {
         if (trip.state() != Future.State.SUCCESS) {

@@ -12,9 +12,12 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
-/** A partition's next batch with the bookmark behind it, and the latest attempt to deliver them. */
+/** A partition's next batch, the progress (bookmark) that it stores, and the latest attempt to deliver it. */
 public final class PendingBatch {
-    /** The result of a batch. Each of its records is either accepted by the cluster, or its dead letter is written or still owed. */
+    /**
+     * The result of a batch. Each of its records is either accepted by the cluster, or has a dead letter, which may
+     * not be written yet.
+     */
     public record Outcome(Bookmark stored, Judgement judgement, DeadLetters.Posting posting) {}
 
     private final Bookmark bookmark;
@@ -23,12 +26,12 @@ public final class PendingBatch {
     private @Nullable Future<Outcome> attempt;
     private @Nullable RuntimeException failure;
 
-    /** Makes one with no records. */
+    /** Creates an empty batch, which only stores the bookmark. */
     PendingBatch(Bookmark bookmark) {
         this(bookmark, List.of(), 0);
     }
 
-    /** Links for windows before {@code earliestWindow} are restamped to that. */
+    /** Creates a batch of records. Links for windows before {@code earliestWindow} are restamped into that window. */
     PendingBatch(Bookmark bookmark, List<ParsedRecord> entries, long earliestWindow) {
         this.earliestWindow = earliestWindow;
         this.bookmark = bookmark;
@@ -73,7 +76,7 @@ public final class PendingBatch {
         return Optional.empty();
     }
 
-    /** Returns why the last attempt that ended has failed, as of the last look at the outcome. */
+    /** Returns why the last finished attempt failed, as of the last call of {@link #outcome}. */
     public Optional<RuntimeException> failure() {
         return Optional.ofNullable(failure);
     }

@@ -42,7 +42,10 @@ public final class DeadLetters implements AutoCloseable {
     /** How long a batch waits for its letters to be written. It is short, since the next batches wait meanwhile, and so do windows. */
     private static final Duration PATIENCE = Duration.ofSeconds(2);
 
-    /** What came of writing a batch's letters. If they are still owed, an attempt may be going on, which ends with the offset after the last. */
+    /**
+     * The result of trying to write a batch's dead letters. {@code isOwed} means that they are not written yet. An
+     * attempt may then still be running, whose result is the offset after the last letter.
+     */
     public record Posting(boolean isOwed, @Nullable Future<Long> attempt) {}
 
     private final Producer<byte[], byte[]> producer;
@@ -56,7 +59,8 @@ public final class DeadLetters implements AutoCloseable {
     }
 
     /**
-     * Writes letters if Kafka takes them promptly. Once it has not, no more are tried in this way until a write has succeeded.
+     * Writes dead letters, but waits only briefly for Kafka. After one such wait has run out, it leaves all letters
+     * for later until a write has succeeded.
      *
      * @throws KafkaException naming a letter that Kafka refuses
      */
@@ -82,7 +86,7 @@ public final class DeadLetters implements AutoCloseable {
         return new Posting(true, attempt);
     }
 
-    /** Starts work that ends when this is closed. */
+    /** Runs a task in the background. Closing this object interrupts it. */
     <T> Future<T> inBackground(Callable<T> work) {
         return background.submit(work);
     }
@@ -100,7 +104,7 @@ public final class DeadLetters implements AutoCloseable {
         }
     }
 
-    /** Returns the others. */
+    /** Writes the dead letters, cut to a limit, and returns those that were still too large. */
     private List<Letter> writeThoseThatFit(List<Letter> letters, int limit) throws InterruptedException {
         List<Future<RecordMetadata>> writes = new ArrayList<>();
         for (Letter letter : letters) {

@@ -13,8 +13,9 @@ import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A partition's rejected records that Kafka lost while their letters were owed. Other records take their offsets, so a bookmark cannot
- * list them. Each page of them gets the next of the keys {@code lost-0} and on, whose second turn says that the letters are written.
+ * Stores a partition's rejected records that Kafka lost before their dead letters were written. Other records take
+ * their offsets, so a bookmark cannot list them. Each page of them gets the next of the keys {@code lost-0} and on,
+ * and a second write to that key says that its letters are written.
  */
 public final class LostRejections {
     private static final long OWED = 1;
@@ -47,7 +48,7 @@ public final class LostRejections {
         }
     }
 
-    /** Goes on writing their letters, or throws why an attempt has failed. */
+    /** Goes on writing the dead letters of the lost records, or throws the failure of an attempt. */
     public void pay(TopicPartition partition, OwedLetterWriter letterWriter) {
         Future<String> last = payment;
         if (last != null && last.isDone()) {

@@ -21,9 +21,12 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.slf4j.Logger;
 
-/** Writes {@link OwedLetters}. It reads their records again, so that an outage of any length takes no memory. */
+/**
+ * Writes the dead letters that Kafka did not take in time ({@link OwedLetters}). It reads their records again, so
+ * that an outage of any length takes no memory.
+ */
 public record OwedLetterWriter(SourceSettings settings, RecordParser parser, DeadLetters deadLetters, Logger logger) {
-    /** The most owed letters that are written in one go. The group's offset moves on after each such payment. */
+    /** The most overdue dead letters that are written in one go. The group's offset moves on after each go. */
     private static final int LETTERS_PER_PAYMENT = 50_000;
 
     private static final int LETTERS_PER_WRITE = 100;
@@ -31,7 +34,10 @@ public record OwedLetterWriter(SourceSettings settings, RecordParser parser, Dea
     /** Gaps of more offsets than this are skipped by a seek. A new fetch takes about as long as reading past so many records. */
     private static final int OFFSETS_WORTH_A_SEEK = 20_000;
 
-    /** Starts on the letters between two offsets. The result is the offset up to which it has written them. */
+    /**
+     * Starts to write the dead letters of the rejected records between two offsets. The result is the offset up to
+     * which it has written them.
+     */
     public Future<Long> start(
             TopicPartition partition, BookmarkStore bookmarkStore, Rejections rejections, long from, long until) {
         return deadLetters.inBackground(() -> {
@@ -52,7 +58,7 @@ public record OwedLetterWriter(SourceSettings settings, RecordParser parser, Dea
         });
     }
 
-    /** Writes the letters of records that are in no log. */
+    /** Writes dead letters with empty values for rejected records that Kafka no longer has. */
     void writeEmpty(TopicPartition partition, List<Span> spans) throws InterruptedException {
         var writes = spans.stream()
                 .flatMap(span -> LongStream.range(span.from(), span.until())
@@ -66,7 +72,7 @@ public record OwedLetterWriter(SourceSettings settings, RecordParser parser, Dea
 
     private record Owed(long offset, Span span) {}
 
-    /** Goes through the owed offsets in order. */
+    /** One run of writing overdue dead letters. It goes through the rejected offsets in order. */
     private final class Payment {
         private final TopicPartition partition;
         private final List<Owed> owed;

@@ -13,17 +13,20 @@ import org.jspecify.annotations.Nullable;
 /** The offsets of a partition among which rejected records may still lack their dead letters, and the attempts to write those. */
 public final class OwedLetters {
     public interface Payment {
-        /** Starts to write the letters between two offsets. The result is the offset up to which it has. */
+        /**
+         * Starts to write the dead letters between two offsets. The result is the offset up to which they are
+         * written.
+         */
         Future<Long> start(long from, long until);
     }
 
     private long from;
     private long until;
 
-    /** The first page of rejections that may be needed. */
+    /** The first stored page of rejected offsets that may list a record whose dead letter is not written yet. */
     private long firstPage;
 
-    /** Writes that are under way. Together they leave no gap. */
+    /** The writes of dead letters that are under way. Together they cover a range of offsets with no gap. */
     private final List<Future<Long>> payments = new ArrayList<>();
 
     private boolean isAllUnderWay;
@@ -40,15 +43,18 @@ public final class OwedLetters {
         return isEmpty() ? position : from;
     }
 
-    /** Tells whether more rejections could take the keys of pages that are still needed. */
+    /**
+     * Tells whether so many dead letters are unwritten that storing more rejections could overwrite the pages that
+     * list them.
+     */
     public boolean fills(Rejections rejections) {
         return !isEmpty() && rejections.paged().pages() - firstPage >= BookmarkStore.KEPT_PAGES;
     }
 
     /**
-     * Adds the letters of the next batch, in the order of their offsets.
+     * Adds a batch's unwritten dead letters, in the order of their offsets.
      *
-     * @param writing an attempt to write them that goes on
+     * @param writing an attempt to write them that is still running, if any
      */
     public void add(List<Letter> letters, long page, @Nullable Future<Long> writing) {
         if (isEmpty()) {
@@ -85,7 +91,7 @@ public final class OwedLetters {
         }
     }
 
-    /** Returns for how long letters have been owed without any being written. */
+    /** Returns for how long dead letters have been waiting without any being written. */
     public Duration overdue() {
         return isEmpty() ? Duration.ZERO : Duration.ofNanos(System.nanoTime() - unpaidSinceNanos);
     }

@@ -54,7 +54,8 @@ public record LeaderLog(int leaderEpoch, Position firstUnread, List<Position> ep
             Position end = ends.getFirst();
             OptionalLong reached = progress.reachedIn(end.epoch());
             if (reached.isPresent()) {
-                // Only a later leader can have cut an epoch short.
+                // What was read of an earlier epoch may go past its end in this log, since a later leader can have cut
+                // it short. The present epoch needs no such limit.
                 long limit = ends.size() == 1 ? Long.MAX_VALUE : end.offset();
                 return new Position(Math.min(reached.getAsLong(), limit), end.epoch());
             }
@@ -65,7 +66,7 @@ public record LeaderLog(int leaderEpoch, Position firstUnread, List<Position> ep
             // Asked for an epoch before its first, a leader makes up one that ends where its first starts.
             boolean isFirst = start.offset() <= logStart || (ends.size() > 1 && start.offset() == end.offset());
             if (progress.reached().isEmpty() && position.offset() > (isFirst ? logStart : start.offset())) {
-                // All that is known is an offset, so it is taken to be one of this log.
+                // Only an offset is known, with no epoch, so assume that it belongs to this log.
                 return new Position(position.offset(), end.epoch());
             }
             if (isFirst) {
@@ -83,7 +84,8 @@ public record LeaderLog(int leaderEpoch, Position firstUnread, List<Position> ep
     private static Position wholeLog(ReadProgress progress, long logStart) {
         Position position = progress.position();
         if (progress.reached().isEmpty()) {
-            // With the first epoch there is, any that turns up later counts as unread and not as forgotten.
+            // Use epoch 0, so that any epoch which turns up later counts as unread, and not as too old to be
+            // remembered.
             return new Position(position.offset(), 0);
         }
         return position.offset() <= logStart ? position : Position.at(logStart);

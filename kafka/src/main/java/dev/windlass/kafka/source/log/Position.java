@@ -42,7 +42,7 @@ public record Position(long offset, int epoch) {
         return new Position(Long.parseLong(parts[1]), Integer.parseInt(parts[0]));
     }
 
-    /** Reads words with commas between them. */
+    /** Parses a comma-separated list of positions. */
     public static List<Position> parseAll(String words) {
         return Stream.of(words.split(",", -1))
                 .filter(word -> !word.isEmpty())

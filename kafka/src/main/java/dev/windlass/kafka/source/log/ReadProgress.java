@@ -14,7 +14,10 @@ import java.util.OptionalLong;
  *     first that is missing here. Of earlier ones, nothing is known.
  */
 public record ReadProgress(Position position, List<Position> reached) {
-    /** The most leader epochs that are remembered, which take about 500 bytes of a memo. Only epochs that have records count. */
+    /**
+     * The most leader epochs that are remembered, which take about 500 bytes of the stored progress. Only epochs
+     * that have records count.
+     */
     public static final int MAX_EPOCHS = 32;
 
     /** Returns a progress in which everything before a position has been read. */

@@ -19,7 +19,7 @@ public final class Reconnections {
         closed = metricOf(consumer, "connection-close-total");
     }
 
-    /** Tells whether that has happened since the last call. */
+    /** Tells whether the consumer has lost a connection and made a new one since the last call. */
     public boolean happened() {
         double nowOpened = valueOf(opened);
         if (nowOpened == knownOpened) {

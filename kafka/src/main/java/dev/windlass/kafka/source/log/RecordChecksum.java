@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 public record RecordChecksum(long from, int checksum) {
     public static final int NO_RECORD = 0;
 
-    /** Part of the stored format. */
+    /** The bound on a record's checksum. Part of the stored format. */
     public static final int MAX_CHECKSUM = 60_000_000;
 
     /** How far back a record is looked for, since transactions leave offsets without any. */
@@ -33,7 +33,7 @@ public record RecordChecksum(long from, int checksum) {
         return new RecordChecksum(record.offset(), 1 + (int) (sum.getValue() % MAX_CHECKSUM));
     }
 
-    /** Returns the mark of the last record that a log has between two offsets. */
+    /** Returns the checksum of the last record that a log has between two offsets. */
     public static RecordChecksum in(Rereading log, long from, long until) throws InterruptedException {
         RecordChecksum[] last = {new RecordChecksum(from, NO_RECORD)};
         log.read(Math.max(from, log.logStart()), until, records -> {
@@ -42,7 +42,10 @@ public record RecordChecksum(long from, int checksum) {
         return last[0];
     }
 
-    /** Tells whether a log has another record in this one's place, which is before an offset. */
+    /**
+     * Tells whether the log's last record before {@code until} differs from the one that this checksum was taken
+     * of.
+     */
     public boolean isReplacedIn(Rereading log, long until) throws InterruptedException {
         return isReplacedBy(in(log, from, until));
     }

@@ -19,20 +19,26 @@ public final class CountedLinks {
     public static final String HEADER = "windlass-counted";
 
     /**
-     * Stands for links that are not known. The cluster keeps only a record's reason, so a letter that is written later cannot name
-     * them.
+     * The header's value when it is not known which links were accepted. The cluster keeps only the reason for a
+     * record's rejection, so a letter that is written later cannot name them.
      */
     public static final String UNKNOWN = "?";
 
     private CountedLinks() {}
 
-    /** Returns the header for a record of which these links count, besides any that it names itself. */
+    /**
+     * Returns the header that lists the accepted links, together with any that the record's own header already
+     * lists.
+     */
     public static String with(ConsumerRecord<?, ?> record, Stream<Link> accepted) {
         return Stream.concat(in(record).stream(), accepted.map(CountedLinks::digestOf))
                 .collect(joining(","));
     }
 
-    /** Returns nothing if no link of a record has counted before. Partial letters of release 0.5.0 lack the header. */
+    /**
+     * Returns the header that lists a record's accepted links, or nothing if none has counted before. Partial
+     * letters of release 0.5.0 lack the header.
+     */
     public static Optional<String> in(ConsumerRecord<?, ?> record) {
         return textOf(record, HEADER)
                 .or(() -> textOf(record, LetterHeaders.REASON)

@@ -39,22 +39,31 @@ public interface RecordParser {
         return null;
     }
 
-    /** Returns what it takes from a record, in any words. Sources share a group only if that is the same. */
+    /**
+     * Returns a description of what this parser takes from a record. Sources may share a group only if their
+     * descriptions are equal.
+     */
     default String reading() {
         return tag() == null ? "links" : "tag " + tag();
     }
 
-    /** Returns the fields that it takes a record to lack only once it has seen them. */
+    /**
+     * Returns the optional fields that the options name. A record may lack one only once another record has had it,
+     * which shows that the name is not mistyped.
+     */
     default List<NamedField> namedFields() {
         return List.of();
     }
 
-    /** If a record counts although it lacks some of its links, returns a parser for each pair of fields, by a name for the pair. */
+    /**
+     * If a record can give several links and may lack some, returns a parser for each link's pair of fields, keyed
+     * by a name for the pair.
+     */
     default Map<String, RecordParser> parts() {
         return Map.of();
     }
 
-    /** Returns this parser with a reading that also names the fields of its ids. */
+    /** Returns this parser with a {@link #reading} that also names the fields from which it takes ids. */
     default RecordParser ofFields(List<String> fields) {
         RecordParser parser = this;
         return new RecordParser() {

@@ -24,19 +24,29 @@ import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RetriableException;
 
-/** Makes sure that a topic has its parser's {@link NamedField}s. The cluster and its backups remember them as {@code 7/DIGEST/...}, so a rare one need be found only once. */
+/**
+ * Checks that each {@link NamedField} of the parser occurs in some record of the topic, to catch a mistyped name.
+ * The cluster and its backups store the fields found as {@code 7/DIGEST/...}, so a rare one need be found only
+ * once.
+ */
 public final class FieldSearch {
-    /** About so many offsets are read in all, half at the partitions' starts and half at their ends. */
+    /** About how many offsets the search reads in all, half at the partitions' starts and half at their ends. */
     private static final int OFFSETS = 200_000;
 
     private static final int MIN_OFFSETS_AT_AN_END = 100;
 
-    /** A parser may excuse a partition's first records, but a topic can have many partitions. */
+    /**
+     * After this many records in all, a field that none has had is taken to be mistyped. The parser has such a
+     * limit for each partition, but a topic can have many partitions.
+     */
     private static final int RECORDS_WITHOUT_PROOF = 1_000;
 
     static final String KEY = "fields";
 
-    /** The most fields that are remembered, whose digests fit a memo. One parser has up to 128. */
+    /**
+     * The most field names whose digests are stored, so that they fit the text of one key. One parser has up to
+     * 128.
+     */
     private static final int MAX_REMEMBERED = 200;
 
     private final SourceSettings settings;
@@ -75,7 +85,10 @@ public final class FieldSearch {
         }
     }
 
-    /** Call it often, with the number of records that have counted. It asks the cluster only when a field has just been seen. */
+    /**
+     * Stores the fields that have just been seen, and throws if one is still unseen after many accepted records.
+     * Call it often: it asks the cluster only when a field has just been seen.
+     */
     public void tend(LastingKeys keys, LongSupplier accepted) {
         for (NamedField field : List.copyOf(unstored)) {
             if (accepted.getAsLong() > RECORDS_WITHOUT_PROOF) {
@@ -92,7 +105,7 @@ public final class FieldSearch {
         }
     }
 
-    /** Returns why a partition could not be read, if one could not. */
+    /** Looks for the fields at both ends of each partition. Returns the failure if a partition could not be read. */
     private Optional<RetriableException> search(int partitions) throws InterruptedException {
         int offsets = Math.max(MIN_OFFSETS_AT_AN_END, OFFSETS / 2 / partitions);
         Optional<RetriableException> failure = Optional.empty();

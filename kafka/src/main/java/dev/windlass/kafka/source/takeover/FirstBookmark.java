@@ -33,15 +33,21 @@ import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
 
-/** Finds how a partition begins of which this cluster has had no batch. Its backup may have some of the records all the same. */
+/**
+ * Decides where to start reading a Kafka partition from which this cluster has had no batch. If the cluster was
+ * restored, its backup may already have some of the records.
+ */
 public final class FirstBookmark {
     private static final String BEGAN = "began";
     private static final String FIRST_PARTITIONS = "first-partitions";
 
-    /** With a topic's id, it is the name under which a backup has the writer of a group with places in that topic. */
+    /**
+     * This prefix plus a topic's id is the key under which a backup names the writer of a group that has read that
+     * topic.
+     */
     private static final String TOPIC = "kafka-topic-";
 
-    /** Where reading starts. */
+    /** The offset at which reading starts, and the bounds on the times of the links that are sent from there on. */
     record Start(long offset, TimeBounds floors) {}
 
     private final Takeover.Means means;
@@ -74,7 +80,10 @@ public final class FirstBookmark {
         return now;
     }
 
-    /** Returns nothing if the restore has not ended, or the node that answers is starting. */
+    /**
+     * Returns the last window of the backup that the cluster was restored from, or nothing if the restore has not
+     * ended or the node that answers is starting.
+     */
     static OptionalLong restoredWindow(BackupClient backups) {
         try {
             return backups.restoredWindow();
@@ -88,13 +97,16 @@ public final class FirstBookmark {
 
     /** Tells whether a group has read for this cluster before, or for the one that it was restored from. */
     public static boolean isPast(LastingKeys keys, Status cluster) {
-        // Earlier releases noted no beginning, but have used the key of the first partition's first turn.
+        // Earlier releases did not store when a group began, but they did use the key of partition 0's first batch.
         return keys.get(keys.prefix() + BEGAN).number() > 0
                 || new BookmarkStore(keys, 0).get("1").number() > 0
                 || (cluster.restored() && keys.backedUp(keys.prefix() + 0).number() > 0);
     }
 
-    /** Returns the start for a group whose offset is this one, or throws a {@link Halt}. */
+    /**
+     * Returns where to start, given the group's offset and whether another program has set it. Throws a
+     * {@link Halt} if an operator must decide.
+     */
     Start from(long offset, boolean isByTool) throws InterruptedException {
         Turn saved = backedUp(partition.partition());
         boolean isAdded = cluster.restored() && partition.partition() >= firstPartitionCount();
@@ -131,7 +143,8 @@ public final class FirstBookmark {
                 requireConsentToSkip(firstLinkFrom(time, logStart, offset), offset);
             }
             requireConsentToDeletion(place.isPresent() ? hasAllBefore : 0, logStart);
-            // Offsets expire and names change, so a group that has none need not be new.
+            // A group without offsets need not be new, since offsets expire and groups are renamed. For tags and
+            // restamped links, only an offset can tell what the backup has.
             boolean needsPlace = (!readsLinks || means.settings().restamps()) && offset < records.logEnd();
             if (isByTool || saved.number() > 0 || needsPlace) {
                 requireConsentToUnknownPlace();
@@ -153,7 +166,8 @@ public final class FirstBookmark {
         TimeBounds floors = place.get().floors().and(new TimeBounds.BackedUp(unread.get(), lackedFrom));
         BackupPlace whole = hasAll.orElseThrow();
         if (reach.isPresent() && first < hasAllBefore && isInLog(whole)) {
-            // A link before it with a later time was rejected, though it may be valid by now.
+            // The backed-up cluster had judged every record before this position. Send none of their links, whatever
+            // their times: one that is dated after the backup was rejected then, though it may be valid by now.
             floors = floors.and(new TimeBounds.BackedUp(whole.position(), Long.MAX_VALUE));
         }
         return readsLinks
@@ -161,7 +175,10 @@ public final class FirstBookmark {
                 : new Start(Math.max(first, lacked), floors);
     }
 
-    /** The first cluster went on after the backup's window. Until the backup was taken, it is known how far its links reached. */
+    /**
+     * Returns upper bounds on the times of the links that the backed-up cluster accepted from an offset on. It went
+     * on reading after the backup's window, and the backup records how far in time its links had come.
+     */
     private List<TimeBounds.BackedUp> ceilingsFrom(long offset) throws InterruptedException {
         List<TimeBounds.BackedUp> ceilings = new ArrayList<>();
         String reaches = keys.backedUp(keys.prefix() + partition.partition() + "-later-reach")
@@ -202,7 +219,10 @@ public final class FirstBookmark {
                 + 1);
     }
 
-    /** Asks for consent to go on without deleted records. Call it after any question about the reset, since one consent answers both. */
+    /**
+     * Stops for the operator's consent if Kafka has deleted records that the backup may lack. Call it after any
+     * check that advises resetting the offset, since one option gives consent to both.
+     */
     private void requireConsentToDeletion(long firstLacked, long logStart) {
         if (firstLacked < logStart) {
             requireConsent(
@@ -223,11 +243,14 @@ public final class FirstBookmark {
         }
     }
 
-    /** Returns how many the topic had when the group first read for this cluster, and stores that if it is now. */
+    /**
+     * Returns how many partitions the topic had when the group first read for this cluster. The first call stores
+     * it.
+     */
     private int firstPartitionCount() throws InterruptedException {
         String key = keys.prefix() + FIRST_PARTITIONS;
         if (keys.get(key).number() == 0) {
-            // The broker that answers may know of fewer than the consumer does.
+            // The broker that answers may know of fewer partitions than the consumer does.
             int count = Math.max(
                     partition.partition() + 1,
                     means.topics().partitionsOf(means.commits()).size());
@@ -236,7 +259,10 @@ public final class FirstBookmark {
         return Integer.parseInt(keys.get(key).memo());
     }
 
-    /** Returns the first offset between two whose links are not before a time, or else the second. With consent to skip any, it does not look. */
+    /**
+     * Returns the first offset in a range whose links are at or after {@code time}, or {@code until} if there is
+     * none. It does not search if the operator has already agreed to skip records.
+     */
     private long firstLinkFrom(long time, long from, long until) throws InterruptedException {
         for (long next = from; next < until && !means.settings().believesOffsets(); ) {
             List<ParsedRecord> entries = ParsedRecord.of(records.head(next, until), means.parser());
@@ -250,7 +276,10 @@ public final class FirstBookmark {
         return until;
     }
 
-    /** Returns the first position after a backup's place, or nothing if the log is not the one that was read. */
+    /**
+     * Returns the first unread position in the log, given how far the backed-up cluster had read. Returns nothing
+     * if the log is no longer the one that was read.
+     */
     private Optional<Position> firstUnread(BackupPlace place) throws InterruptedException {
         Position read = place.position();
         int leaderEpoch =
@@ -266,7 +295,10 @@ public final class FirstBookmark {
                 : unread;
     }
 
-    /** Any other link shows by its time whether the backup has it. */
+    /**
+     * Stops for the operator's consent when the backup does not tell how far the partition was read. Only tags and
+     * restamped links need that: any other link shows by its time whether the backup has it.
+     */
     private void requireConsentToUnknownPlace() {
         String cause = "The cluster's backup does not tell which records of " + partition
                 + " it has: release 0.5.0 or an earlier one has read them, or Kafka's log has changed since. ";
@@ -281,7 +313,10 @@ public final class FirstBookmark {
         }
     }
 
-    /** Places go by a group's name. Only an operator knows whether this one takes over from the backup's, or reads the topic another way. */
+    /**
+     * Stops for the operator's consent if the backup knows this topic only under another group's name. Only an
+     * operator knows whether this group replaces that one, or reads the topic another way.
+     */
     private void requireConsentToNewGroup() {
         String harm;
         if (means.parser().tag() != null) {
@@ -309,7 +344,10 @@ public final class FirstBookmark {
         }
     }
 
-    /** All partitions share the group's beginning, whenever they are first read. */
+    /**
+     * Returns the time before which links are not sent: the later of {@code earliest} and the time when the group
+     * began. That is stored once for all partitions, whenever they are first read.
+     */
     private TimeBounds floorsFrom(long earliest) throws InterruptedException {
         String key = keys.prefix() + BEGAN;
         Turn began = keys.get(key);
@@ -324,7 +362,10 @@ public final class FirstBookmark {
         return new TimeBounds(Math.max(earliest, Long.parseLong(began.memo())), List.of());
     }
 
-    /** Returns the first partition's place, which tells when the group began, if that was under an earlier release or before a restore. */
+    /**
+     * Returns the stored progress of partition 0, if any. It tells when the group began, if that was under an
+     * earlier release or before a restore.
+     */
     private Optional<BackupPlace> placeOfFirstPartition() throws InterruptedException {
         Turn latest = new BookmarkStore(keys, 0).latest();
         return latest.number() > 0 && !EarlierBookmark.isOne(latest.memo())
@@ -332,7 +373,10 @@ public final class FirstBookmark {
                 : placeIn(backedUp(0));
     }
 
-    /** Returns the first window that the backup lacks, with a partition's place. That is empty if nothing had been read. */
+    /**
+     * Returns a backup's entry for a partition. Its number is the first window that the backup lacks. Its memo says
+     * how far the partition had been read, and is empty if nothing had been.
+     */
     private Turn backedUp(int number) {
         return cluster.restored() ? keys.backedUp(keys.prefix() + number) : new Turn(0, "");
     }

@@ -27,11 +27,14 @@ import org.apache.kafka.common.errors.TimeoutException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Hears the verdict on the batch of a partition's latest bookmark, by repeating it. Only the next turn would have stored that. */
+/**
+ * Learns the verdict on a partition's last stored batch by sending it again, which counts nothing twice. The
+ * cluster has the batch's {@link Bookmark}, but the verdict would have been stored only with the next batch.
+ */
 public record LastBatch(Takeover.Means means, Delivery delivery, TopicPartition partition, Rereading records) {
     private static final Logger LOG = LoggerFactory.getLogger(LastBatch.class);
 
-    /** Returns the bookmark with the verdict, or throws a {@link Halt}. */
+    /** Returns the stored bookmark with the verdict on its batch added, or throws a {@link Halt}. */
     public Bookmark settle(Bookmark stored, long groupOffset) throws InterruptedException {
         long end = means.topics().endOf(partition, Clients.ANSWER_PATIENCE).offset();
         if (records.logEnd() < Math.min(stored.offset(), end)) {
@@ -57,7 +60,8 @@ public record LastBatch(Takeover.Means means, Delivery delivery, TopicPartition 
             }
         }
         if (judgement.isPresent()) {
-            // The batch is the same without the removed records, so they had nothing for the cluster.
+            // The cluster took the repeat for the same batch, so any records that Kafka has since removed were invalid
+            // ones, of which nothing was sent.
             return delivery.bookmarkStore()
                     .noteWindows(stored, judgement.get())
                     .settled(
@@ -65,7 +69,8 @@ public record LastBatch(Takeover.Means means, Delivery delivery, TopicPartition 
                             withRemoved(judgement.get().letters(), Letter.INVALID, stored, left));
         }
         if (groupOffset >= stored.offset()) {
-            // A source commits no offset past a rejected record until the cluster has that verdict.
+            // The group's offset is past the batch, so none of its records lacks a dead letter: a source commits no
+            // offset past a rejected record until the cluster has stored that rejection.
             return pastUnknownWindows(stored).settled(stored.times(), List.of());
         }
         if (left.size() == batch.records() && RecordChecksum.of(left.getLast()).equals(stored.mark())) {
@@ -91,8 +96,8 @@ public record LastBatch(Takeover.Means means, Delivery delivery, TopicPartition 
     }
 
     /**
-     * Returns the spans of letters, and of the batch's records that Kafka has removed. If it has removed any, they cannot be told
-     * from the offsets that transactions leave without records.
+     * Returns the offset ranges of the given dead letters. If Kafka has removed records of the batch, it adds every
+     * gap in the batch's offsets, since those records cannot be told from the gaps that transactions leave.
      */
     private List<Span> withRemoved(
             List<Letter> letters, String reason, Bookmark stored, List<ConsumerRecord<byte[], byte[]>> left) {

@@ -31,13 +31,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Recovers links that a mistyped field name has left out. A partition's first records count even if a named field is in none of
- * them, so such a mistake loses their links. Once the name is corrected, each record that has such a link gets a dead letter, which
- * adds only that link when it is sent again.
+ * Recovers links that a mistyped field name has left out. A partition's first records count even if a named field
+ * is in none of them, so such a mistake loses their links. Once the name is corrected, each record that has such a
+ * link gets a dead letter, which adds only that link when it is sent again.
  *
- * <p>For that, the partition's stored keys {@code parts-0} and on list the {@linkplain RecordParser#parts link rules} that it has
- * been read with, as {@code 7/DIGEST/...}. Each key's turn is the offset at which those rules began, plus one. Another key records
- * that the group has seen all fields of a list. In a restored cluster, the lists of the backup come before these.
+ * <p>For that, the partition's stored keys {@code parts-0} and on list the
+ * {@linkplain RecordParser#parts link rules} that it has been read with, as {@code 7/DIGEST/...}. Each key's number
+ * (its turn) is the offset at which those rules began, plus one. Another key records that the group has seen all
+ * fields of a list. In a restored cluster, the lists of the backup come before these.
  */
 record MissedLinks(Takeover.Means means, TopicPartition partition, BookmarkStore bookmarkStore, Rereading records) {
     private static final Logger LOG = LoggerFactory.getLogger(MissedLinks.class);
@@ -122,7 +123,7 @@ record MissedLinks(Takeover.Means means, TopicPartition partition, BookmarkStore
         return means.keys().backedUp(means.keys().prefix() + name);
     }
 
-    /** Takes this partition's lists from a backup's {@code PARTITION:TURN:PROVEN:LIST;...}. */
+    /** Parses this partition's lists of link rules from a backup's text, {@code PARTITION:TURN:PROVEN:LIST;...}. */
     private List<Reading> readingsIn(String memo) {
         return Stream.of(memo.split(";", -1))
                 .map(word -> word.split(":", 4))

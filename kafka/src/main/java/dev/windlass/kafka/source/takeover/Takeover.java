@@ -40,14 +40,18 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Finds where to go on in one partition.
+ * Finds the offset at which a source goes on when it takes over a Kafka partition.
  *
  * <ol>
- *   <li>The cluster's bookmark says which records have counted. Its {@link LastBatch} is repeated, only to hear which of them were rejected.
- *   <li>The log must prove which of its records those are. Leader epochs do, if the group's commit is no older than they are: Kafka has
- *       then not been restored to before them. Otherwise only the bookmark's last record does.
- *   <li>With no proof, the source stops. It notes that in the cluster, so that the next offset which a tool sets is the answer.
- *   <li>A tool's offset past the first unread record skips records. Any earlier offset only has dead letters written again.
+ *   <li>The {@link Bookmark}, the progress stored in the cluster, says which records have counted. Its
+ *       {@link LastBatch} is sent again, only to learn which of them were rejected.
+ *   <li>Kafka's log must be shown to hold those same records. Leader epochs show it if the group's commit is no older
+ *       than they are, since Kafka has then not been restored to before them. Otherwise only the checksum of the last
+ *       record read shows it.
+ *   <li>Without such proof, the source stops for an operator. It notes that in the cluster, and takes the next offset
+ *       that the operator sets for the answer.
+ *   <li>If another program has set the group's offset past the first unread record, records are skipped. An earlier
+ *       offset only has dead letters written again.
  * </ol>
  */
 public final class Takeover {
@@ -88,7 +92,7 @@ public final class Takeover {
         }
     }
 
-    /** The bookmark is at the log's first unread record. */
+    /** All that is needed to start reading a partition. The bookmark is at the log's first unread record. */
     public record Start(
             LeaderLog log,
             BookmarkStore bookmarkStore,
@@ -107,7 +111,7 @@ public final class Takeover {
     private final String metadata;
     private final int leaderEpoch;
 
-    /** {@code seenEpoch} is that of the latest leader which has answered. */
+    /** Prepares to take over a partition. {@code seenEpoch} is the epoch of its latest leader that has answered. */
     public Takeover(Means means, TopicPartition partition, int seenEpoch) {
         this.means = means;
         this.partition = partition;
@@ -122,9 +126,9 @@ public final class Takeover {
     }
 
     /**
-     * Returns where to go on, or throws a {@link Halt}.
+     * Returns where to go on reading, or throws a {@link Halt}.
      *
-     * @param known the bookmark with which this source's last feed of the partition has ended
+     * @param known the progress at which this source last stopped reading the partition, or null to ask the cluster
      * @param firstOffset where a group with no commit starts, if not at the first record
      */
     public Start start(@Nullable Bookmark known, @Nullable Long firstOffset) throws InterruptedException {
@@ -135,7 +139,8 @@ public final class Takeover {
                     new LastBatch(means, delivery, partition, records).settle(stored.get(), groupOffset(stored.get())));
         }
         if (hasReaderCommitted() && !EarlierBookmark.isOne(metadata)) {
-            // A source commits only once the cluster has its bookmark, and those of tags are apart from those of links.
+            // A source commits only once the cluster has its progress, which is stored apart for tags and for links. So
+            // a commit without stored progress was made by a source of the other kind.
             throw new Halt(
                     "Group '%s' has read %s from %s, so its offsets tell nothing about this source. Give this one a --group of its own"
                             .formatted(
@@ -216,14 +221,18 @@ public final class Takeover {
         LOG.warn("Another program set the offset of {} to {}. Records from there on count as new", partition, offset);
         boolean agrees = log != null && log.firstUnread().offset() == offset;
         LeaderLog rest = log != null && agrees ? log : surveyFrom(offset);
-        // If the epochs were right after all, they still tell what has been read of a log that may come back.
+        // If the operator's offset is the one that the epochs gave, keep how far each epoch was read, since a former
+        // leader's log may come back.
         ReadProgress answered = agrees ? progress.movedTo(rest.firstUnread()) : ReadProgress.upTo(rest.firstUnread());
         long knownFrom = offset > stored.offset() ? offset : Math.min(stored.knownFrom(), offset);
         TimeBounds floors = agrees ? stored.floors() : stored.floors().from(Long.MAX_VALUE);
         return startAt(rest, stored.with(floors), answered, knownFrom, owedFrom, /* hasLostRecords= */ false);
     }
 
-    /** Tells whether an answer names an old record, in a log that compaction alone may have changed. */
+    /**
+     * Tells whether the offset that an operator has set names a record that was read before, in a log that only
+     * compaction may have changed.
+     */
     private boolean seemsRead(long offset, LeaderLog log, Bookmark stored) throws InterruptedException {
         RecordChecksum mark = stored.mark();
         if (!log.firstUnread().equals(stored.position())
@@ -236,7 +245,10 @@ public final class Takeover {
                         .anyMatch(record -> record.timestamp() <= stored.latestTimestamp());
     }
 
-    /** Tells whether the records before the log's first unread one are certain to be those that have been read. */
+    /**
+     * Tells whether the records before the log's first unread one are certain to be those that were read.
+     * {@code isVouched} means that the group's commit is recent enough for the leader epochs to be trusted.
+     */
     private boolean proves(LeaderLog log, Bookmark stored, boolean isVouched) throws InterruptedException {
         RecordChecksum mark = stored.mark();
         if (mark == null || !log.firstUnread().equals(stored.position())) {
@@ -246,7 +258,8 @@ public final class Takeover {
         if (mark.isReplacedBy(found)) {
             return false;
         }
-        // Compaction may have removed the record, which only the epochs can then make up for.
+        // Compaction may have removed the last record read. Then only the leader epochs can show that the log is the
+        // same.
         return isVouched
                 || ((found.checksum() == mark.checksum() || mark.from() < logStart)
                         && stored.position().epoch() >= stored.progress().latestEpoch());
@@ -290,7 +303,7 @@ public final class Takeover {
         long offset = progress.position().offset();
         RecordChecksum mark = stored.mark();
         if (mark == null || !progress.equals(stored.progress()) || stored.askedAt() != Bookmark.NOT_ASKED) {
-            // A tool may have set the offset behind a transaction that is still open.
+            // Another program may have set the offset past an open transaction, where records cannot be read yet.
             long end = Math.min(offset, records.logEnd());
             mark = end < offset
                     ? new RecordChecksum(offset, RecordChecksum.NO_RECORD)
@@ -311,7 +324,8 @@ public final class Takeover {
             }
             owed = new OwedLetters(keptFrom, rejections.until(), bookmarkStore.firstPageAfter(rejections, keptFrom));
         }
-        // The commit also has what a look ahead has found since the last batch.
+        // Prefer the commit's times if it is at the same offset: they include what reading ahead has found since the
+        // last batch.
         boolean isCurrent =
                 commit != null && hasReaderCommitted() && commit.read().offset() == stored.offset();
         LinkTimes times = commit != null && isCurrent ? commit.times() : stored.times();
@@ -328,7 +342,10 @@ public final class Takeover {
         return new Start(log, bookmarkStore, bookmark, owed, lost, hasLostRecords);
     }
 
-    /** Makes sure that no offset which a tool has set before now is taken for the answer. */
+    /**
+     * Returns the failure that asks an operator for the first new offset. It notes the question in the cluster, and
+     * makes sure that no offset which was set before now is taken for the answer.
+     */
     private Halt ask(Bookmark stored, @Nullable LeaderLog log, long offset) {
         if (commit != null && commit.isByTool()) {
             means.consumer().commitSync(Map.of(partition, means.commits().write(Commit.at(offset))));
@@ -353,7 +370,10 @@ public final class Takeover {
                                                 + log.firstUnread().offset()));
     }
 
-    /** Surveys the log from an offset, which is assumed to belong to the log as it is now. */
+    /**
+     * Returns the unread part of the log from an offset on. The offset is assumed to belong to the log as it is
+     * now.
+     */
     private LeaderLog surveyFrom(long offset) throws InterruptedException {
         return means.probe()
                 .survey(partition, ReadProgress.upTo(Position.at(offset)), leaderEpoch)
@@ -369,7 +389,10 @@ public final class Takeover {
                 .formatted(offset, logStart - 1, partition.topic(), partition.partition(), reset(logStart)));
     }
 
-    /** Returns the offset from which dead letters may be missing. If the commit is lost, a restore may have taken all of them. */
+    /**
+     * Returns the offset from which dead letters may be missing. If the group's commit is lost, that is as early as
+     * possible, since a restore of Kafka may have lost all the letters too.
+     */
     private long groupOffset(Bookmark stored) {
         return commit != null && (commit.isByTool() || hasReaderCommitted())
                 ? commit.offset()

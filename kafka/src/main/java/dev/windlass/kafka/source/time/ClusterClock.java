@@ -1,6 +1,9 @@
 package dev.windlass.kafka.source.time;
 
-/** The cluster's time, carried on from its last status. This machine's wall clock has no part in it. For any thread. */
+/**
+ * Estimates the cluster's time: that of its last status plus the time elapsed since. It does not use this machine's
+ * wall clock. Any thread may use it.
+ */
 public final class ClusterClock {
     private record Reading(long millis, long atNanos) {}
 

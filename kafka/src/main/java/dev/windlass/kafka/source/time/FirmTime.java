@@ -7,25 +7,32 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Works out a partition's {@linkplain LinkTimes#firm firm time}. It follows the median of the latest links, but takes a {@link Leap}
- * only once the records behind it have been checked, and then only as far as those allow. It does no I/O.
+ * Works out a Kafka partition's {@linkplain LinkTimes#firm firm time}, before which its unread links need not be
+ * waited for. That follows the median time of the latest links. After a sudden jump ahead (a {@link Leap}), it
+ * moves on only once the following records have been checked, and only as far as those allow. It does no I/O.
  */
 public final class FirmTime {
     private final long graceMillis;
     private final RecentTimes recent = new RecentTimes();
 
-    /** For the start of each window for which checks have found undelivered links, the offset of the last such link. */
+    /**
+     * The windows that must wait for undelivered links which a check has found. It maps each window's start to the
+     * offset of the last such link.
+     */
     private final NavigableMap<Long, Long> awaited = new TreeMap<>();
 
     private long shown;
 
-    /** The part of the shown time that does not depend on an unchecked leap. */
+    /** The time that the links show ({@code shown}), but not past a jump ahead that has yet to be checked. */
     private long trusted;
 
-    /** What will be trusted after the check that is under way. */
+    /** The value that {@code trusted} gets when the running check of a jump in time ends. */
     private long trustedNext;
 
-    /** Any later time needs a check, even without a leap. */
+    /**
+     * In a replay, the time up to which the unread records have been checked for earlier links. Moving past it
+     * needs another check, even without a jump in time.
+     */
     private long foreseenUntil = Long.MAX_VALUE;
 
     private @Nullable Leap unchecked;
@@ -33,24 +40,31 @@ public final class FirmTime {
     private int failedChecks;
 
     /**
-     * Whether one batch may go although a check has failed. Each failure allows one, since the group's consumer may work where a new
-     * one cannot connect.
+     * Whether one batch may be sent although the check of a jump in time has failed. Each failure allows one, since
+     * the group's consumer may work where the check's new consumer cannot connect.
      */
     private boolean letsBatchPass;
 
     public FirmTime(LinkTimes committed, long graceMillis) {
         this.graceMillis = graceMillis;
         trusted = committed.firm();
-        // An earlier reader may have seen a leap, and stopped before it had any firm time.
+        // If links have been read, start from a known time, so that the next jump counts as a real one. An earlier
+        // source may have seen a jump, and stopped before it had any firm time.
         shown = committed.links() > 0 ? Math.max(0, trusted) : trusted;
     }
 
-    /** From now on, accepts no later time without checking the records behind it, until such a check has reached the log's end. */
+    /**
+     * From now on, moves past {@code time} only after checking the unread records for earlier links, until such a
+     * check has reached the log's end.
+     */
     public void replayFrom(long time) {
         foreseenUntil = time;
     }
 
-    /** Takes the times of delivered links. A median that has yet to come says nothing of unread links. */
+    /**
+     * Adds the times of delivered links. A median that lies in the future is ignored: it says nothing of unread
+     * links.
+     */
     public void add(long[] times, long nowMillis) {
         letsBatchPass = false;
         // Add the times in steps: a step longer than the sample that the median is taken from would look like a leap.
@@ -62,7 +76,7 @@ public final class FirmTime {
         }
     }
 
-    /** Records a time that undelivered links show, and any leap on the way to it. */
+    /** Records a later time that undelivered links show, and any jump ahead on the way to it. */
     public void raise(long time, @Nullable Leap leap) {
         if (time > shown) {
             show(time, leap);
@@ -79,7 +93,10 @@ public final class FirmTime {
         trustedNext = Math.min(trustedNext, time);
     }
 
-    /** Returns the firm time once the records before an offset are delivered. */
+    /**
+     * Returns the firm time, given that the records before an offset are delivered. It stays low enough to keep
+     * open each window that waits for a link at a later offset.
+     */
     public long at(long offset) {
         while (!awaited.isEmpty() && awaited.firstEntry().getValue() < offset) {
             awaited.pollFirstEntry();
@@ -87,17 +104,17 @@ public final class FirmTime {
         return awaited.isEmpty() ? trusted : Math.min(trusted, awaited.firstKey() + graceMillis);
     }
 
-    /** Tells whether a window waits for links that a check has read, so that only their delivery is left. */
+    /** Tells whether a window waits for links that were found by reading ahead, and have yet to be delivered. */
     public boolean awaitsLinks() {
         return !awaited.isEmpty();
     }
 
-    /** Returns the time that the links show, checked or not. */
+    /** Returns the time that the partition's links show, even if that is past a jump that has not been checked. */
     public long shown() {
         return shown;
     }
 
-    /** Returns a copy, for a look at undelivered links to go on from. */
+    /** Returns a copy of the latest links' times, to which a reader of undelivered links can add its own. */
     RecentTimes recent() {
         return recent.copy();
     }
@@ -106,12 +123,12 @@ public final class FirmTime {
         return unchecked != null && inCheck == null;
     }
 
-    /** Tells whether the next batch should wait for the check of a leap. */
+    /** Tells whether the next batch should wait until a jump ahead in the links' times has been checked. */
     public boolean expectsCheck() {
         return (unchecked != null || inCheck != null) && !letsBatchPass;
     }
 
-    /** Returns how many have failed since the last that did not. */
+    /** Returns how many checks of a jump in time have failed in a row. */
     public int failedChecks() {
         return failedChecks;
     }

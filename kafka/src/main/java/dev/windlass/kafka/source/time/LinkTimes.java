@@ -3,20 +3,26 @@ package dev.windlass.kafka.source.time;
 import java.util.stream.Stream;
 
 /**
- * How far a partition's links have come in time.
+ * How far a Kafka partition's links have come in time.
  *
- * @param firm a time that so many of its latest links have reached that the unread ones need not be waited for
- * @param tip where its very last links stand. They may come from a fast clock, so unread links can still prove it wrong.
+ * @param firm a time that so many of its latest links have reached that unread links before it need not be waited
+ *     for
+ * @param tip the time of its very last links. They may come from a fast clock, so unread links can still prove it
+ *     wrong.
  * @param last the time of the last link
  * @param links how many of its records have been links that a window may wait for
- * @param recoveredAt until when its producers may keep records back after a broker's failure
- * @param cleared how far it may go although some of those records are not delivered
+ * @param recoveredAt until when its producers may still be buffering records after a broker's failure
+ * @param cleared the time that the partition may reach although some of those buffered records are not delivered
+ *     yet
  */
 public record LinkTimes(long firm, long tip, long last, long links, long recoveredAt, long cleared) {
     public static final long UNKNOWN = Long.MIN_VALUE;
     public static final LinkTimes NONE = new LinkTimes(UNKNOWN, UNKNOWN, UNKNOWN, 0, UNKNOWN, UNKNOWN);
 
-    /** Returns these times after further links. It takes two links in a row to move the tip, forward or back. */
+    /**
+     * Returns these times after further links. The tip, the time of the very last links, moves forward or back only
+     * as far as two links in a row agree.
+     */
     public LinkTimes after(long... linkTimes) {
         long nextTip = tip;
         long previous = last;

@@ -4,14 +4,16 @@ import dev.windlass.kafka.source.log.Position;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Where a partition stood just after a moment.
+ * A snapshot of a Kafka partition: how far it has been read, and where it ends.
  *
- * @param read the offset up to which its records have their verdicts, with the epoch of the leader whose log that was
+ * @param read the offset up to which its records have their verdicts, with the epoch of the leader whose log that
+ *     was
  * @param end its high watermark with its leader's epoch, or null if no leader answers
- * @param hidesRecords whether the leader may have records past that end, which it shows once its followers have them
- * @param sending whether its next records only wait for the cluster's verdict, for the check of a leap, or behind
- *     those that a backup has or a check has read
- * @param refusesWrites whether too few of its replicas are in sync, so that producers keep their records back
+ * @param hidesRecords whether the leader may have records past that end, which it shows once its followers have
+ *     them
+ * @param sending whether its next records are delayed only by the cluster's verdict, by the check of a
+ *     {@link Leap}, or by earlier records that a backup has or that a check has read
+ * @param refusesWrites whether too few of its replicas are in sync, so that producers must buffer their records
  */
 public record PartitionSighting(
         int partition,

@@ -7,14 +7,16 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Works out from one partition's sightings how far in time it has come. It reads no clock and does no I/O.
+ * Works out from snapshots of one Kafka partition how far in time it has come. It reads no clock and does no I/O.
  *
- * <p>While records are unread, only the firm time counts. The tip counts once all that Kafka had at some moment has been
- * delivered, and no further than that moment. On a live topic, a partition with nothing to read follows the clock.
- * So does one whose records up to such a moment were all rejected, since no window waits for those.
+ * <p>While records are unread, only the firm time counts, which is about the median of the latest links. The tip,
+ * the time of the very last links, counts once all that Kafka had at some moment has been delivered, and no further
+ * than that moment. On a live topic, a partition with nothing to read follows the clock. So does one whose records
+ * up to such a moment were all rejected, since no window waits for those.
  *
- * <p>When a broker fails, producers keep their records back until they have noticed. So the partition gets no further than the
- * moment before the failure, until they have had time to send them, and all that Kafka had by then is read.
+ * <p>When a broker fails, producers buffer their records until they have noticed. So the partition gets no further
+ * than the moment before the failure, until they have had time to send them, and all that Kafka had by then is
+ * read.
  */
 public final class PartitionTime {
     /**
@@ -30,7 +32,8 @@ public final class PartitionTime {
     private static final Duration KEEPING_UP = Duration.ofSeconds(10);
 
     /**
-     * Where the partition ended at a moment.
+     * A checkpoint: the partition's end position at a moment. Once reading passes it, all that Kafka had then is
+     * read.
      *
      * @param links how many of its links had been accepted by then
      * @param othersWindow the window that the partitions with new links had reached
@@ -38,11 +41,12 @@ public final class PartitionTime {
     private record Mark(Position end, long atMillis, long links, long othersWindow) {}
 
     /**
-     * What another thread may know of it.
+     * A copy of this state, for other threads.
      *
      * @param end where the partition ended just after {@code seenAt}, if that is known
-     * @param keptBackUntil the offset before which links that producers kept back may be unread, if only those hold the partition, or else 0
-     * @param recoveredAt until when its producers may keep records back, unless those have been read
+     * @param keptBackUntil if the partition's time waits only for links that producers buffered during a failure,
+     *     the offset before which those lie, or else 0
+     * @param recoveredAt until when its producers may still be buffering records, unless those have been read
      */
     public record View(@Nullable Position end, long seenAt, long keptBackUntil, long recoveredAt) {}
 
@@ -50,10 +54,10 @@ public final class PartitionTime {
     private @Nullable PartitionSighting last;
     private long seenAt;
 
-    /** Since when the partition has looked the same. */
+    /** The time since which the partition's read position, and whether it has more to read, have not changed. */
     private long unchangedSince;
 
-    /** The first mark since the last accepted link. */
+    /** The first checkpoint since the last accepted link. It tells since when the partition has been quiet. */
     private @Nullable Mark firstQuiet;
 
     private long excusedWindow = -1;
@@ -68,7 +72,10 @@ public final class PartitionTime {
     private long healthyAt = LinkTimes.UNKNOWN;
     private long recoveredAt = LinkTimes.UNKNOWN;
 
-    /** Where the partition ended when the wait for its producers was over, until it has been read so far. */
+    /**
+     * After a broker's failure, where the partition ended when its producers had had time to send their buffered
+     * records. It is null again once the partition has been read that far.
+     */
     private @Nullable Position keptBackEnd;
 
     private boolean interrupted;
@@ -78,10 +85,13 @@ public final class PartitionTime {
         this.settings = settings;
     }
 
-    /** Takes a sighting from just after {@code nowMillis}, when links before {@code openFromMillis} are late. */
+    /**
+     * Updates the state from a snapshot of the partition that was taken just after {@code nowMillis}. Links before
+     * {@code openFromMillis} are late.
+     */
     void see(PartitionSighting sighting, long nowMillis, long openFromMillis, long othersWindow, boolean live) {
         if (last == null) {
-            // An earlier source may have seen a failure.
+            // An earlier source may have seen a broker fail, so go on with its wait for the producers.
             recoveredAt = Math.min(sighting.times().recoveredAt(), nowMillis + RECOVERY.toMillis());
         }
         if (last == null && !live) {
@@ -106,12 +116,15 @@ public final class PartitionTime {
         passMarks(sighting, openFromMillis, othersWindow, live);
     }
 
-    /** Notes that no broker answered, so that producers may have been kept out too. */
+    /** Notes that no broker answered. Producers may have been unable to write too, so they get time to catch up. */
     void noteOutage() {
         interrupted = true;
     }
 
-    /** Lets only the partition's own links count, until it has recovered. */
+    /**
+     * Stops waiting for records that producers may have buffered during a broker's failure. Until the partition has
+     * recovered, only the times of its delivered links count.
+     */
     void giveUpOnProducers() {
         waitsForProducers = !isRecovering();
     }
@@ -126,7 +139,10 @@ public final class PartitionTime {
                 Math.min(deliveredTime(), isRecovering() && waitsForProducers ? Math.max(healthyAt, cleared) : seenAt));
     }
 
-    /** Returns the time that it cannot pass without more verdicts. None of those can end the wait for producers. */
+    /**
+     * Returns the time that the partition cannot pass until more of its batches have their verdicts. It ignores the
+     * timed wait for producers after a broker's failure, which no verdict can end.
+     */
     long timeAwaitingVerdicts() {
         return keptBackEnd == null ? deliveredTime() : time();
     }
@@ -136,7 +152,10 @@ public final class PartitionTime {
         return new View(last == null ? null : last.end(), seenAt, keptBackUntil, recoveredAt);
     }
 
-    /** Returns the time that it would have reached if no producer had kept anything back. */
+    /**
+     * Returns the time that the partition has reached by what is delivered, without the wait for producers after a
+     * broker's failure.
+     */
     long deliveredTime() {
         long firm = last == null ? LinkTimes.UNKNOWN : last.times().firm();
         long reached = Math.max(firm, Math.max(provenTip, quietUntil));
@@ -166,12 +185,18 @@ public final class PartitionTime {
                 && firstQuiet.links() == last.times().links();
     }
 
-    /** Returns the window that the others had reached when this partition was last known to be idle. */
+    /**
+     * Returns the window that the other partitions had reached when this one was last known to be idle. This one
+     * keeps no earlier window open.
+     */
     long excusedWindow() {
         return excusedWindow;
     }
 
-    /** Tells whether a batch has had no verdict since the last sighting. */
+    /**
+     * Tells whether the partition was sending at both the last snapshot and the next, and got no verdict in
+     * between.
+     */
     boolean awaitsVerdict(PartitionSighting next) {
         return last != null && last.sending() && next.sending() && last.read().equals(next.read());
     }
@@ -181,7 +206,10 @@ public final class PartitionTime {
                 && millis - firstQuiet.atMillis() >= settings.idleAfter().toMillis();
     }
 
-    /** Takes a mark up to which the partition has had no link to accept. */
+    /**
+     * Notes that the partition had no link to accept up to a checkpoint. On a live topic its time then follows the
+     * clock. Otherwise, once it is idle, it stops holding the windows that the other partitions have passed.
+     */
     private void noteQuiet(Mark mark, boolean live) {
         if (firstQuiet == null || firstQuiet.links() != mark.links()) {
             firstQuiet = mark;
@@ -218,7 +246,7 @@ public final class PartitionTime {
 
     private boolean showsFailure(PartitionSighting sighting) {
         Position end = sighting.end();
-        // At first, the commit tells which leader the last reader had.
+        // In the first snapshot, the group's commit tells which leader the previous source was reading from.
         Position endBefore = last != null ? last.end() : sighting.read().hasEpoch() ? sighting.read() : null;
         return interrupted
                 || end == null
@@ -228,8 +256,12 @@ public final class PartitionTime {
     }
 
     /**
-     * A tip must stand at two marks in a row, since the first may have fallen just behind a few links from a fast clock. One of
-     * late links is passed over: no window gains by waiting for those, and with many partitions one always has such a tip.
+     * Once reading has passed the pending checkpoint, updates the partition's time from its tip, the time of its
+     * very last links, and sets the next checkpoint.
+     *
+     * <p>The lower of two checkpoints' tips counts, since one may have fallen just after a few links from a fast
+     * clock. A tip of late links is ignored: no window gains by waiting for those, and with many partitions one
+     * always has such a tip.
      */
     private void passMarks(PartitionSighting sighting, long openFromMillis, long othersWindow, boolean live) {
         Position end = sighting.end();

@@ -9,10 +9,16 @@ public final class RecentTimes {
 
     private static final int KEPT = 2 * WITNESSES;
 
-    /** The times are sorted once in so many links, since a sort for each small batch would take most of a source's time. */
+    /**
+     * The times are sorted only once in this many links, since a sort for each small batch would take most of a
+     * source's time.
+     */
     private static final int LINKS_PER_SORT = 2_000;
 
-    /** The median lags by eight times as many links, so a clock that leads by fewer makes nothing late. */
+    /**
+     * A jump in time is harmless if this many further links advance the time by as much. The median lags by eight
+     * times as many links, so a clock that is so little ahead makes no link late.
+     */
     private static final int LINKS_OF_A_HARMLESS_LEAD = 1_000;
 
     /** The times of the latest links, in ascending order. */
@@ -22,7 +28,10 @@ public final class RecentTimes {
             return sorted[place()];
         }
 
-        /** Returns the leap, if the way from an earlier median to this one crosses a span that has no links. */
+        /**
+         * Returns a {@link Leap} if the links' times have a large gap between an earlier median and this one, or if
+         * there is no earlier median.
+         */
         Optional<Leap> leapFrom(long before, long graceMillis) {
             if (before == LinkTimes.UNKNOWN) {
                 return Optional.of(new Leap(before, /* isSeen= */ false));
@@ -47,7 +56,7 @@ public final class RecentTimes {
     private long added;
     private long addedAtSort;
 
-    /** Returns the median, if enough links have come to work it out again. */
+    /** Adds links' times, and returns the new median if enough links have come since it was last worked out. */
     Optional<Median> add(long... times) {
         if (ring.length < Math.min(KEPT, added + times.length)) {
             ring = Arrays.copyOf(ring, (int) Math.min(KEPT, 2 * (added + times.length)));

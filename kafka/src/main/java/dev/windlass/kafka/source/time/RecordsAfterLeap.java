@@ -12,46 +12,57 @@ import java.util.stream.LongStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 
 /**
- * Reads the records behind a {@link Leap}, to see whether time falls back there. If it does, the leap came from a fast clock.
+ * Reads ahead after a {@link Leap}, a jump in a partition's times, to see whether the times fall back again. If
+ * they do, the jump came from a producer's fast clock, and windows must wait for the earlier links that follow.
  *
- * <p>The cluster must have room for all links up to those that a window is held for, so a straggler is no proof. Two links in a row
- * are, if they are near or fall into the span that was leapt, which a quiet period leaves empty. Of others it takes more, the further
- * away they are.
+ * <p>The cluster must have room for all links up to those that a window waits for, so one early link alone (a
+ * straggler) is no proof. Two in a row are, if they are near the jump or fall into the span that it skipped, which
+ * a quiet period would leave empty. Otherwise it takes more of them, the further away they are.
  *
- * <p>A restored cluster gets the links that the first one has accepted, where the clock or a lagging partition may have kept a window
- * open past the grace. So there each straggler holds its window, unless it is further behind than a window can have waited.
+ * <p>A restored cluster must accept the links that the backed-up one had accepted, where the clock or a lagging
+ * partition may have kept a window open past the grace. So there each straggler keeps its window open, unless it is
+ * further behind than a window can have waited.
  */
 public final class RecordsAfterLeap {
-    /** So many offsets are always read. Of later ones there are samples, and the reading goes on if those show earlier links. */
+    /**
+     * This many offsets after a jump in time are always read. Later ones are only sampled, and read in full if the
+     * samples show earlier links.
+     */
     public static final int NEAR_OFFSETS = 100_000;
 
-    /** As many in a row as move the tip. */
+    /**
+     * This many early links in a row, near the jump in time, prove that it came from a fast clock. It is the same
+     * number as moves {@link LinkTimes#tip}.
+     */
     private static final int NEAR_PROOF = 2;
 
     private static final int FAR_OFFSETS_PER_LINK_OF_PROOF = 16;
 
-    /** Each sample is further away than the last by this part of its distance. */
+    /**
+     * The gap to the next sample is this fraction (one eighth) of the offsets between the check's start and the
+     * last sample.
+     */
     private static final int SAMPLE_SPACING = 8;
 
     private static final int OFFSETS_PER_STEP = 10_000;
 
     /**
-     * The longest leap that is assumed before a partition's first time, where nothing else bounds it. Without this limit, no window
-     * of a history would close until all of it is read.
+     * The longest jump in time that is assumed before a partition's first links, where nothing else bounds it.
+     * Without this limit, no window of a history would close until all of it is read.
      */
     private static final Duration MAX_UNSEEN_LEAP = Duration.ofHours(1);
 
     /**
-     * The grace that is assumed for a cluster that is gone, since a source cannot know it. This is far more than any cluster has
-     * that publishes in time.
+     * The grace that the backed-up cluster is assumed to have had, since a source cannot know it. This is far more
+     * than any cluster has that publishes in time.
      */
     private static final Duration CLUSTER_GRACE = Duration.ofMinutes(5);
 
     /**
-     * What the records after the leap have shown.
+     * What the records after a jump in time have shown.
      *
      * @param lastOffsets for the start of each window that must wait, the offset of the last link that it waits for
-     * @param foreseenUntil windows up to this time cannot be held by a late link among the records that were not read
+     * @param foreseenUntil no window up to this time needs to wait for a link among the records that were not read
      */
     public record Findings(Map<Long, Long> lastOffsets, long foreseenUntil) {}
 
@@ -61,29 +72,32 @@ public final class RecordsAfterLeap {
     private final long graceMillis;
     private final long from;
 
-    /** How far a link may be behind the grace and still hold its window by itself. */
+    /**
+     * In a restored cluster, how much later than the grace allows a single link may be, and still keep its window
+     * open. It is 0 in other clusters.
+     */
     private final long straggleMillis;
 
-    /** Links before this time are late whatever the leap was. */
+    /** Links before this time are late, whether or not the jump in time is accepted, so they are ignored. */
     private final long lowestTime;
 
-    /** Links before this time fall into the span that the leap skipped. */
+    /** Links before this time fall into the span of time that the jump skipped. */
     private final long leaptUntil;
 
-    /** The reading goes on at least until the links have come so far. */
+    /** The check reads on at least until the links' times have reached this. */
     private final long wantedTime;
 
     private final Map<Long, Long> lastOffsets = new HashMap<>();
     private final Map<Long, Long> stragglers = new HashMap<>();
 
-    /** Links before this time would be late if the leap were accepted. */
+    /** Links before this time are <em>endangered</em>: they would be late if the jump in time were accepted. */
     private long endangeredBefore = LinkTimes.UNKNOWN;
 
     private long endangeredInARow;
     private long leaptInARow;
     private boolean isProven;
 
-    /** Begins the check of a partition that is delivered up to the offset {@code from}. */
+    /** Begins to check the jump in time of a partition whose records are delivered up to the offset {@code from}. */
     public RecordsAfterLeap(FirmTime firm, long from, ShownTimes shownTimes, Status cluster, SourceSettings settings) {
         this.from = from;
         this.shownTimes = shownTimes;
@@ -97,7 +111,8 @@ public final class RecordsAfterLeap {
         noteReached(firm.shown());
         endangeredInARow = recent.lastInARowBefore(endangeredBefore);
         leaptUntil = endangeredBefore;
-        // Once a fast clock has gone on by as much as it leapt, the right ones have left that span too.
+        // Read on until the times have advanced by the length of the jump once more. If it came from a fast clock, the
+        // correct clocks have by then passed the skipped span too.
         long leapMillis = leap.isSeen()
                 ? firm.shown() - leap.from()
                 : Math.min(firm.shown() - lowestTime, MAX_UNSEEN_LEAP.toMillis());
@@ -112,7 +127,7 @@ public final class RecordsAfterLeap {
         if (next < end && endsInLeaptSpan(log, next, end)) {
             next = readOn(log, next, end, end);
         }
-        // No more can come to make up the number.
+        // At the log's end, even a single early link is proof, since no more can follow to make up the required run.
         isProven |= next >= end && (end - from <= NEAR_OFFSETS ? endangeredInARow : leaptInARow) > 0;
         if (isProven) {
             lastOffsets.forEach((window, offset) -> stragglers.merge(window, offset, Math::max));
@@ -120,7 +135,10 @@ public final class RecordsAfterLeap {
         return new Findings(stragglers, next >= end ? Long.MAX_VALUE : endangeredBefore - straggleMillis);
     }
 
-    /** Reads past {@code until} while links of the leapt span may come, or the median has yet to follow endangered ones. Returns the next offset. */
+    /**
+     * Reads up to {@code until}, and returns the next offset. It reads further while links of the skipped span may
+     * still come, or while a run of early links is too short for the median to have followed it.
+     */
     private long readOn(Rereading log, long start, long until, long end) throws InterruptedException {
         long next = start;
         while (next < end
@@ -164,7 +182,7 @@ public final class RecordsAfterLeap {
         return NEAR_PROOF + beyondNear / FAR_OFFSETS_PER_LINK_OF_PROOF;
     }
 
-    /** Tells whether the tip will stand there once the partition is read up. */
+    /** Tells whether the times of the log's very last links lie in the span that the jump skipped. */
     private boolean endsInLeaptSpan(Rereading log, long start, long end) throws InterruptedException {
         LongStream.Builder times = LongStream.builder();
         log.read(
@@ -175,7 +193,10 @@ public final class RecordsAfterLeap {
         return tip >= lowestTime && tip < leaptUntil;
     }
 
-    /** Returns the offset of the second of two samples in a row that are mostly of endangered links, or else {@code start}. */
+    /**
+     * Samples the log for links that would be late if the jump in time were accepted. Returns the offset of the
+     * second of two samples in a row that are mostly of such links, or else {@code start}.
+     */
     private long earlierSample(Rereading log, long start, long end) throws InterruptedException {
         boolean wasEndangered = false;
         for (long offset = start; offset < end; offset += 1 + (offset - from) / SAMPLE_SPACING) {

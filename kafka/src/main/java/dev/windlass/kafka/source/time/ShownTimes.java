@@ -13,8 +13,8 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
  */
 public record ShownTimes(RecordParser parser, long openFromMillis, long nowMillis) {
     /**
-     * If a record's timestamp is more than this before its link's time, as 0 or a count of seconds is, it is not taken for the time
-     * of writing.
+     * The most that a producer's clock is assumed to be ahead. A record's timestamp that is further before its
+     * link's time, such as 0 or a count of seconds, is not taken for the time of writing.
      */
     private static final long MAX_CLOCK_LEAD_MILLIS = Duration.ofDays(1).toMillis();
 

@@ -5,7 +5,10 @@ import java.util.stream.LongStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 
-/** What a partition's undelivered records show of its time, as far as they have been looked at. */
+/**
+ * Collects the link times of a partition's records that are read ahead of their delivery, to tell how far in time
+ * the partition will come.
+ */
 public final class TimePreview {
     private final ShownTimes shownTimes;
     private final long graceMillis;
@@ -46,19 +49,28 @@ public final class TimePreview {
         return times;
     }
 
-    /** Tells whether the links have come so far that a look at more could close no further window. */
+    /**
+     * Tells whether reading further ahead could close no more windows, because the median time is a grace past the
+     * earliest undelivered link.
+     */
     public boolean isComplete() {
         return times.firm() != LinkTimes.UNKNOWN && times.firm() - graceMillis >= earliest;
     }
 
-    /** Returns as much of a time as keeps the windows of all these links open. */
+    /**
+     * Lowers a time that the partition has reached, so that the windows of all the undelivered links seen here stay
+     * open.
+     */
     public long limit(long reached) {
         return earliest == Long.MAX_VALUE || reached == LinkTimes.UNKNOWN
                 ? LinkTimes.UNKNOWN
                 : Math.min(reached - graceMillis, earliest) + graceMillis;
     }
 
-    /** Returns the latest time that keeps the windows of all these links open, if there are no others. */
+    /**
+     * Returns the latest time that the partition can be given without closing the window of any undelivered link
+     * seen here. It assumes that there are no other undelivered links.
+     */
     public long latestSafeTime() {
         return Math.min(earliest, shownTimes.nowMillis() - graceMillis) + graceMillis;
     }

@@ -12,13 +12,15 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides which windows may close. It reads no clock and does no I/O. For any thread.
+ * Decides which windows may close. It reads no clock and does no I/O. Any thread may use it.
  *
- * <p>A window closes when every partition that holds it has passed its end by the grace. A partition stops holding when it
- * is idle, or when it has kept one window waiting for the longest hold. It holds again once its links are in time again. On
- * the wall clock, time passes whether or not any partition shows it.
+ * <p>A window closes when the time of every Kafka partition that it waits for has passed its end by the grace.
+ * Windows stop waiting for a partition that is idle, or that has kept one window open for
+ * {@link SourceSettings#maxHold}. They wait for it again once its links are no longer late. On the wall clock, time
+ * passes whether or not any partition shows it.
  *
- * <p>In a restored cluster's replay there is no longest hold, since the first cluster may have accepted any link that is left.
+ * <p>A restored cluster's replay waits without that limit, since the backed-up cluster may have accepted any link
+ * that is left.
  */
 public final class Watermark {
     private static final Logger LOG = LoggerFactory.getLogger(Watermark.class);
@@ -34,7 +36,10 @@ public final class Watermark {
     /** The window that the partitions with new links had all reached at the last call. */
     private long activeWindow = -1;
 
-    /** How far the slowest partition is delivered. It may hold an earlier window for producers, and must be read on to end that. */
+    /**
+     * The window that the slowest partition's delivered links have reached. That partition may keep an earlier
+     * window open while it waits for producers after a failure, and must be read on to end that wait.
+     */
     private long slowestDelivered = Long.MAX_VALUE;
 
     private Duration held = Duration.ZERO;
@@ -44,10 +49,13 @@ public final class Watermark {
     private boolean isReplaying;
     private volatile boolean wasOriginalLive;
 
-    /** The partitions that earlier sources have given up, until the first look. */
+    /** The lagging partitions that earlier sources had stopped waiting for. The next {@link #advance} empties it. */
     private Set<Integer> leftByOthers = Set.of();
 
-    /** What the group's sources have stored. It takes a few looks to see that its window is still held. */
+    /**
+     * How long the group's sources had waited for a window, as stored in the cluster. It is kept, since it takes a
+     * few calls of {@link #advance} to see that the same window is still held open.
+     */
     private Hold counted = Hold.NONE;
 
     public Watermark(SourceSettings settings) {
@@ -78,7 +86,8 @@ public final class Watermark {
         boolean outOfPatience = !isReplaying && held.compareTo(settings.maxHold()) >= 0;
         boolean live = isLive(cluster);
         long fastest = cluster.isOnManualClock() ? -1 : windowReached(nowMillis, cluster);
-        // After a long stop, or in history, too many links would be late for a lag that may be over.
+        // Take over the partitions that earlier sources gave up only if that was recent, and the topic is live.
+        // Otherwise too many links would be late because of a lag that may be over.
         boolean inherits =
                 live && windowReached(nowMillis - settings.maxHold().toMillis(), cluster) <= counted.window() + 1;
         long slowestActive = Long.MAX_VALUE;
@@ -89,7 +98,8 @@ public final class Watermark {
             PartitionTime partitionTime = partitionTimeOf(partition);
             partitionTime.see(sighting, nowMillis, cluster.startOf(clusterFirstOpen), activeWindow, live);
             if (outOfPatience && windowReached(partitionTime.time(), cluster) <= firstOpenWindow) {
-                // The wait for its producers may be all that has kept it from being read.
+                // First stop waiting for its producers after a broker's failure, since that wait may be all that holds
+                // it back.
                 partitionTime.giveUpOnProducers();
             }
             long window = windowReached(partitionTime.time(), cluster);
@@ -135,23 +145,32 @@ public final class Watermark {
         return isBehind ? new Hold(counted.window(), counted.held(), given) : new Hold(firstOpenWindow, held, given);
     }
 
-    /** Goes on from an earlier source's hold at the next look. */
+    /**
+     * Makes the next {@link #advance} go on from an earlier source's waiting time, and from the partitions that it
+     * had given up.
+     */
     public synchronized void takeOver(Hold stored) {
         counted = stored;
         leftByOthers = stored.leftBehind();
     }
 
-    /** Takes another source's count for the same window, if that is the longer. */
+    /**
+     * Adopts how long another source has waited for the same window, if that is longer than this source's own
+     * count.
+     */
     public synchronized void countAtLeast(Hold other) {
         counted = other;
     }
 
-    /** Tells whether each partition was idle or left behind at the last look. */
+    /** Tells whether no window waits for any partition: at the last {@link #advance}, each was idle or given up. */
     public synchronized boolean holdsNothing() {
         return holdsNothing;
     }
 
-    /** Tells whether each partition had just been read to its end at the last look. */
+    /**
+     * Tells whether, at the last {@link #advance}, each partition had been read up to where it ended a few seconds
+     * before.
+     */
     public synchronized boolean isCaughtUp() {
         return isCaughtUp;
     }
@@ -213,12 +232,13 @@ public final class Watermark {
     }
 
     /**
-     * Tells whether a partition keeps the window open only because it has had no verdict since the last call, or is on its way to links
-     * that a look ahead has found.
+     * Tells whether a partition keeps the window open only because it has had no verdict since the last call, or is
+     * on its way to links that reading ahead has found.
      */
     private boolean isHeldUpByCluster(PartitionSighting sighting, Status cluster) {
         PartitionTime partitionTime = partitionTimeOf(sighting.partition());
-        // Such links keep the firm time exactly at their window's start, however far the others have come.
+        // Undelivered links that were found by reading ahead pin the firm time to their window's start plus the grace,
+        // however far the partition's other links have come.
         LinkTimes times = sighting.times();
         boolean seeksLinks = sighting.sending()
                 && times.firm()
