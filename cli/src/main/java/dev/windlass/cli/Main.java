@@ -106,7 +106,8 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
-        // Otherwise a node's other threads would keep it running, half started, after an Error.
+        // Exit if the main thread dies. Otherwise a node's other threads would keep it running, half started, after an
+        // Error.
         Thread.currentThread().setUncaughtExceptionHandler((thread, error) -> {
             thread.getThreadGroup().uncaughtException(thread, error);
             System.exit(CommandLine.ExitCode.SOFTWARE);
@@ -118,9 +119,13 @@ public final class Main {
         System.exit(execute(arguments));
     }
 
-    /** Runs a command, and returns its exit code. Building the parsers of all the others would outlast a read. */
+    /**
+     * Runs a command, and returns its exit code. It builds only that command's parser, since building all of them
+     * would take longer than a read does.
+     */
     public static int execute(String... arguments) {
-        // The JVM puts U+FFFD for bytes that it cannot decode, so the command would act on a different id.
+        // Refuse an argument with U+FFFD. The JVM puts that for bytes that it cannot decode, so the command would act
+        // on a different id.
         for (String argument : arguments) {
             if (argument.contains("\ufffd")) {
                 System.err.println("windlass: an argument is not text in the locale's encoding, "
@@ -144,7 +149,7 @@ public final class Main {
 
     private static CommandLine commandLine(List<Class<?>> commands) {
         CommandLine parser = new CommandLine(new Main());
-        // Given only the class, picocli would skip its model transformer.
+        // Wrap each command in its own CommandLine. Given only the class, picocli would skip its model transformer.
         commands.forEach(command -> parser.addSubcommand(new CommandLine(command)));
         return parser.registerConverter(Duration.class, converter(Durations::parse))
                 .registerConverter(ComponentsJob.class, converter(ComponentsJob::named))
@@ -152,13 +157,15 @@ public final class Main {
                 .registerConverter(Retention.class, converter(Retention::parse))
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
-                // Otherwise an id such as -hub would ask for help, and the command would end with 0.
+                // Do not split -abc into short options. Otherwise an id such as -hub would ask for help, and the
+                // command would end with 0.
                 .setPosixClusteredShortOptionsAllowed(false)
                 .setExecutionStrategy(parsed -> {
                     UnknownOptions.refuse(parsed);
                     return new CommandLine.RunLast().execute(parsed);
                 })
-                // A node may send System.err to its log. Why it could not start is still told to whoever started it.
+                // Keep the original standard error. A node may redirect System.err to its log, but whoever started it
+                // must still learn why it could not start.
                 .setErr(new PrintWriter(System.err, true, System.err.charset()))
                 .setParameterExceptionHandler(Main::reportUsage)
                 .setExecutionExceptionHandler(Main::reportFailure);

@@ -32,7 +32,10 @@ public final class NodeRehearsal {
 
     private NodeRehearsal() {}
 
-    /** With a directory and a first port, it only leaves something there to start from. */
+    /**
+     * Runs the rehearsal. Given a directory and a first port, it only runs a first cluster there, whose data the
+     * rehearsal then restarts from.
+     */
     public static void main(String[] arguments) throws IOException, InterruptedException {
         if (arguments.length > 0) {
             runAndExit(Path.of(arguments[0]), Integer.parseInt(arguments[1]), IntStream.range(0, FIRST_WINDOWS));

@@ -99,7 +99,8 @@ public final class ClusterCommand implements Callable<Integer> {
                     Stream.concat(standbys.arguments().stream(), resp.arguments().stream())
                             .toList());
             Settings settings = CommandFailure.onBadInput(() -> settings(stored, agreed, jvm));
-            // Before the settings are stored, so that a mistake in the job's name does not become the cluster's.
+            // Load the job before the settings are stored, so that a mistake in its name does not become the cluster's
+            // setting.
             settings.job().load();
             int firstPort = port != null ? port : directory.readFirstPort().orElse(Addresses.DEFAULT_PORT);
             if (agreed.isPresent() && firstPort != directory.readFirstPort().orElse(firstPort)) {
@@ -150,7 +151,10 @@ public final class ClusterCommand implements Callable<Integer> {
                         .toList();
     }
 
-    /** Settings that the nodes have refused must not be the ones with which the next run resumes. */
+    /**
+     * Waits for the nodes to start, and returns whether they did. Settings that the nodes have refused must not be
+     * the ones with which the next run resumes.
+     */
     private static boolean awaitReady(
             LocalCluster cluster, ClusterDirectory directory, Optional<Settings> before, PendingOptions earlier)
             throws IOException, InterruptedException {

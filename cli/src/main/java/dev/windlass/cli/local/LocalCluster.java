@@ -31,7 +31,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 
-/** The processes of a cluster on loopback. It starts each once, and again only if it asks for that. */
+/** The processes of a cluster on loopback. It starts each node once, and restarts one only if that node asks for it. */
 final class LocalCluster {
     @FunctionalInterface
     interface LastStep {
@@ -88,7 +88,7 @@ final class LocalCluster {
         if (stopped) {
             return;
         }
-        // A supervisor that was killed may have left its nodes running.
+        // First kill any nodes that an earlier supervisor left running when it was killed.
         killNodes();
         Files.deleteIfExists(directory.listing());
         nodes = nodes.refreshed();
@@ -119,7 +119,7 @@ final class LocalCluster {
         writeListing();
     }
 
-    /** Follows the cluster's changes of its nodes, until this JVM ends. */
+    /** Starts and stops node processes as nodes are added to the cluster or leave it, until this JVM ends. */
     void supervise() throws InterruptedException {
         while (true) {
             followChanges();
@@ -174,7 +174,8 @@ final class LocalCluster {
     }
 
     private synchronized boolean hasLostNode(Readiness readiness) {
-        // In this order, since a node that has left the cluster ends only once the list without it is stored.
+        // List the ended nodes before reading the cluster's changes. A node that has left ends only once the list
+        // without it is stored, so it is then not taken for a failed member.
         List<Node> ended =
                 nodes.members().stream().filter(node -> !isAlive(node)).toList();
         followChanges();
@@ -211,8 +212,9 @@ final class LocalCluster {
     }
 
     /**
-     * Ends a newcomer whose step is cancelled, which would wait for ever, and makes room for one that is announced, whose
-     * name may have been in use before. A member that leaves ends by itself.
+     * Kills a node that was to join, and deletes its data, if its joining was cancelled: it would wait for ever. It
+     * does the same for a newly announced node, whose name may have been in use before. A member that leaves ends
+     * by itself.
      */
     private void clearNewcomers(LocalNodes next) throws IOException {
         List<Node> before = nodes.membersAndNewcomers();
@@ -227,7 +229,7 @@ final class LocalCluster {
         }
     }
 
-    /** Tells whether there were any. */
+    /** Starts the nodes that have not been started yet, and tells whether there were any. */
     private boolean startMissingNodes() throws IOException {
         List<Node> missing = nodes.membersAndNewcomers().stream()
                 .filter(node -> !started.containsKey(node))
@@ -235,8 +237,8 @@ final class LocalCluster {
         for (Node node : missing) {
             NodeProcess process = NodeProcess.start(command(node), directory.log(node.name()));
             started.put(node, process);
-            // Ends are reported only once the start is over, so that a failed start names one node's reason and not the
-            // same for every node.
+            // Report a node's exit only once the cluster's start is over, so that a failed start names one node's
+            // reason and not the same for every node.
             var _ = process.end().runAfterBoth(startIsOver, () -> reportEnd(node, process));
         }
         return !missing.isEmpty();
@@ -246,7 +248,8 @@ final class LocalCluster {
         List<NodeEntry> entries = new ArrayList<>();
         for (Node node : nodes.members()) {
             NodeProcess last = Objects.requireNonNull(started.get(node));
-            // Another tool may have started the node again.
+            // If our process has ended, take the id from the pid file, since another tool may have started the node
+            // again.
             long pid = last.process().isAlive()
                     ? last.process().pid()
                     : PidFile.lastOwner(directory.pidFile(node.name()))
@@ -292,7 +295,7 @@ final class LocalCluster {
         return command;
     }
 
-    /** Uses SIGKILL, which also ends a paused process. A node has nothing to save first. */
+    /** Kills all nodes with SIGKILL, which also ends a paused process. A node has nothing to save first. */
     private synchronized void killNodes() throws IOException {
         started.values().forEach(node -> node.process().destroyForcibly());
         started.values().forEach(node -> node.end().join());

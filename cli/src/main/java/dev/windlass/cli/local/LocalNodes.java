@@ -71,7 +71,10 @@ record LocalNodes(ClusterDirectory directory, NodeList first, NodeList latest) {
         return first.addressOf(0).host();
     }
 
-    /** A directory from another cluster has that cluster's list, so only the cluster with the most voters is heard. */
+    /**
+     * Reads the lists of nodes in the voters' data directories. A directory from another cluster has that cluster's
+     * list, so only the lists of the cluster with the most voters count.
+     */
     private List<NodeList> listsOfVoters() throws IOException {
         List<Set<UUID>> clusters = new ArrayList<>();
         Map<NodeList, Set<UUID>> clusterByList = new HashMap<>();
@@ -83,7 +86,7 @@ record LocalNodes(ClusterDirectory directory, NodeList first, NodeList latest) {
                 clusters.add(cluster);
                 new NodeListFile(data).read().ifPresent(list -> clusterByList.put(list, cluster));
             } catch (FileSystemException _) {
-                // The directory is being emptied, or is unfit, which its own node reports.
+                // Skip this voter. Its directory is being emptied, or is unusable, which its own node reports.
             }
         }
         clusters.removeIf(Set::isEmpty);

@@ -26,7 +26,10 @@ public final class LoopbackPorts {
 
     private LoopbackPorts() {}
 
-    /** Returns the first port of a free range. It is at random, because commands that start together would all find the same. */
+    /**
+     * Returns the first port of a free range. It is chosen at random, so that commands that start together do not
+     * all pick the same range.
+     */
     public static int anyFree(int nodes) {
         return findFree(nodes, new Random().ints(PORT_RANGES_TO_TRY, MIN_PORT, MAX_PORT))
                 .orElseThrow(() -> new CommandFailure("No free ports were found"));

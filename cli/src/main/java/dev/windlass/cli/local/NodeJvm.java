@@ -15,7 +15,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The JVM of a node that shares this machine with others. */
 final class NodeJvm {
-    /** Room for the passes over a busy window. A heap that shrank below it would be collected far more often. */
+    /**
+     * The heap that a node keeps for the passes over a busy window. A heap that shrank below it would be collected
+     * far more often.
+     */
     private static final long WORKING_HEAP_BYTES = 1 << 30;
 
     /**

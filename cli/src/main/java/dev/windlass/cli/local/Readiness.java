@@ -26,7 +26,8 @@ final class Readiness {
         try {
             Status status = client.status();
             status.nodes().stream().filter(Readiness::isUp).forEach(node -> haveBeenUp.add(node.id()));
-            // A cluster that is full takes no links, however long one waits.
+            // Count the cluster as started even if it takes no links because it is full or restoring, since waiting
+            // would not help.
             if ((status.ready()
                             || !status.warnings().isEmpty()
                             || client.backups().isRestoring())

@@ -8,8 +8,9 @@ import picocli.CommandLine.Model.ArgSpec;
 import picocli.CommandLine.Model.CommandSpec;
 
 /**
- * Lets any id be joined to its option, as in {@code --add=-hub}. The parser would see the option -h there, so the id passes it behind a
- * mark. An option names this class as both its preprocessor and its converter.
+ * Lets any id be joined to its option, as in {@code --add=-hub}. The parser would see the option -h there, so the
+ * id is hidden behind a marker until parsing is over. An option names this class as both its preprocessor and its
+ * converter.
  */
 public final class DashedIdOption implements IParameterPreprocessor, ITypeConverter<String> {
     /** A marker that no real argument can contain, since process arguments cannot hold a NUL. */

@@ -18,8 +18,9 @@ import java.util.regex.Pattern;
 import picocli.CommandLine.Mixin;
 
 /**
- * Judges the ids among a command's arguments, before it changes anything. With a damaged id it would succeed and do nothing. One that the
- * cluster has is meant, however it looks, so every stored id can be named.
+ * Checks the ids among a command's arguments for damage, such as stray quotes, before the command changes anything.
+ * With a damaged id it would succeed and do nothing. An id that the cluster already has passes, however it looks,
+ * so every stored id can be named.
  */
 public final class IdArguments {
     /** Matches an id that looks like the remains of a list that was split in the wrong places, or not at all. */
@@ -33,7 +34,10 @@ public final class IdArguments {
         require(ids, /* takesPlaceholders= */ false, client, List::of);
     }
 
-    /** Checks the ids of accounts that are read, retracted or denied. Placeholders pass, since those may well be meant. */
+    /**
+     * Checks the ids of accounts that are read, retracted or denied. Placeholders such as {@code null} pass, since
+     * those may well be meant.
+     */
     public void requireUndamaged(List<String> ids, WindlassClient client) {
         requireUndamaged(ids, client, List::of);
     }
@@ -87,7 +91,8 @@ public final class IdArguments {
                 stored.get().forEach(problems::remove);
             }
         } catch (WindlassException e) {
-            // The doubt stays if the token may not read, or there is nothing to read yet.
+            // The ids stay refused if the cluster cannot confirm them: the token may not read, or nothing is published
+            // yet.
             if (e.status() != HttpURLConnection.HTTP_FORBIDDEN && e.status() != HttpURLConnection.HTTP_NOT_FOUND) {
                 throw e;
             }

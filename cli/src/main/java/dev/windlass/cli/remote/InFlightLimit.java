@@ -4,8 +4,9 @@ import java.time.Duration;
 import java.util.function.Supplier;
 
 /**
- * How many batches, or how many bytes of pages, may be under way. They share one line, so more than it carries only makes each take longer, until all look
- * silent and start again. The number doubles with each round of quick verdicts, and falls with each slow one.
+ * Limits how many batches, or how many bytes of pages, may be under way. They share one network link, so sending
+ * more than it carries only makes each take longer, until all time out and start again. The limit doubles with each
+ * round of quick replies, and falls with each slow one.
  */
 public final class InFlightLimit {
     /** A call counts as quick below this time, which is half the time after which a client gives up on a silent request. */

@@ -21,7 +21,10 @@ import picocli.CommandLine.Spec;
 @SuppressWarnings("NullAway.Init")
 public // picocli sets the fields.
 abstract class RemoteCommand implements Callable<Integer> {
-    /** The patience of interactive commands. Someone is waiting at a terminal, and a silence this long more likely means a wrong URL. */
+    /**
+     * How long interactive commands retry a call. Someone is waiting at a terminal, and a silence this long more
+     * likely means a wrong URL.
+     */
     private static final Duration SHORT_PATIENCE = Duration.ofSeconds(15);
 
     private static final long RETRY_NOTICE_NANOS = Duration.ofSeconds(3).toNanos();
@@ -76,7 +79,10 @@ abstract class RemoteCommand implements Callable<Integer> {
         return options;
     }
 
-    /** Stops the command if it was given one of some options, which would have no effect beside something else. */
+    /**
+     * Stops the command if it was given any of {@code options}, which would have no effect together with
+     * {@code beside}.
+     */
     public final void refuse(String beside, String... options) {
         for (String option : options) {
             if (spec.commandLine().getParseResult().hasMatchedOption(option)) {

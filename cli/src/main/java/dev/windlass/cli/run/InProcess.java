@@ -14,7 +14,7 @@ final class InProcess implements Runner {
     /** Each partition adds to the cost of every superstep, so a small file gets few. */
     private static final long FILE_BYTES_PER_PARTITION = 1 << 19;
 
-    /** More than one evens out skew. */
+    /** Partitions for each core. Having more than one evens out partitions of unequal size. */
     private static final int PARTITIONS_PER_CORE = 2;
 
     private final LocalRunner runner;

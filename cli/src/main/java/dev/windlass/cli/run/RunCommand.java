@@ -81,7 +81,7 @@ public final class RunCommand implements Callable<Integer> {
                 job,
                 jobOptions.maxSupersteps(EngineSettings.DEFAULT_MAX_SUPERSTEPS)));
 
-        // Through a file, so that a failure half way through the results prints none of them.
+        // Write the results to a file first, so that a failure half way through prints none of them.
         Path results = Files.createTempFile("windlass-run-", ".csv");
         results.toFile().deleteOnExit();
         try (Runner runner = start(plan, settings, tally);

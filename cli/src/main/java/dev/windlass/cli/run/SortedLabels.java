@@ -17,15 +17,21 @@ import java.util.stream.IntStream;
 final class SortedLabels {
     private static final int PAGE_ROWS = 8_192;
 
-    /** A text is sorted by so many of its bytes at a time. The last byte of the key tells how many it has left, up to one more. */
+    /**
+     * Texts are sorted by this many of their bytes at a time, packed into a long key. The key's last byte tells how
+     * many bytes the text has left, capped at one more than this.
+     */
     private static final int BYTES_PER_KEY = Long.BYTES - 1;
 
     private final RowView[] accounts;
 
-    /** A place is a page's number in the high half, and a row's in the low half. */
+    /** Where each row is: its page's number in the high half of a long, and its row's number in the low half. */
     private final long[] places;
 
-    /** Beside each place. Comparing the ids themselves would miss the caches at every step. */
+    /**
+     * The sort key of each row in {@code places}. Comparing the ids themselves would miss the CPU's caches at every
+     * step.
+     */
     private final long[] keys;
 
     private SortedLabels(List<Labels> pages) {
@@ -88,7 +94,7 @@ final class SortedLabels {
         for (int at = 0; at < BYTES_PER_KEY; at++) {
             key = key << Byte.SIZE | (at < left ? Byte.toUnsignedInt(ids.bytes()[start + at]) : 0);
         }
-        // Bytes are unsigned, and the sort is not.
+        // Flip the sign bit, so that the signed sort orders the bytes as unsigned.
         return (key << Byte.SIZE | Math.min(left, BYTES_PER_KEY + 1)) ^ Long.MIN_VALUE;
     }
 

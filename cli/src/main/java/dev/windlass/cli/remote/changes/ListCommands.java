@@ -185,7 +185,10 @@ public final class ListCommands {
 
     @Command(name = "watch", description = "Print a row whenever the ring of an account on a watchlist grows.")
     public static final class Watch extends CsvCommand {
-        /** The patience while following. Nobody is at the terminal, so it is long enough for a restart of the whole cluster. */
+        /**
+         * How long calls are retried while a watchlist is followed. Nobody is at the terminal, so it is long enough
+         * for a restart of the whole cluster.
+         */
         private static final Duration PATIENCE = Duration.ofHours(1);
 
         @Parameters(paramLabel = "NAME", description = "The watchlist.")
@@ -199,7 +202,8 @@ public final class ListCommands {
 
         @Override
         protected int run(WindlassClient client) {
-            // A wrong URL or name fails here, soon. The status names the other nodes.
+            // Read the list with the impatient client first, so that a wrong URL or name fails soon. Fetching the
+            // status then tells the patient client of the other nodes.
             err().println("Watching " + client.watchlist(name).accounts().size() + " accounts");
             try (WindlassClient patient = connect(PATIENCE)) {
                 patient.recentStatus();

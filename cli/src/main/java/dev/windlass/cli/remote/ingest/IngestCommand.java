@@ -51,9 +51,10 @@ public final class IngestCommand extends RemoteCommand {
     private List<String> files;
 
     /**
-     * Lets later links join the file's last window. It is off so that the command ends with all its links published.
-     * Turn it on if another file or live traffic follows. It bears on meaning, so there is no figure. See
-     * journal/bugs/closing/one-early-row-blocks-go-live.md for the way from a backfill to live traffic.
+     * Lets later links join the file's last window. It is off so that the command ends with all its links
+     * published. Turn it on if another file or live traffic follows. It affects results and not speed, so nothing
+     * was measured. See journal/bugs/closing/one-early-row-blocks-go-live.md for the way from a backfill to live
+     * traffic.
      */
     @Option(names = "--keep-open", description = "On the manual clock, leave the last window open for more links.")
     private boolean keepOpen;
@@ -67,16 +68,16 @@ public final class IngestCommand extends RemoteCommand {
 
     /**
      * Sends rows that would be taken for a changed copy of an earlier file. It is off because they would then count
-     * twice. Turn it on if the file only happens to start like another. It bears on meaning, so there is no figure. See
-     * journal/bugs/client/records-counted-twice-or-lost.md.
+     * twice. Turn it on if the file only happens to start like another. It affects results and not speed, so
+     * nothing was measured. See journal/bugs/client/records-counted-twice-or-lost.md.
      */
     @Option(names = "--as-new", description = "Count all rows even if another form of the file was sent before.")
     private boolean asNew;
 
     /**
-     * With {@code restamp}, late rows count in the first open window. It is off because their times are then no longer the file's. Turn it on
-     * if a link must count at all more than at its own time. It bears on meaning, so there is no figure. See
-     * journal/decisions/client/restamping-a-file.md.
+     * With {@code restamp}, late rows count in the first open window. It is off because their times are then no
+     * longer the file's. Turn it on if it matters more that a link counts than that it keeps its time. It affects
+     * results and not speed, so nothing was measured. See journal/decisions/client/restamping-a-file.md.
      */
     @Option(
             names = "--late",

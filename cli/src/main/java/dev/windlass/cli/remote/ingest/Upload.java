@@ -38,7 +38,7 @@ final class Upload {
     private final Duration patience;
     private long answered;
 
-    /** {@code status} fetches a fresh status that names the first open window. */
+    /** Prepares to send a file's links. {@code status} fetches a fresh status that names the first open window. */
     Upload(
             WindlassClient client,
             Supplier<Status> status,
@@ -56,7 +56,7 @@ final class Upload {
         this.tally = tally;
     }
 
-    /** Leaves the last window open. */
+    /** Sends all links and tags, and leaves the last window open. */
     void run(Status cluster, Optional<LongConsumer> watermark, boolean areNew, TagUploads tags)
             throws InterruptedException {
         FileBatches.followEarlierRelease(links, client);

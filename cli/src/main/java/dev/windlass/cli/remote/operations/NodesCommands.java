@@ -50,7 +50,10 @@ public final class NodesCommands {
             return await(client, NodeListing::settled);
         }
 
-        /** Outlasts any outage, since the step itself may cause one. */
+        /**
+         * Polls the list of nodes until {@code done} holds. It waits out any outage, since the change of nodes may
+         * itself cause one.
+         */
         final NodeListing await(WindlassClient client, Predicate<NodeListing> done) throws InterruptedException {
             String said = "";
             while (true) {
@@ -216,7 +219,10 @@ public final class NodesCommands {
             return print(listing);
         }
 
-        /** Beside a full disk, the listing may not have shown the last restart yet, and that one can take minutes. */
+        /**
+         * Asks a node to restart, and returns false if the cluster refuses for now. While a disk is full, the list
+         * of nodes may not have shown the previous restart yet, and that one can take minutes.
+         */
         private static boolean isOrdered(WindlassClient client, NodeListing.Node node) {
             try {
                 client.nodes().restart(node);
@@ -227,7 +233,10 @@ public final class NodesCommands {
             }
         }
 
-        /** A listing without a step names a full disk only if it waits for nothing else. */
+        /**
+         * Tells whether the next node may be restarted: the cluster has settled, or waits only for a full disk.
+         * With no change of nodes under way, the listing names a full disk only if it waits for nothing else.
+         */
         private static boolean mayGoOn(NodeListing listing) {
             return listing.settled()
                     || (listing.inState("expected").isEmpty()

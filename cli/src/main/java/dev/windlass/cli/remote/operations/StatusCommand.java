@@ -29,7 +29,8 @@ public final class StatusCommand extends RemoteCommand {
         Status status = client.status();
         print("ready", status.ready() ? "yes" : "no");
         print("fully replicated", status.fullyReplicated() ? "yes" : "no");
-        // A node that is starting or cut off may have missed the switch to the wall clock.
+        // Do not trust "manual" without a first open window: a node that is starting or cut off may have missed the
+        // switch to the wall clock.
         String clock = status.isOnManualClock() && status.firstOpenWindow() == null ? "unknown" : status.clock();
         print("clock", clock + ", windows of " + Durations.format(Duration.ofMillis(status.windowMs())));
         if (status.replaying()) {

@@ -33,7 +33,7 @@ public final class ReadCommands {
         try {
             return window.tags();
         } catch (WindlassException e) {
-            // The job that keeps only labels has no tags.
+            // Treat this as no tags: the job that keeps only labels does not support them.
             if (e.status() != HttpURLConnection.HTTP_NOT_IMPLEMENTED) {
                 throw e;
             }

@@ -16,7 +16,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
-/** Turns the cluster's verdict on a batch into one that accepts just the links that count. It restamps those that may be. For any thread. */
+/**
+ * Adjusts the cluster's verdict on a batch so that it accepts just the links that count: it rejects those that a
+ * retraction removes, and restamps late ones where that is allowed. Any thread may use it.
+ */
 public record CountingLinks(RetractedRows retracted, LateRows lateRows, Optional<LateLinks> lateLinks) {
     public Verdict judge(Rows rows, Verdict verdict) {
         Map<Integer, Match> removed = retracted.among(
@@ -35,7 +38,7 @@ public record CountingLinks(RetractedRows retracted, LateRows lateRows, Optional
         return restamp(restamp(left, returning, rows, /* wereRemoved= */ true), late, rows, /* wereRemoved= */ false);
     }
 
-    /** Says that no more rows of earlier windows will come. */
+    /** Frees what is kept for the windows before this one, of which no more rows will come. */
     public void forgetBefore(long window) {
         lateLinks.ifPresent(links -> links.forgetBefore(window));
     }

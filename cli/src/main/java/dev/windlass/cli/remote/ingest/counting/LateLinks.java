@@ -52,10 +52,13 @@ public final class LateLinks {
     private static final String IN_DOUBT =
             "its window may have it already, and that window's links have expired or this token may not read them";
 
-    /** A retracted range ends with the latest accepted link. One that waits further ahead than this probably has a wrong time. */
+    /**
+     * The furthest ahead that a link is restamped to get past a retracted range of time. Such a range ends with the
+     * latest accepted link, and one that is further ahead than this probably has a wrong time.
+     */
     private static final Duration LONGEST_LEAP = Duration.ofDays(1);
 
-    /** The batches under way are neighbours in time. */
+    /** How many windows' known links are cached. Few are enough, since the batches under way are close in time. */
     private static final int KEPT_WINDOWS = 4;
 
     /** How many windows are handled at once. Each takes a few round trips, and a large one takes much memory. */
@@ -110,12 +113,16 @@ public final class LateLinks {
                         window -> new KnownLinks(client, window, Pipeline.endOf(cluster, window), patience)));
     }
 
-    /** Says that no more rows of earlier windows will come. */
+    /** Frees what is kept for the windows before this one, of which no more rows will come. */
     void forgetBefore(long window) {
         needed.headMap(window).clear();
     }
 
-    /** A link that the cluster still has counts as accepted. {@code wereRemoved} says that their own windows are known to have lost them. */
+    /**
+     * Restamps late links, and returns their verdict. A link that the cluster still has counts as accepted, and is
+     * not sent again. {@code wereRemoved} says that a retraction is known to have removed them from their own
+     * windows.
+     */
     Verdict restamp(Rows late, boolean wereRemoved) {
         Restamping all = new Restamping(late, wereRemoved);
         IntStream.range(0, late.size())
@@ -148,7 +155,10 @@ public final class LateLinks {
         }
     }
 
-    /** Returns nothing if another run has taken the key first. */
+    /**
+     * Sends late links for restamping under the next of their window's numbered keys. Returns nothing if another
+     * run has taken that key first.
+     */
     private Optional<Verdict> sendUnderNextKey(KnownLinks links, Rows rows, Turn turn) {
         Batch batch = FileBatches.encode(links.nextKey(), rows).restamping().inTurn(turn);
         if (!isLeftToCluster && cluster.isOnManualClock()) {
@@ -156,7 +166,8 @@ public final class LateLinks {
         }
         try {
             Verdict verdict = client.send(batch);
-            // Whoever has sent the same links has listed the same hashes.
+            // Note our own list of hashes for this key. If another run used the key first, it sent the same links, and
+            // so listed the same hashes.
             links.noteNextKey(
                     turn.memo(),
                     verdict.rejected().stream().map(Verdict.Rejection::index).toList(),
@@ -215,7 +226,7 @@ public final class LateLinks {
             }
         }
 
-        /** Returns the rows that are to count, and rejects those that are to stay away. */
+        /** Returns the rows that are to count, and rejects those that a retraction has removed for good. */
         private List<Integer> wanted(KnownLinks links, List<Integer> rows, Long2IntMap neededByLink) {
             boolean isWindowRead = !wereRemoved && links.readWindow();
             Map<Integer, Sighting> had = new HashMap<>();

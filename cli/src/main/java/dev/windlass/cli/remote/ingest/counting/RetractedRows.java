@@ -31,10 +31,11 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the rows of a file that the cluster has accepted, but that a retraction has removed or will remove. It knows the retractions of one
- * moment. For any thread.
+ * Finds the rows of a file that the cluster has accepted, but that a retraction has removed or will remove. It
+ * knows the retractions of one moment. For any thread.
  *
- * <p>A later row may yet spare a link from a pending range. So only the judgement {@linkplain #atEnd at the end} takes such rows for removed.
+ * <p>A pending retraction of a range of time spares a link that is also seen outside the range, as it may be in a
+ * later row. So such rows count as removed only in the check {@linkplain #atEnd at the end}.
  */
 public final class RetractedRows {
     static final String REASON = "retracted";
@@ -49,7 +50,7 @@ public final class RetractedRows {
 
     private final Set<String> appliedEarlier;
 
-    /** At the end, gives the times of a link in the open windows. */
+    /** Gives the times of a link in the open windows. It is null until all rows have been sent. */
     private final @Nullable Function<Pair, Collection<Long>> unpublished;
 
     /** For each account's digest, the retraction of it that reaches furthest in time. */
@@ -181,7 +182,10 @@ public final class RetractedRows {
         return removed;
     }
 
-    /** Prefers one after which the link may not return. */
+    /**
+     * Returns a retraction that may remove a link's sighting. Of several, it prefers one after which the link may
+     * not be sent again.
+     */
     private Optional<Match> suspect(Pair link, Sighting sighting) {
         List<Match> all = around(link, sighting).toList();
         boolean isLeftToEnd = unpublished == null && all.stream().anyMatch(this::isRecent);
@@ -215,7 +219,10 @@ public final class RetractedRows {
         return ranges.stream().filter(range -> range.digest() == null || range.digest() == kind);
     }
 
-    /** Carries out the pending retractions on a link's sightings. Unless the cluster shows one that is left, the link counts as removed. */
+    /**
+     * Tells whether a link survives the pending retractions, by applying them to its known sightings. Unless the
+     * cluster shows a sighting that is left, the link counts as removed.
+     */
     private boolean stays(Pair link, Sighting sighting, List<Long> published) {
         NavigableSet<Long> left = new TreeSet<>(published);
         if (unpublished != null) {

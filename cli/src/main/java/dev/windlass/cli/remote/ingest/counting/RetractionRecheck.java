@@ -24,8 +24,8 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
- * Judges a file's accepted links again once all have been sent, where a retraction was pending at the start or has been made since. It keeps two bits
- * for each, and reads them anew.
+ * Judges a file's accepted links again once all have been sent, where a retraction was pending at the start or has
+ * been made since. It keeps only two bits for each link, and reads the links again from the file.
  */
 public final class RetractionRecheck {
     /** Of one batch: the rows that counted, and those that the cluster had called late. */
@@ -47,12 +47,15 @@ public final class RetractionRecheck {
         this.patience = patience;
     }
 
-    /** Notes the next batch. */
+    /** Records which rows of the next batch counted, and which were late. */
     public void note(BitSet counting, BitSet late) {
         batches.add(new Sent(counting, late));
     }
 
-    /** Hands over rows that had counted, with their verdict now. */
+    /**
+     * Checks the rows that had counted against the recent retractions, and passes them to {@code results} with
+     * their new verdict.
+     */
     public void run(
             RetractedRows atStart, Function<RetractedRows, CountingLinks> judges, BiConsumer<Rows, Verdict> results) {
         OpenSightings open = new OpenSightings(client, patience);
@@ -77,7 +80,7 @@ public final class RetractionRecheck {
     private void forEachReached(CountingLinks judge, LongConsumer windows, Consumer<Reached> consumer) {
         links.rewind();
         FileBatches cuts = new FileBatches(links, (window, _) -> windows.accept(window));
-        // A row may count at a later time than its own.
+        // A restamped row may count at any time from its own on, and any other row only at its own.
         LongFunction<Sighting> sighting = judge.lateRows().areRestamped() ? Sighting::from : Sighting::at;
         for (int number = 0; cuts.hasNext(); number++) {
             Cut cut = cuts.next();

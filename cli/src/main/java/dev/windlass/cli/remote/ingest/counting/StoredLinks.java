@@ -68,7 +68,7 @@ final class StoredLinks {
         this.client = client;
     }
 
-    /** Returns the first and the last sighting of each that the latest published window has. */
+    /** Returns the first and the last sighting of each of these links that the latest published window has. */
     static Map<Pair, List<Long>> find(WindlassClient client, Collection<Pair> pairs) {
         StoredLinks search = new StoredLinks(client);
         search.unsettled.addAll(pairs);
@@ -78,7 +78,7 @@ final class StoredLinks {
         return search.found;
     }
 
-    /** Leaves the rest unsettled if the window expires meanwhile. */
+    /** Searches the latest window. If that expires meanwhile, the remaining links are left undecided. */
     private void searchLatest() {
         try {
             searchIn(client.latest());
@@ -111,7 +111,10 @@ final class StoredLinks {
         return Stream.of(pair.one(), pair.other()).map(account -> ends.computeIfAbsent(account, End::new));
     }
 
-    /** Returns the links that this settles. */
+    /**
+     * Reads the next page of an account's links, and returns the sought links that are now known to be present or
+     * absent.
+     */
     private List<Pair> readPage(End end, WindowReader window) {
         AccountLinks page;
         try {

@@ -38,8 +38,9 @@ public final class ChangedFiles {
     private static final int MOST_COMMANDS = 32;
 
     /**
-     * What the cluster stores under the key of a file's first or last link: a fingerprint of all files that were sent with that
-     * link, the last window that any of them reached, and the latest commands that sent them. Release 0.6.0 stored no commands.
+     * The versions of a file that have been sent, as the cluster stores them under the key of a file's first or
+     * last link: a fingerprint of all files that were sent with that link, the last window that any of them
+     * reached, and the latest commands that sent them. Release 0.6.0 stored no commands.
      */
     private record Forms(String fingerprint, long lastWindow, List<Long> commands) {
         static Forms parse(String memo) {

@@ -33,34 +33,38 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends a file's batches under idempotency keys that never expire, so that a run at any later time learns what the earlier ones have
- * added. Any thread may use it.
+ * Sends a file's batches under idempotency keys that never expire, so that a run at any later time learns what the
+ * earlier ones have added. Any thread may use it.
  *
- * <p>An earlier run's reasons to refuse rows may have gone, so those rows are judged again. If a verdict added nothing, the batch is
- * sent again as the key's next turn. Any other verdict stays, and its refused rows go under a new key that is derived from it, the
- * same in every run. A job's records that are to be restamped are sent again only once they have been found late, so a run with that
- * option knows what a run without it has added. A job's record that may have been sent in another file since is never sent again in
+ * <p>An earlier run's reasons to refuse rows may have gone, so those rows are judged again. If a verdict added
+ * nothing, the batch is sent again under the same key with the next turn, or sequence number. Any other verdict
+ * stays, and its refused rows go under a new key that is derived from it, the same in every run. A job's records
+ * that are to be restamped are sent again only once they have been found late, so a run with that option knows what
+ * a run without it has added. A job's record that may have been sent in another file since is never sent again in
  * these ways, unless an earlier run has already done so.
  *
- * <p>A batch that gets a 413, as from a proxy, is sent in halves. First its own key is given an empty batch with the memo
- * {@link #HALVED}. So a key stands for the whole or for its halves, never both, whichever way a later run takes. In the same way,
- * the memo {@link #WITHOUT} lists rows that are left out since the cluster has them.
+ * <p>A batch that gets a 413, as from a proxy, is sent in halves. First its own key is given an empty batch with
+ * the memo {@link #HALVED}. So a key stands for the whole or for its halves, never both, whichever way a later run
+ * takes. In the same way, the memo {@link #WITHOUT} lists rows that are left out since the cluster has them.
  */
 public final class LastingBatches {
     private static final String FUTURE = "future";
     private static final String HALVED = "halved";
     private static final String WITHOUT = "without:";
 
-    /** A {@link #WITHOUT} memo with an empty list. It leaves no row out, and so just moves all rows to the key that is derived from it. */
+    /**
+     * A stored text that marks a key's batch as sent without some rows ({@link #WITHOUT}), but with an empty list
+     * of them. So it just moves all rows to the next key, which is derived from this one.
+     */
     static final String SEND_UNDER_NEXT_KEY = WITHOUT;
 
-    /** The most rows for which a key's memo can hold one bit each. */
+    /** The most rows for which the text stored with a key can hold one bit each. */
     private static final int ROWS_PER_MEMO = 24_000;
 
     private static final int KEY_REUSED = 422;
     private static final String ADVICE_ON_PLACEHOLDERS = "--allow-id";
 
-    /** The times are those of a {@link Pipeline.Sender}. */
+    /** How a batch is sent. {@code from} and {@code until} are as for a {@link Pipeline.Sender}. */
     private record Terms(@Nullable Long from, @Nullable Long until, boolean restamps) {
         Terms restamping() {
             return new Terms(from, until, /* restamps= */ true);
@@ -80,7 +84,10 @@ public final class LastingBatches {
     private final BiFunction<Batch, Turn, Verdict> sender;
     private final Predicate<Rows> mayBeInOtherFile;
 
-    /** A random id of this run, stored as the memo of its verdicts. */
+    /**
+     * A random id of this run. It is stored with each batch's key, to tell this run's verdicts from an earlier
+     * run's.
+     */
     private final String run = UUID.randomUUID().toString();
 
     /** The size of the smallest batch that was refused as too large (413). Larger ones are then not even tried. */
@@ -93,7 +100,7 @@ public final class LastingBatches {
                 client, FileBatches::encode, log::send, _ -> false, LateRows.rejected(), /* areLinks= */ true);
     }
 
-    /** {@code encoder} makes a batch from a key and rows. */
+    /** Returns a sender of a job's records. {@code encoder} makes a batch from a key and rows. */
     public static LastingBatches ofRecords(
             WindlassClient client,
             BiFunction<String, Rows, Batch> encoder,
@@ -123,12 +130,15 @@ public final class LastingBatches {
         this.sender = sender;
     }
 
-    /** The times are those of a {@link Pipeline.Sender}. */
+    /** Sends rows, and returns their verdict. {@code from} and {@code until} are as for a {@link Pipeline.Sender}. */
     public Verdict send(String key, Rows rows, @Nullable Long from, @Nullable Long until) {
         return send(key, rows, new BitSet(), from, until);
     }
 
-    /** The rows at the {@code known} places count as accepted and are not sent, unless an earlier run has settled that otherwise. */
+    /**
+     * Sends rows, except those at the {@code known} indices, which the cluster already has. Those count as
+     * accepted, unless an earlier run has settled that otherwise.
+     */
     public Verdict send(String key, Rows rows, BitSet known, @Nullable Long from, @Nullable Long until) {
         return send(key, rows, known, new Terms(from, until, /* restamps= */ false));
     }
@@ -148,7 +158,8 @@ public final class LastingBatches {
         } catch (WindlassException e) {
             if (e.status() == KEY_REUSED) {
                 return sendAsMarked(key, rows, known, terms)
-                        // An earlier release may have spelled the same links otherwise.
+                        // The key may hold the same links in an earlier release's encoding. Then work out the verdict
+                        // from what the cluster has stored.
                         .or(() -> recall(key, rows, known, terms))
                         .orElseThrow(() -> e);
             }
@@ -169,7 +180,10 @@ public final class LastingBatches {
                                 + " learnt. Give a --url without the proxy, or raise its limit on a body to 16 MiB"));
     }
 
-    /** Goes on from the verdict that an earlier run has got on the whole. A job's records have keys that only their body tells apart. */
+    /**
+     * Works out the verdict that an earlier run got on the whole batch, and sends again the rows whose rejection
+     * may no longer hold. It works only for links: different batches of a job's records can share a key.
+     */
     private Optional<Verdict> recall(String key, Rows rows, BitSet known, Terms terms) {
         long turn = client.turnOf(key).number();
         return client.termsOf(key)
@@ -185,7 +199,11 @@ public final class LastingBatches {
                 });
     }
 
-    /** Some run may have restamped a verdict's late rows, and the next turn would find others late with them. */
+    /**
+     * Tells whether the whole batch may be sent again in place of this verdict, which is so if it accepted nothing
+     * and found no row late. Some run may have restamped its late rows, and a new verdict could find more rows
+     * late.
+     */
     private static boolean givesWay(Verdict verdict) {
         return verdict.accepted() == 0 && placesOf(verdict, Verdicts::isLate).isEmpty();
     }
@@ -196,7 +214,7 @@ public final class LastingBatches {
                 : WITHOUT + Base64.getEncoder().encodeToString(known.toByteArray());
     }
 
-    /** Gives a key an empty batch with a memo, unless it is taken. */
+    /** Marks a key by sending an empty batch with a stored text under it, unless the key is taken. */
     private void mark(String key, Rows rows, String memo) {
         mark(key, rows, new Turn(1, memo));
     }
@@ -211,7 +229,10 @@ public final class LastingBatches {
         }
     }
 
-    /** Returns nothing if the key stands for the whole. */
+    /**
+     * Sends the rows as their key's stored text says: in halves, or without some. Returns nothing if the key holds
+     * the verdict of the whole batch.
+     */
     private Optional<Verdict> sendAsMarked(String key, Rows rows, BitSet known, Terms terms) {
         String memo = client.turnOf(key).memo();
         if (memo.equals(HALVED)) {
@@ -262,7 +283,8 @@ public final class LastingBatches {
             if (judgesAgain && givesWay(verdict)) {
                 turn++;
                 if (!known.isEmpty()) {
-                    // The whole then meets a used key, and goes as that is marked.
+                    // Mark the key as leaving out the known rows. The next send of the whole batch then finds the key
+                    // used, and follows the mark.
                     mark(key, rows, new Turn(turn, memoToLeaveOut(known, rows)));
                 }
                 continue;
@@ -290,15 +312,18 @@ public final class LastingBatches {
     }
 
     /**
-     * Tells whether a key's verdict was stored by an earlier run. A verdict without a turn does not count, since it expires and
-     * would leave no trace of a second judgement.
+     * Tells whether a key's verdict was stored by an earlier run. A verdict that was stored without a turn (a
+     * sequence number) does not count, since it expires and would leave no trace of a second judgement.
      */
     private boolean isOfEarlierRun(String key) {
         Turn stored = client.turnOf(key);
         return stored.number() > 0 && !stored.memo().equals(run);
     }
 
-    /** Replaces the verdicts of some rows. Their key follows from {@code key} and from their places. */
+    /**
+     * Sends some rows again, and replaces their verdicts. Their new key is derived from {@code key} and from their
+     * indices.
+     */
     private Verdict withSentAgain(
             Verdict verdict, List<Integer> places, String key, Rows rows, BitSet known, Terms terms) {
         String ownKey = keyFollowing(key, places);

@@ -10,17 +10,20 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** The {@link Landmarks} of the last files that a cluster has been sent. Any row may be one, so they share a key instead of each being one. */
+/**
+ * Stores the {@link Landmarks} of the last files that a cluster has been sent. Any row may be a landmark, so they
+ * are listed under one key instead of each having its own.
+ */
 final class RecentFiles {
-    /** The key under which the list is stored. The number is the version of its memo's format. */
+    /** The key under which the list is stored. The number is the version of the stored text's format. */
     private static final String KEY = "file-landmarks-1";
 
-    /** The most files that are remembered, which is as many as fit into a memo. */
+    /** The most files that are remembered, which is as many as fit into the text stored with one key. */
     private static final int MOST = 60;
 
     private static final int BYTES_PER_FILE = 6 * Long.BYTES;
 
-    /** {@code command} is a hash of all files that were sent with it. */
+    /** One file that has been sent. {@code command} is a hash of all files that were sent with it. */
     record Sent(long command, Landmarks file) {}
 
     private RecentFiles() {}

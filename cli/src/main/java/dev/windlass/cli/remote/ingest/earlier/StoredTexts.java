@@ -50,7 +50,7 @@ public record StoredTexts(WindlassClient client, BiConsumer<String, Turn> sendEm
                     throw e;
                 }
             }
-            // Another run may have taken the turn first.
+            // Read the key again, since another run may have written to it first.
             turn = client.turnOf(key);
             if (turn.equals(next)) {
                 return earlier;

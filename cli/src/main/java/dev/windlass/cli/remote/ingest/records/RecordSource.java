@@ -10,19 +10,25 @@ import java.nio.file.Path;
 import java.util.List;
 
 /**
- * Where a job's records come from. A record that counts twice, or not at all, changes a job's result, and the content alone cannot
- * tell a second run from a file that has grown or from another with equal records. So files that start alike share their keys, and
- * each batch carries a mark of all the content and its paths. The cluster then refuses any of them but the very same.
+ * Where a job's records come from. A record that counts twice, or not at all, changes a job's result, and the
+ * content alone cannot tell a second run from a file that has grown or from another with equal records. So files
+ * that start alike share their keys, and each batch carries a mark, or fingerprint, of all the content and its
+ * paths. The cluster then refuses any of them but the very same.
  *
  * @param keys how the batches' keys start
  * @param mark the name of an empty column in each batch
- * @param fileKeys one for the start of each file, whose memo is the mark. It finds a file that comes again beside others.
+ * @param fileKeys one for the start of each file, whose memo is the mark. It finds a file that comes again beside
+ *     others.
  */
 record RecordSource(String keys, String mark, List<String> fileKeys) {
-    /** For a cluster that has no other input. */
+    /** The source to use for a cluster that has no other input. */
     static final RecordSource THE_ONLY = new RecordSource("records", "source", List.of());
 
-    /** @param isNew whether the user has said that these are other records than any sent before */
+    /**
+     * Returns the source of some files' records.
+     *
+     * @param isNew whether the user has said that these are other records than any sent before
+     */
     static RecordSource of(SortedRows records, List<String> files, boolean isNew) {
         List<String> paths = files.stream().map(RecordSource::realPath).sorted().toList();
         String all = records.fingerprint() + Long.toHexString(Hashing.xxh3_64().hashCharsToLong(paths.toString()));

@@ -13,12 +13,18 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
-/** The links beside one batch that only {@code --allow-id} or {@code --literal-ids} lets in. They are grouped by that id, so allowing one more changes no other's batch. */
+/**
+ * The links that are set aside from one batch because only {@code --allow-id} or {@code --literal-ids} accepts one
+ * of their ids. They are grouped by that id, so allowing one more id changes no other id's batch.
+ */
 final class AllowedIdLinks {
     /** The most links that are set aside. They wait in memory, and keep their windows open. */
     static final int MOST = 1 << 18;
 
-    /** Bounds the requests, if each link has a doubtful id of its own. */
+    /**
+     * The most groups that the links are divided into. It bounds the number of requests if each link has a doubtful
+     * id of its own.
+     */
     private static final int GROUPS = 4_093;
 
     private static final class Part {
@@ -42,7 +48,10 @@ final class AllowedIdLinks {
         parts.getLast().lastWindow = window;
     }
 
-    /** Returns their batches, given the key and the first window of the one beside them. */
+    /**
+     * Returns the batches of these links, given the key and the first window of the batch that they were set aside
+     * from.
+     */
     List<Cut> cuts(String key, long firstWindow) {
         List<Cut> cuts = new ArrayList<>();
         for (List<Part> parts : groups.values()) {

@@ -35,7 +35,7 @@ public final class FileBatches {
 
     private static final int STEP_LINKS = 2_048;
 
-    /** Links in the layout of {@link FileLinks}, in the order of their windows. */
+    /** One batch: its key, and its links in the layout of {@link FileLinks} and in the order of their windows. */
     public record Cut(String key, Rows links, long firstWindow, long lastWindow) {}
 
     public interface Listener {

@@ -27,16 +27,21 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
- * Hashes of the links that the cluster has with times in one window: those in the window, and those that files have had restamped.
+ * Hashes of the links that the cluster has with times in one window: those in the window, and those that files have
+ * had restamped.
  *
- * <p>The latter have lost their times. So they go under a numbered series of keys for the window, and each key's memo lists its
- * links, and the earliest time that they can have got. The key also tells which of those were rejected, so one write adds the links and makes them known.
+ * <p>The latter have lost their times. So they go under a numbered series of keys for the window, and the text
+ * stored with each key (its memo) lists its links, and the earliest time that they can have got. The key also tells
+ * which of those were rejected, so one write adds the links and makes them known.
  */
 public final class KnownLinks {
-    /** The most link hashes for one key, which is as many as fit into its memo. */
+    /** The most link hashes for one key, which is as many as fit into the text stored with it. */
     public static final int PER_KEY = 380;
 
-    /** In a memo, this ends the hashes, and the earliest time follows. Release 0.5.0 wrote neither. */
+    /**
+     * In a key's stored text, this value ends the list of hashes, and the earliest time follows. Release 0.5.0
+     * wrote neither.
+     */
     private static final long END_OF_HASHES = 0;
 
     private static final int MOST_ATTEMPTS = 20;
@@ -102,7 +107,10 @@ public final class KnownLinks {
         }
     }
 
-    /** {@code openFrom} is the time that the cluster gave any late link of that batch. */
+    /**
+     * Adds the restamped links that the next key's stored text lists, except the rejected ones. {@code openFrom} is
+     * the time that the cluster gave them, if that is known.
+     */
     public void noteNextKey(String memo, List<Integer> rejected, Optional<Long> openFrom) {
         LongBuffer listed = ByteBuffer.wrap(Base64.getDecoder().decode(memo)).asLongBuffer();
         boolean hasTime = listed.limit() > 2 && listed.get(listed.limit() - 2) == END_OF_HASHES;
@@ -173,7 +181,7 @@ public final class KnownLinks {
         }
     }
 
-    /** Memos hold it, so it must never change. */
+    /** Returns a link's hash. It is stored in the cluster, so it must never change. */
     public static long hashOf(String src, String dst, long time, String kind) {
         return src.compareTo(dst) > 0
                 ? hashOf(dst, src, time, kind)

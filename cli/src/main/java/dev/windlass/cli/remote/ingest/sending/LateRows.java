@@ -31,7 +31,10 @@ public final class LateRows {
         return new LateRows(Long.MAX_VALUE);
     }
 
-    /** A restored cluster has no keys, so it cannot say which of the rows from before its backup's end it has. */
+    /**
+     * Returns the rule that restamps late rows. In a restored cluster it leaves out rows from before the backup's
+     * end: that cluster has no idempotency keys, so it cannot say which of them it has.
+     */
     public static LateRows restamping(WindlassClient client, Status cluster) {
         OptionalLong restored = client.backups().restoredWindow();
         return new LateRows(restored.isPresent() ? Pipeline.endOf(cluster, restored.getAsLong()) : Long.MIN_VALUE);
@@ -45,14 +48,14 @@ public final class LateRows {
         return rows.get(row, TIME) >= fromTime;
     }
 
-    /** Returns the verdict. */
+    /** Counts a verdict's restamped rows, and returns the verdict unchanged. */
     public Verdict count(Verdict verdict) {
         restamped.add(verdict.restamped().size());
         verdict.restamped().forEach(row -> noteTime(row.time()));
         return verdict;
     }
 
-    /** Notes a time that a row has got, in this run or an earlier one. */
+    /** Notes a time to which a row was restamped, in this run or an earlier one. */
     public void noteTime(long time) {
         latestTime.accumulate(time);
     }

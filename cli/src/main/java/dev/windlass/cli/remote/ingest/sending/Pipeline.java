@@ -66,7 +66,7 @@ public final class Pipeline implements AutoCloseable {
     private volatile long firstOpenWindow;
     private long sentUntil;
 
-    /** Follows the rows as far as they go. */
+    /** Creates a pipeline whose watermark follows the rows with no upper limit. */
     public Pipeline(WindlassClient client, Status cluster) {
         this(
                 cluster.isOnManualClock() ? Optional.of(client::advanceWatermark) : Optional.empty(),
@@ -102,8 +102,8 @@ public final class Pipeline implements AutoCloseable {
         boolean leaps = watermark.isPresent()
                 && start > System.currentTimeMillis()
                 && start - sentUntil > MAX_STEP_INTO_FUTURE.toMillis();
-        // The watermark can follow a leap only once its links are accepted. Later batches would take their room
-        // meanwhile.
+        // After a long jump into the future, the watermark can follow only once those links are accepted, so it stays
+        // at what has been sent. Later batches would take those links' room meanwhile.
         long openFrom = leaps ? cluster.windowOf(sentUntil) : firstWindow;
         followVerdicts(() -> pace.allowed() - 1, openFrom);
         long end = endOf(cluster, Math.min(lastWindow, lastToAccept.getAsLong()));

@@ -21,7 +21,7 @@ import java.util.stream.Stream;
 public final class Verdicts {
     private Verdicts() {}
 
-    /** Gives the rejected rows at some places the verdict of a {@code judge}. */
+    /** Returns a verdict in which the rejected rows at {@code places} get a new verdict from {@code judge}. */
     public static Verdict withReplaced(
             Verdict verdict, List<Integer> places, Rows rows, Function<Rows, Verdict> judge) {
         if (places.isEmpty()) {
@@ -67,7 +67,10 @@ public final class Verdicts {
         return accepted;
     }
 
-    /** Works out a verdict on links that were all well formed. It calls each that was kept out denied, since all those are judged again. */
+    /**
+     * Works out the verdict on well-formed links from the terms that the cluster has stored for their batch. Links
+     * with placeholder ids are reported as denied too, since both kinds are judged again.
+     */
     public static Verdict under(VerdictTerms terms, Rows links) {
         Set<String> accounts = Set.copyOf(terms.deniedAccounts());
         Set<String> prefixes = Set.copyOf(terms.deniedPrefixes());

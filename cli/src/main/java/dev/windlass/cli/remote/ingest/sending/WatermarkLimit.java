@@ -29,7 +29,10 @@ public final class WatermarkLimit {
     /** A gap between rows' times counts as a leap if it is this many times as long as any gap before it. */
     private static final int GAPS_PER_LEAP = 10;
 
-    /** Rows that wait lose nothing, so more of a file may be taken for strays. */
+    /**
+     * Up to one in this many of a file's rows may be taken to have mistaken times, if those can wait in open
+     * windows. That share is generous, since rows that wait lose nothing.
+     */
     private static final int ROWS_PER_WAITING_STRAY = 10;
 
     private static final Duration LEAST_LEAP_TO_REFUSE = Duration.ofDays(1);
@@ -40,7 +43,7 @@ public final class WatermarkLimit {
     private static final int FEW_ROWS = 10;
     private static final int ROWS_PER_STRAY = 100;
 
-    /** So many rows can wait in their open windows on any cluster, and so need no watermark to make room. */
+    /** This many rows fit in open windows on any cluster, so the watermark need not move to make room for them. */
     private static final int ROWS_THAT_CAN_WAIT = 10_000;
 
     private final Status cluster;
@@ -50,7 +53,10 @@ public final class WatermarkLimit {
     private final LongAdder strandedRows = new LongAdder();
     private final LongAccumulator lastStranded = new LongAccumulator(Math::max, 0);
 
-    /** The first time after a leap, if no rows may wait there. */
+    /**
+     * The time from which rows are refused, because they follow a suspicious jump in the file's times and may not
+     * wait in open windows.
+     */
     private volatile long refusedFrom = Long.MAX_VALUE;
 
     private OptionalLong restampedAhead = OptionalLong.empty();
@@ -64,7 +70,7 @@ public final class WatermarkLimit {
     private boolean leavesPresentOpen;
     private OptionalLong lastToClose = OptionalLong.empty();
 
-    /** {@code moreFollows} says that live traffic may come after the file. */
+    /** Creates the limit for a file. {@code moreFollows} says that live traffic may come after it. */
     public WatermarkLimit(Status cluster, long nowMillis, boolean moreFollows, Consumer<String> notices) {
         this.notices = notices;
         this.cluster = cluster;
@@ -102,7 +108,10 @@ public final class WatermarkLimit {
         rowsNoted += rows;
     }
 
-    /** Looks for rows that were to be refused, but whose verdict from an earlier run stands. For any thread. */
+    /**
+     * Counts rows that this run would refuse for their times, but that an earlier run has already had accepted. Any
+     * thread may call it.
+     */
     public void noteVerdict(Rows rows, Verdict verdict) {
         if (refusedFrom != Long.MAX_VALUE) {
             Verdicts.accepted(verdict, rows).stream()
@@ -126,7 +135,8 @@ public final class WatermarkLimit {
         if (window <= lastToClose.orElse(-1)) {
             return;
         }
-        // A retraction that meets no such row ends with the first open window.
+        // Unless a retracted range reaches a link from a fast clock, it ends with the first open window. So a restamped
+        // time beyond the next window is a jump.
         boolean leaps = window > Objects.requireNonNullElse(cluster.firstOpenWindow(), 0L) + 1;
         if (window > cluster.windowOf(nowMillis) && (isPresentOpen() || leaps)) {
             restampedAhead = OptionalLong.of(time);
@@ -157,7 +167,10 @@ public final class WatermarkLimit {
         return lastToClose;
     }
 
-    /** Returns the last window whose rows are to be accepted. The wall clock would take as many. */
+    /**
+     * Returns the last window whose rows are to be accepted. That is as many windows past the limit as the wall
+     * clock would accept past the present.
+     */
     long lastToAccept() {
         if (refusesAfterLeap()) {
             return lastWindow + cluster.futureWindows();

@@ -24,7 +24,10 @@ import tools.jackson.core.JsonToken;
 
 /** The options that say where a Kafka record has its links, or the account of a tag. */
 public final class RecordFields {
-    /** A number of 13 digits is a likely date only as milliseconds, so nearly all records need no comparison with the clock. */
+    /**
+     * The least time with 13 digits. Such a number is a likely date only as milliseconds, so nearly all records
+     * need no comparison with the clock.
+     */
     private static final long FIRST_PLAIN_MILLIS = 1_000_000_000_000L;
 
     private static final Pattern WHOLE_NUMBER = Pattern.compile("[0-9]{1,19}");

@@ -38,7 +38,10 @@ final class RecordLinks implements RecordParser {
     private final JsonFields fields;
     private final TimeReader times;
 
-    /** One for each of the ends, unless an operator has vouched for their names. */
+    /**
+     * The fields of the links' ends, each of which must be seen in some record to rule out a mistyped name. It is
+     * empty if an operator has vouched for the names.
+     */
     private final List<NamedField> named;
 
     RecordLinks(

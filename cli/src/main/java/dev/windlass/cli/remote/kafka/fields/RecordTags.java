@@ -40,18 +40,19 @@ final class RecordTags implements RecordParser {
     private final @Nullable String field;
     private final JsonFields newRow;
 
-    /** Where the account is in a row, in a deleted row and in a key. */
+    /** The paths of the account's field in a row, in a deleted row and in a key. */
     private final JsonFields ofRow;
 
     private final JsonFields ofDeletedRow;
     private final JsonFields ofKey;
 
-    /** Without a field, the account is the record's key. */
+    /** Creates a parser for a tag. If {@code field} is null, the account is the record's key. */
     RecordTags(String tag, @Nullable String field, FieldIds ids) {
         this.tag = TagRows.checkName(tag);
         this.field = field;
         this.ids = ids;
-        // With no field to find, the paths only lead into the row after, which may be marked as deleted.
+        // If the account is the key, the value is read only for a change feed's new row ("after"), which may be marked
+        // as deleted.
         ofRow = new JsonFields(field == null ? List.of(AFTER, "/payload" + AFTER) : List.of(field));
         int at = field == null || !field.startsWith("/") ? -1 : field.indexOf(AFTER);
         if (field == null || at < 0) {
