@@ -16,12 +16,12 @@ import java.util.SortedMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
 
-/** The files of one backup. The list of checksums is written last, and without it the others are no backup. */
+/** The files of one backup. The list of checksums is written last, so a folder without it is an unfinished backup. */
 public record BackupFolder(Path root) {
     private static final String DESCRIPTION = "backup.json";
     private static final String CHECKSUMS = "SHA256SUMS";
 
-    /** Fetches pages. */
+    /** Fetches the pages of a backup's partitions from the cluster. */
     public interface Source {
         byte[] page(int partition, long position);
     }
@@ -52,14 +52,18 @@ public record BackupFolder(Path root) {
         partitions.forEach(description, partition -> {
             PageFile file = pages(partition);
             sums.put(nameOf(partition), file.write(position -> source.page(partition, position)));
-            // At once, since gigabytes of unwritten pages would hold up the syncs of a node on the same disk.
+            // Sync each file at once, since gigabytes of unwritten pages would hold up the syncs of a node on the same
+            // disk.
             DurableFiles.sync(file.path());
         });
         DurableFiles.syncTree(root);
         DurableFiles.replace(root.resolve(CHECKSUMS), new Checksums(sums).toText());
     }
 
-    /** Returns the names of the lists that are still there. Their files are numbered without gaps. */
+    /**
+     * Writes each watchlist to a file, and returns the names of those that have not been deleted meanwhile. The
+     * files are numbered without gaps.
+     */
     private List<String> writeWatchlists(
             Description description,
             Function<String, Optional<byte[]>> watchlists,
@@ -117,7 +121,7 @@ public record BackupFolder(Path root) {
         return new PageFile(root.resolve(nameOf(partition)));
     }
 
-    /** Reads a watchlist by its place among the description's. */
+    /** Reads the watchlist that has a given index in the backup's description. */
     public byte[] watchlist(int list) throws IOException {
         return Files.readAllBytes(root.resolve(nameOfWatchlist(list)));
     }
@@ -133,7 +137,10 @@ public record BackupFolder(Path root) {
         }
     }
 
-    /** Not by the list's name, since some file systems take two names that differ in case for one. */
+    /**
+     * Names a watchlist's file by its index and not by its name, since some file systems take two names that differ
+     * in case for one.
+     */
     private static String nameOfWatchlist(int list) {
         return String.format(Locale.ROOT, "watchlist-%04d.bin", list);
     }

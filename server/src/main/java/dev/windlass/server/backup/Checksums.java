@@ -14,7 +14,7 @@ import java.util.stream.Collectors;
 record Checksums(SortedMap<String, String> byFile) {
     private static final String SEPARATOR = "  ";
 
-    /** Passes over damaged lines, whose files are then missed. */
+    /** Parses the list of checksums. It skips damaged lines, so their files have no checksum. */
     static Checksums parse(byte[] text) {
         SortedMap<String, String> byFile = new TreeMap<>();
         new String(text, US_ASCII)

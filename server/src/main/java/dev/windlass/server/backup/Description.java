@@ -59,7 +59,7 @@ public record Description(
         List<String> settingWarnings) {
     public static final int FORMAT = 7;
 
-    /** The stored form has it once, and not again in the commit. */
+    /** The JSON field of the grace. The stored form has it once, and does not repeat it inside the commit. */
     private static final String GRACE = "grace_millis";
 
     private static final String LIMITS = "limits";
@@ -201,7 +201,10 @@ public record Description(
         return commit.last();
     }
 
-    /** Leaves out the jar: which code a cluster runs is for its operator to say, and not for a backup. */
+    /**
+     * Returns the backed-up job without its jar: which code a cluster runs is for its operator to say, and not for
+     * a backup.
+     */
     public JobSpec jobSpec() {
         return new JobSpec(job, "", parameters);
     }

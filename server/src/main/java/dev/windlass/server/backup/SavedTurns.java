@@ -8,51 +8,60 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * What a backup tells Kafka sources: see {@link TopicPlaces}. Part of the stored format.
+ * The Kafka sources' progress as a backup stores it: see {@link TopicPlaces}. Part of the stored format.
  *
- * @param complete whether a partition that is not among them had not been read
+ * @param complete whether the list is complete, so that a Kafka partition which it lacks had not been read
  */
 public record SavedTurns(boolean complete, List<Saved> turns) {
-    /** The turns of a backup before format 6, which did not record any. */
+    /** The Kafka progress of a backup before format 6, which did not record any. */
     public static final SavedTurns UNKNOWN = new SavedTurns(false, List.of());
 
-    /** The turns of a cluster that was not restored from a backup. */
+    /** The saved Kafka progress of a cluster that was not restored from a backup: there is none. */
     public static final SavedTurns NONE = new SavedTurns(true, List.of());
 
     static final String UNKNOWN_PLACE = "?";
 
-    /** The prefix of the names under which Kafka consumer groups are listed. Each such entry's memo is {@code PREFIX/WRITER}. */
+    /**
+     * The prefix of the names under which Kafka consumer groups are listed. Each such entry's text is
+     * {@code PREFIX/WRITER}.
+     */
     static final String READERS = "kafka-readers-";
 
     /** The name of an entry that is present if the cluster's windows closed by the wall clock. */
     static final String LIVE = "kafka-live";
 
-    /** Ends the name of a partition that is read for tags. */
+    /** The suffix of the name of a Kafka partition that is read for tags. */
     static final String OF_TAGS = "-tags";
 
-    /** Stands for every such partition that is not among them. */
+    /** An entry which says that the progress of any unlisted Kafka partition of tags is unknown. */
     private static final Saved UNLISTED_TAGS = new Saved("unlisted" + OF_TAGS, 0, UNKNOWN_PLACE);
 
-    /** A memo as of the start of a window, which is the first that the backup lacks. */
+    /** One named entry: its text (memo) as of the start of a window, which is the first that the backup lacks. */
     public record Saved(String name, long window, String memo) {}
 
-    /** Returns where a restored cluster keeps them. */
+    /** Returns the metadata value in which a restored cluster keeps its backup's Kafka progress. */
     public static StoredValue<SavedTurns> storedIn(Metadata metadata) {
         var format = new StoredFormat<>("backup's record of Kafka topics", SavedTurns.class, "SavedTurns");
         return new StoredValue<>(metadata, "server.saved-turns", format, UNKNOWN);
     }
 
-    /** A source of tags of release 0.5.0 has no writer and lists no group, so a cluster that has run that release may have had any. */
+    /**
+     * Returns these entries with a note that unlisted Kafka partitions may have been read for tags. Sources of tags
+     * of release 0.5.0 registered nowhere, so a cluster that has run that release may have had any.
+     */
     public SavedTurns withUnlistedTags() {
         return with(UNLISTED_TAGS);
     }
 
-    /** Says that the cluster's windows closed as time passed. */
+    /** Returns these entries with one which says that the cluster's windows closed as time passed. */
     public SavedTurns ofLiveCluster() {
         return with(new Saved(LIVE, 1, ""));
     }
 
-    /** Returns those for a backup's restore. In any format, a window that was due just at its end and grace is one of the wall clock. */
+    /**
+     * Returns a backup's Kafka progress, for its restore. In any format, the cluster is taken to have been on the
+     * wall clock if the backup's window was due exactly at its end plus the grace.
+     */
     public static SavedTurns of(Description backup) {
         long due = (backup.window() + 1) * backup.shape().windowMillis() + backup.graceMillis();
         return backup.commit().watermarkAt() == due ? backup.topics().ofLiveCluster() : backup.topics();

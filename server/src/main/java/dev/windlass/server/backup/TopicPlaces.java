@@ -43,7 +43,10 @@ public record TopicPlaces(Function<String, KeyState> keys, long window, long win
     private static final String LATER_REACH = "-later-reach";
     private static final String LATER_STAMPS = "-later-stamps";
 
-    /** With a topic's id, it names the writer of the newest group that has places in that topic. Those of tags are apart. */
+    /**
+     * This prefix plus a topic's id is the entry that names the writer of the newest group that has read that
+     * topic. Groups that read tags have separate entries.
+     */
     private static final String TOPIC = "kafka-topic-";
 
     private static final Pattern WRITER_OF_A_GROUP = Pattern.compile("kafka-[\\w-]+\\.[\\w-]{22}");
@@ -51,17 +54,24 @@ public record TopicPlaces(Function<String, KeyState> keys, long window, long win
     static final int MILESTONE_KEYS = 1 << 17;
     private static final int REACH_KEYS = 1 << 12;
 
-    /** A source may replace so many of its oldest milestones during a search. */
+    /**
+     * How many of a partition's oldest milestones (stored positions at which its window changed) a running source
+     * may overwrite during a search.
+     */
     private static final int OLDEST_MILESTONES = 1_000;
 
-    // With these, all fits one value of the metadata store. The groups that came first are left out first.
+    // The most Kafka partitions whose progress is saved, so that all fits one value of the metadata store. The groups
+    // that came first are left out first.
     private static final int MAX_PARTITIONS = 3_000;
     private static final int MAX_ENTRIES = 7_000;
     private static final int MAX_CHARS = 800_000;
 
     private static final int PARTITIONS_AT_ONCE = 32;
 
-    /** A source keeps these in each memo, which has no room for more. */
+    /**
+     * The most positions after the backup's window that are saved for a partition. A source keeps them in the text
+     * stored with each batch, which has no room for more.
+     */
     private static final int MAX_LATER_REACHES = 8;
 
     private record Reader(String entry, long partitions, boolean readsTags) {
@@ -87,7 +97,8 @@ public record TopicPlaces(Function<String, KeyState> keys, long window, long win
     }
 
     /**
-     * Returns what a backup of the window keeps: each partition's place, and a group of each topic.
+     * Returns what a backup of the window keeps: how far each Kafka partition had been read, and a group of each
+     * topic.
      *
      * @param inherited what the backup from which this cluster was restored had kept, if any
      * @param writers the names of the registered writers
@@ -146,7 +157,10 @@ public record TopicPlaces(Function<String, KeyState> keys, long window, long win
         return keys.apply(SavedTurns.LIVE).turn().number() > 0 ? saved.ofLiveCluster() : saved;
     }
 
-    /** A source of release 0.5.0 lists nothing, but its writer shows that it is there. */
+    /**
+     * Tells whether all Kafka groups are listed. A source of release 0.5.0 lists nothing, but its named writer
+     * shows that it is there.
+     */
     private static boolean listsAll(List<Reader> readers, Set<String> writers) {
         Set<String> listed = readers.stream().map(Reader::writer).collect(Collectors.toSet());
         return writers.stream().filter(WRITER_OF_A_GROUP.asMatchPredicate()).allMatch(listed::contains);
@@ -166,8 +180,8 @@ public record TopicPlaces(Function<String, KeyState> keys, long window, long win
     }
 
     /**
-     * Returns the places to save for one Kafka partition. A batch's milestone is stored before the next batch, so the batches' keys
-     * must be read first.
+     * Returns the reading positions to save for one Kafka partition. It reads the batches' keys before the
+     * milestones, which record where the window changed, since a batch's milestone is stored before the next batch.
      */
     private List<Saved> savedOf(Partition partition) {
         Ring batches = new Ring(partition, "-", BATCH_KEYS);
@@ -177,8 +191,8 @@ public record TopicPlaces(Function<String, KeyState> keys, long window, long win
             return List.of();
         }
         Turn before = batches.at(last - 1).turn();
-        // The latest batch may still lack its milestones. Its verdict tells which window was chosen, but not how far it
-        // reaches.
+        // Take the position after the batch before the latest, since the latest may still lack its milestones. Its
+        // verdict tells which window was chosen for it, but not the latest window that its links reach.
         String settled =
                 placeOf(before.number() > 0 && before.number() < latest.turn().number() ? before : latest.turn());
         Verdict verdict = latest.verdict();
@@ -208,7 +222,10 @@ public record TopicPlaces(Function<String, KeyState> keys, long window, long win
         return sign < 0 ? SavedTurns.UNKNOWN_PLACE : batch.memo().substring(sign + 1);
     }
 
-    /** A ring's milestones that are past the window. */
+    /**
+     * The milestones in a {@link Ring} of keys that are for windows after the backup's. A milestone is the position
+     * at which a partition's records moved to a later window.
+     */
     private final class Later {
         private final Ring milestones;
         private final int last;
@@ -232,7 +249,10 @@ public record TopicPlaces(Function<String, KeyState> keys, long window, long win
             return count == 0 ? Optional.empty() : Optional.of(at(0).memo());
         }
 
-        /** Returns {@code WINDOW=PLACE;} for some places, before each of which no link counts that is past its window. */
+        /**
+         * Returns {@code WINDOW=PLACE;} for a few positions in the partition. No link before such a position counts
+         * in a later window than the one beside it.
+         */
         String windowsBefore(String settled) {
             if (count == 0 || mayLackSome()) {
                 return "";
@@ -269,7 +289,10 @@ public record TopicPlaces(Function<String, KeyState> keys, long window, long win
         return keys.apply(isOfTags ? Submission.orderedKey(key) : key);
     }
 
-    /** Returns for how many numbers from 0 on a condition holds, up to a limit. It takes few questions if they are few. */
+    /**
+     * Returns for how many numbers from 0 on a condition holds, up to a limit. It tests few numbers if the count is
+     * small.
+     */
     private static int countWhile(IntPredicate holds, int limit) {
         int low = 0;
         for (int high = limit; low < high; ) {
@@ -283,7 +306,10 @@ public record TopicPlaces(Function<String, KeyState> keys, long window, long win
         return low;
     }
 
-    /** Keys that get rising turns one after another, and may go on doing so while they are read. */
+    /**
+     * A set of keys that a source writes in rotation, with rising sequence numbers. It may go on writing while they
+     * are read.
+     */
     private final class Ring {
         private final Partition partition;
         private final String infix;
@@ -303,7 +329,7 @@ public record TopicPlaces(Function<String, KeyState> keys, long window, long win
             return at(index).turn().number();
         }
 
-        /** Returns the index of a key that was the ring's latest at some moment during this call. */
+        /** Returns the index of a key that was the most recently written one at some moment during this call. */
         int last() {
             long first = numberAt(0);
             return countWhile(index -> numberAt(index + 1) > first, size - 1);

@@ -204,7 +204,7 @@ public final class Backend {
         return backups != null && backups().isRestoring();
     }
 
-    /** Puts off a change that a restore, or its repetition, would undo. */
+    /** Refuses a change for now if a restore is under way, since the restore, or its repetition, would undo it. */
     public void requireNoRestore() {
         boolean mayHaveMissedOne = settings.clock() == ClockMode.MANUAL
                 && engine().clusterTime().isEmpty()
@@ -269,7 +269,10 @@ public final class Backend {
         }
     }
 
-    /** Keeps a writer from lapsing while a call of its is held up before it gets to the engine, until the result is run. */
+    /**
+     * Keeps a writer from lapsing while one of its calls is delayed on the way to the engine. Run the returned task
+     * when the call ends.
+     */
     Runnable beginCallOf(String writer) {
         return engine != null && Writing.isName(writer) ? engine().beginCallOf(writer) : () -> {};
     }
@@ -354,8 +357,8 @@ public final class Backend {
         if (settings.clock() == ClockMode.MANUAL) {
             return 0;
         }
-        // A cluster that starts on the wall clock first publishes all windows before its start, which are of no
-        // interest.
+        // Wait briefly for window 0. A cluster that starts on the wall clock first publishes all windows before its
+        // start, which are of no interest.
         try {
             engine().summary(0, FIRST_WINDOWS_WAIT);
         } catch (EngineException e) {

@@ -147,7 +147,8 @@ public record BackupParts(Backend backend) {
         }
         backend.backups().beginRestore(backupId(call), description.head());
         Requester caller = Requester.CURRENT.orElse(() -> {});
-        // A copy of this call that was stuck until the restore had ended must not undo what was changed since.
+        // Check before each write that the restore is still running. A copy of this call that was stuck until the
+        // restore had ended must not undo what was changed since.
         Requester whileRestoring = () -> {
             caller.requireWaiting();
             var _ = backend.backups().windowBeingRestored(backupId(call));

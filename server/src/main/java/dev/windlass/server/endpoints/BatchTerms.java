@@ -60,7 +60,8 @@ record BatchTerms(
                         // without restamping.
                         restamps ? ~fingerprint : fingerprint,
                         screened.allowed(batch.rows()),
-                        // No read finds a restamped link by its old time, so only its key can tell whether it is in.
+                        // Store the rejected links with the verdict. No read finds a restamped link by its old time, so
+                        // only the batch's key can tell whether it was accepted.
                         restamps && turn != null
                                 ? VerdictNote.listing(note, batch.invalidAnd(screened.denied()))
                                 : note,

@@ -13,12 +13,15 @@ import java.util.Optional;
 record Changes(Backend backend) {
     private static final String ATTEMPT = "Windlass-Attempt";
 
-    /** It has no effect on a call that changes nothing, or whose change can only go one way. */
+    /**
+     * Wraps a route so that a request which its client has given up is refused. That has no effect on a call that
+     * changes nothing, or whose change can only go one way.
+     */
     Route guarding(Route route) {
         if (route.isRead()) {
             return route;
         }
-        // Noting an attempt may mean waiting for the voters.
+        // A request with an attempt number needs a thread, since recording the attempt may mean waiting for the voters.
         Route threadedIfNumbered = route.aroundQuick(
                 quick -> call -> call.header(ATTEMPT, text -> text).isPresent() ? null : quick.start(call));
         return threadedIfNumbered.answeredBy((call, reply) -> {

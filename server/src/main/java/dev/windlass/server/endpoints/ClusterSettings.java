@@ -21,7 +21,7 @@ public interface ClusterSettings {
         return List.of();
     }
 
-    /** Returns the job's stored parameters, with any change that most nodes have been given. */
+    /** Returns the job's stored parameters, with any change that a majority of the nodes were started with. */
     default SortedMap<String, String> parametersOfMost() {
         return job().parameters();
     }

@@ -8,11 +8,12 @@ import dev.windlass.server.http.Route;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Names this node's own disk while that keeps its voter down. Every other part of the node sees only that the voters or the
- * coordinator do not answer, and would send an operator looking for a fault in the network.
+ * Names this node's own disk as the cause of an outage, while a fault of that disk keeps its voter down. Every
+ * other part of the node sees only that the voters or the coordinator do not answer, and would send an operator
+ * looking for a fault in the network.
  */
 public record DiskOutage(NodeConfig node) {
-    /** Callers without a token see this too, so it names no path. */
+    /** The message that blames the disk. Callers without a token see it too, so it names no path. */
     private static final String CAUSE =
             "This node's disk is full or fails writes. The node goes on by itself once the disk takes writes again";
 
@@ -73,7 +74,10 @@ public record DiskOutage(NodeConfig node) {
                 : problem;
     }
 
-    /** Among several voters, this disk may not be the only cause. */
+    /**
+     * Returns the message that blames the disk. With several voters it adds the symptom, since this disk may not be
+     * the only cause.
+     */
     private String explained(String symptom) {
         return node.voters().size() == 1 ? CAUSE : CAUSE + ". " + symptom;
     }

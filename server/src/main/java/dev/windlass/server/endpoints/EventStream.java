@@ -35,7 +35,7 @@ public final class EventStream {
     public record Gap(long from, long to) {}
 
     public interface Step {
-        /** Sends what there is to say from a window on, and returns the window to go on with. It may be repeated. */
+        /** Sends the events from a window on, and returns the window to go on with. It may be repeated. */
         long sendFrom(long window) throws IOException;
     }
 
@@ -50,7 +50,10 @@ public final class EventStream {
         out = reply.stream(MEDIA_TYPE + "; charset=utf-8");
     }
 
-    /** Returns the first window that a reader asks for. A browser that reconnects adds the header to its first URL. */
+    /**
+     * Returns the first window that a reader asks for. A browser that reconnects sends {@code Last-Event-ID} along
+     * with its original URL.
+     */
     public static Optional<Long> askedStart(Backend backend, Call call) {
         Optional<Long> named = backend.windowInQuery(call);
         if (named.orElse(0L) < 0) {
@@ -80,7 +83,10 @@ public final class EventStream {
         }
     }
 
-    /** Tells a reader that comes from another cluster, and returns the window to go on with. */
+    /**
+     * Sends a gap event to a reader whose last window came from another cluster, and returns the window to go on
+     * with.
+     */
     private long resume(long next) throws IOException {
         OptionalLong latest = backend.engine().latestWindow();
         if (latest.isEmpty()) {
@@ -92,7 +98,8 @@ public final class EventStream {
         if (remade.isEmpty()) {
             return next;
         }
-        // The reader will look its accounts up now, so it needs every window after the latest, also those of the gap.
+        // End the gap at the latest published window. The reader will look its accounts up now, so it needs the events
+        // of every later window.
         long last = Math.min(remade.get().to(), latest.getAsLong());
         gap(remade.get(), last);
         return last + 1;
@@ -136,14 +143,14 @@ public final class EventStream {
         endBlock(id, "event: gap\nid: " + id + "\ndata: " + Json.toText(gap));
     }
 
-    /** Moves on the reader's {@code Last-Event-ID}. Without data, a browser raises no event. */
+    /** Advances the reader's {@code Last-Event-ID} to a window. It sends no data, so a browser raises no event. */
     public void progress(long window) throws IOException {
         if (!place.holdsUncheckedStamp()) {
             endBlock(window, "id: " + window);
         }
     }
 
-    /** Waits for as long as it takes, or until the reader has left. */
+    /** Keeps the stream alive until {@code done} completes, or the reader has left. */
     public void keepAliveUntil(CompletableFuture<?> done, Call call) {
         while (!done.thenApply(_ -> true)
                 .completeOnTimeout(false, KEEP_ALIVE.toMillis(), TimeUnit.MILLISECONDS)

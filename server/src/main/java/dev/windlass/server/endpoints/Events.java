@@ -37,7 +37,7 @@ record Events(Backend backend, Windows windows) {
         }
     }
 
-    /** Sends what there is to say about a window, and returns the window to go on with. */
+    /** Sends the event for a window, and returns the window to go on with. */
     private long sendNext(long window, EventStream events) throws IOException {
         try {
             events.event(window, windows.describe(window, EventStream.KEEP_ALIVE));
@@ -54,7 +54,10 @@ record Events(Backend backend, Windows windows) {
         }
     }
 
-    /** The reader has fallen behind, or the watermark has jumped, by more windows than are kept. */
+    /**
+     * Tells the reader of windows that are no longer kept: it has fallen behind, or the watermark has jumped, by
+     * more windows than are kept.
+     */
     private long sendGap(long from, EventStream events) throws IOException {
         long to = Math.max(from, backend.engine().kept().firstWindow() - 1);
         events.gap(from, to);

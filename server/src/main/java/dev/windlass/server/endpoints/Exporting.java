@@ -7,12 +7,15 @@ import java.io.OutputStream;
 
 /** How every export begins. */
 public final class Exporting {
-    /** A page of a store or of merges as it arrives, with what is made of it. */
+    /** The heap reserved for one page of a store or of merges as it arrives, and for the output made from it. */
     public static final int PAGE_BYTES = 8 << 20;
 
     private Exporting() {}
 
-    /** Gets the memory for an export's pages and its seat in the cluster, before anything is sent. */
+    /**
+     * Reserves the memory for an export's pages, and one of the cluster's limited slots for exports, before
+     * anything is sent.
+     */
     public static Engine.Seat begin(Backend backend, Call call, long bytes) {
         call.room().expect(bytes);
         return backend.engine().takeExportSeat();

@@ -16,7 +16,7 @@ import java.util.function.LongSupplier;
 
 /** Tells a load balancer whether to send calls to this node. Anybody may ask, so the reply gives no reason. */
 final class Health {
-    /** Callers without a token must not decide how often the voters are asked. */
+    /** How long an answer is reused, so that callers without a token cannot decide how often the voters are asked. */
     static final Duration MAX_AGE = Duration.ofSeconds(1);
 
     private final BooleanSupplier isSlow;
@@ -41,7 +41,8 @@ final class Health {
     }
 
     void answer(Call call, Reply reply) {
-        // A slow node knows the answer, and would take long to ask the voters.
+        // Check first whether this node is slow. It then already knows the answer, and would take long to ask the
+        // voters.
         if (isSlow.getAsBoolean() || !serves()) {
             throw new Problem(503, "This node does not serve now");
         }

@@ -18,7 +18,10 @@ import java.util.regex.Pattern;
 record Holding(Backend backend) {
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9_-]{1,128}(\\.[A-Za-z0-9_-]{1,64})?");
 
-    /** A client needs this long to get a renewal past a node that has stopped answering. */
+    /**
+     * The shortest lifetime of a hold. A client needs this long to get a renewal past a node that has stopped
+     * answering.
+     */
     private static final Duration MIN_TTL = Duration.ofSeconds(5);
 
     private static final Duration MAX_TTL = Duration.ofHours(1);

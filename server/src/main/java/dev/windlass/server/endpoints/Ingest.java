@@ -37,7 +37,10 @@ import tools.jackson.core.JsonGenerator;
 public record Ingest(Backend backend) {
     public static final String KEY_HEADER = "Idempotency-Key";
 
-    /** Decoding a longer body would hold up the other connections of its thread. */
+    /**
+     * The largest body that is decoded without a thread of its own. A longer one would hold up the other
+     * connections of the thread that reads it.
+     */
     public static final int MAX_QUICK_BODY_BYTES = 48 << 10;
 
     private static final String PARTITIONS_HEADER = "Windlass-Partitions";
@@ -92,7 +95,10 @@ public record Ingest(Backend backend) {
                 Screen.NONE);
     }
 
-    /** Reads a batch, has the engine judge what the screen lets through, and replies with the verdicts. */
+    /**
+     * Reads a batch, has the engine judge the rows that the {@link Screen} (such as the deny-list) lets through,
+     * and replies with the verdicts.
+     */
     public <O extends Screen.Outcome> void submit(
             Call call, Reply reply, Encoding encoding, Function<byte[], Batch> decoder, Screen<O> screen)
             throws InterruptedException {
@@ -106,7 +112,8 @@ public record Ingest(Backend backend) {
             batch = received.batch();
             arrival.noteRead(batch.rows());
             now = screen.apply(batch.rows(), terms.key(), arrival);
-            // The rows, their frame on its way to another node, and a copy without the denied ones if there are any.
+            // Count the copies of the rows: decoded, in the frame to another node, and without the denied ones if there
+            // are any.
             int copies = now.denied().isEmpty() ? 2 : 3;
             call.room().holdOnly(copies * call.room().account().sizeOf(batch.rows()) + batch.invalidBytes());
             verdict = arrival.submit(terms.submissionOf(received.fingerprint(), batch, now));

@@ -66,7 +66,10 @@ record Jobs(Backend backend) {
         reply.json(entry(storeOf(call), call));
     }
 
-    /** The key's columns differ from store to store. */
+    /**
+     * Returns the query parameters that a read of one entry takes. They include the key's columns, which differ
+     * from store to store.
+     */
     List<String> entryParameters(Call call) {
         return Stream.concat(keyColumnsOf(storeOf(call)).stream(), Route.WINDOW_PARAMETERS.stream())
                 .toList();
@@ -78,7 +81,7 @@ record Jobs(Backend backend) {
 
     private <K, V> Map<String, Object> entry(StoreColumns<K, V> store, Call call) {
         K key = Problem.onBadInput(() -> store.parseKey(name -> call.requiredParameter(name, text -> text)));
-        // A column of the key keeps its name.
+        // If a key's column has the same name as a parameter that picks the window, the parameter means the column.
         List<String> free = Route.WINDOW_PARAMETERS.stream()
                 .filter(name -> !keyColumnsOf(store).contains(name))
                 .toList();

@@ -3,7 +3,10 @@ package dev.windlass.server.endpoints;
 import dev.windlass.engine.memory.Use;
 import dev.windlass.server.http.Lane;
 
-/** The shares of a node that the kinds of call get. Each has a name for refusals, and a limit on calls at once. */
+/**
+ * The {@link Lane} of each kind of call, which is its share of the node. Each has a name for refusals, and a limit
+ * on calls at once.
+ */
 public record Lanes(
         Lane writes,
         Lane smallWrites,

@@ -20,7 +20,10 @@ import java.util.function.Supplier;
  * restart, and a node that has failed ends by itself. That leaves an engine that hangs.
  */
 final class Liveness {
-    /** Far longer than any pause or lack of CPU that a node has come back from. */
+    /**
+     * How long the engine may fail to run a task before it counts as hung. It is far longer than any pause or lack
+     * of CPU that a node has come back from.
+     */
     static final Duration LONGEST_WAIT = Duration.ofMinutes(1);
 
     private final Supplier<CompletableFuture<?>> takeTurn;
@@ -41,7 +44,10 @@ final class Liveness {
         return List.of(get("/live", PUBLIC, lanes.lifeSigns(), this::answer));
     }
 
-    /** It never waits. Each call looks at the turn that an earlier one has asked for. */
+    /**
+     * Tells whether the engine still runs tasks. It never waits: each call checks on a small task that an earlier
+     * call gave the engine.
+     */
     synchronized boolean isLive() {
         if (turn.isDone()) {
             turn = takeTurn.get();

@@ -163,7 +163,7 @@ record Monitoring(Backend backend) {
             OptionalLong window = backend.restoredWindow();
             return window.isPresent() ? window.getAsLong() : null;
         } catch (EngineException _) {
-            // The status answers also before the first window.
+            // Report no window, since the status must answer even when the engine cannot name one.
             return null;
         }
     }
@@ -182,8 +182,8 @@ record Monitoring(Backend backend) {
         boolean isGuess = backend.areSettingsGuessed();
         ClusterStatus cluster = isRecent ? backend.recentStatus() : backend.status();
         if (isGuess && isRecent) {
-            // Programs number their windows by this answer. The plain one must still tell an operator what the node
-            // waits for.
+            // Refuse while the settings are only guessed, since programs number their windows by the recent status. The
+            // plain status still answers, to tell an operator what the node waits for.
             throw EngineException.unavailable(cluster.blockedBy());
         }
         ClusterStatus.Reserves reserves = cluster.reserves();
@@ -291,7 +291,10 @@ record Monitoring(Backend backend) {
                 : known.lineup().zones().of(node);
     }
 
-    /** The coordinator's list of nodes may differ from this node's for a moment. */
+    /**
+     * Describes a node, or returns nothing if its address is unknown here. The coordinator's list of nodes may
+     * differ from this node's for a moment.
+     */
     private Stream<Member> member(NodeStatus node) {
         return Stream.of(backend.node().known().list().addressOf(node.id()))
                 .filter(address -> !address.equals(NodeAddress.NONE))

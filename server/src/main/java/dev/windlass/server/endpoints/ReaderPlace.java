@@ -48,7 +48,7 @@ final class ReaderPlace {
         this.backend = backend;
         this.asksForEvents = call.accepts(EventStream.MEDIA_TYPE);
         this.isEventSource = asksForEvents && call.bypassesCaches();
-        // A call that names another cluster has been refused.
+        // If the header is there, it names this cluster: a call that names another has already been refused.
         boolean namesCluster = call.header(SameCluster.HEADER, id -> id).isPresent();
         this.unproven = call.header(LAST_ID, Seen::parse)
                 .filter(seen -> seen.window() >= 0 && (seen.cluster() != null || !namesCluster))
@@ -64,7 +64,10 @@ final class ReaderPlace {
         return unproven == null;
     }
 
-    /** Tells whether the reader's last id is a stamp that has yet to be checked, and which a plain id would wipe out. */
+    /**
+     * Tells whether the reader's last id names a cluster ({@code WINDOW@CLUSTER}) and has yet to be checked.
+     * Sending a plain id meanwhile would wipe that out.
+     */
     boolean holdsUncheckedStamp() {
         return unproven != null && unproven.cluster() != null;
     }
@@ -84,7 +87,10 @@ final class ReaderPlace {
         return isForeign ? Optional.of(new EventStream.Gap(lastShared + 1, seen.window())) : Optional.empty();
     }
 
-    /** Returns the stamp that is to follow a window's id. Without one, a reader that resumes gets a needless gap at worst. */
+    /**
+     * Returns the id {@code WINDOW@CLUSTER} to send after a window's event, if this reader gets such ids. Without
+     * one, a reader that resumes gets a needless gap at worst.
+     */
     Optional<String> stamp(long window) {
         try {
             return isProven()
@@ -97,7 +103,7 @@ final class ReaderPlace {
         }
     }
 
-    /** It needs a published window too. */
+    /** Returns the window of the backup that this cluster was restored from. Ask only once a window is published. */
     OptionalLong restoredWindow() {
         if (!knowsOrigin) {
             restoredWindow = backend.restoredWindow();

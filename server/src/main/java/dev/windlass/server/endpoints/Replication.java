@@ -38,7 +38,11 @@ final class Replication {
         return List.of(get("/replicated", PUBLIC, lanes.probes(), this::answer));
     }
 
-    /** It stays true, or one node's restart would make all others look unready. It never waits, but looks at what an earlier call has asked for. */
+    /**
+     * Tells whether the cluster has been fully replicated since this node started. It then stays true, or one
+     * node's restart would make all others look unready. It never waits, but reads the answer to an earlier call's
+     * question.
+     */
     synchronized boolean hasBeenFull() {
         if (!wasFull.getNow(true) && nanoClock.getAsLong() - askedNanos >= Health.MAX_AGE.toNanos()) {
             wasFull = askIfFull.get();

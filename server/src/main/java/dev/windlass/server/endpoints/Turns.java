@@ -23,7 +23,10 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.IntStream;
 
-/** Keys that last, for senders that must learn what became of a batch after any time. */
+/**
+ * The calls for idempotency keys that never expire, for senders that must learn what became of a batch after any
+ * time.
+ */
 public record Turns(Backend backend) {
     private static final String TURN_HEADER = "Windlass-Turn";
     private static final String MEMO_HEADER = "Windlass-Memo";
@@ -39,8 +42,9 @@ public record Turns(Backend backend) {
      * @param from earlier links were late, or got this time
      * @param until links from this time on were too far ahead
      * @param allRead whether every link was well formed
-     * @param deniedAccounts {@linkplain #digestOf digests}, as are the prefixes, since the role ingest may not read the deny-list
-     * @param placeholders the indexes of the links that named one
+     * @param deniedAccounts {@linkplain #digestOf digests}, as are the prefixes, since the role ingest may not read
+     *     the deny-list
+     * @param placeholders the indexes of the links that named a placeholder id, such as {@code null}
      */
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     record Terms(
@@ -76,7 +80,7 @@ public record Turns(Backend backend) {
         return UUID.nameUUIDFromBytes(entry.getBytes(UTF_8)).toString();
     }
 
-    /** Returns the turn that a batch's headers give it. */
+    /** Returns the sequence number (turn) and stored text that a batch's headers give it, which make its key last. */
     public static Optional<Turn> of(CallHead call, boolean hasKey) {
         Optional<Long> number = call.header(TURN_HEADER, Turns::parseNumber);
         Optional<String> memo = call.header(MEMO_HEADER, Turns::checkMemo);

@@ -66,7 +66,10 @@ record Windows(Backend backend, Lane waits) {
         answer(call, reply, wait -> describe(window, wait));
     }
 
-    /** Streams and waits can fill their lane for hours, so a call goes there only if it has to wait. */
+    /**
+     * Answers at once if the window is there. Only a call that has to wait moves to the lane, or quota, of waiting
+     * calls, which streams and waits can fill for hours.
+     */
     private void answer(Call call, Reply reply, Search search) throws InterruptedException {
         Duration wait = waitOf(call);
         long startNanos = System.nanoTime();
@@ -84,7 +87,7 @@ record Windows(Backend backend, Lane waits) {
         }
     }
 
-    /** It waits a slice at a time, so that a client that has left gives up its place. */
+    /** Waits for a window in short slices, so that the call ends soon after its client has left. */
     private static Description findWhileWanted(Call call, Search search, Duration wait) throws InterruptedException {
         for (Duration left = wait; ; ) {
             long startNanos = System.nanoTime();

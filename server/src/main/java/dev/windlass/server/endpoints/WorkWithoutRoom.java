@@ -10,13 +10,19 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Warns of a job's own work for which a budget has too little left, although that may be far from full. */
+/**
+ * Warns if a budget has too little left for work that the job starts by itself, although the budget may be far from
+ * full.
+ */
 public record WorkWithoutRoom(Backend backend) {
     private static final Logger LOG = LoggerFactory.getLogger(WorkWithoutRoom.class);
     private static final Duration BETWEEN_LOOKS = Duration.ofSeconds(20);
     private static final Duration BETWEEN_REMINDERS = Duration.ofHours(1);
 
-    /** For a voter. It takes two looks in a row, since a burst of input uses the room up for a moment. */
+    /**
+     * Keeps logging these warnings, on a voter. It logs only if two checks in a row find a lack, since a burst of
+     * input uses the room up for a moment.
+     */
     public void keepLogging() {
         Thread.ofVirtual().name("work-without-room").start(() -> {
             try {

@@ -7,8 +7,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Covers a write during which a watchlist's stream holds memory that others may need. If the write is slow and others do wait, the
- * reader is cut off. It loses nothing, since it resumes after the last event that it has whole.
+ * Limits the time of a write during which a watchlist's stream holds memory that others may need. If the write is
+ * slow and others do wait, the reader is cut off. It loses nothing, since it resumes after the last event that it
+ * has whole.
  */
 public final class WriteDeadline implements AutoCloseable {
     private static final Duration PATIENCE = Duration.ofSeconds(5);

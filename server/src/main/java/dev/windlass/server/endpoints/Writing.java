@@ -66,7 +66,10 @@ record Writing(Backend backend) {
         boolean caughtUp;
     }
 
-    /** Windows wait for these calls, so no others can crowd them out. */
+    /**
+     * Returns the writers' routes. Windows wait for these calls, so they have a quota that no other calls can use
+     * up.
+     */
     List<Route> routes(Lanes lanes) {
         Lane marks = new Lane("calls of writers", 1_024, Use.CONTROL, _ -> {}, backend::beginCallOf);
         return List.of(

@@ -7,12 +7,12 @@ public enum Access {
     /** Every token. The reply names no account. */
     ANY_ROLE,
     READ,
-    /** How far a change has come, which its maker must be able to learn. */
+    /** For calls that tell how far a change has come, which the admin who made it must be able to learn. */
     READ_OR_ADMIN,
     /** As for a read, but the call changes a watchlist. */
     OWN_LISTS,
     INGEST,
-    /** A change of data that a feed or an administrator may make. */
+    /** A change of data that a sender of links or an administrator may make. */
     INGEST_OR_ADMIN,
     ADMIN;
 
@@ -20,7 +20,7 @@ public enum Access {
         return this == READ || this == READ_OR_ADMIN;
     }
 
-    /** A lookup is a read by POST. */
+    /** Tells whether a call with this method only reads. A lookup does, although it is a POST. */
     boolean changesNothingBy(String method) {
         return this == READ || method.equals("GET") || method.equals("HEAD");
     }

@@ -6,8 +6,9 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
 /**
- * Sends the replies that have no thread, and whose guard may wait for a disk before it lets them go. It prepares all that have gathered before it
- * sends the first, so that they share one write. It has one thread, because they all append to one file.
+ * Sends the replies of calls that have no thread of their own, and that must first be written to the audit log. It
+ * prepares all that have gathered before it sends the first, so that they share one write. It has one thread,
+ * because they all append to one file.
  */
 public final class AuditedReplies implements AutoCloseable {
     private final ExecutorService thread = Executors.newSingleThreadExecutor(

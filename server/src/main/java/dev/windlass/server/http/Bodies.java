@@ -12,7 +12,10 @@ import org.eclipse.jetty.server.Request;
 final class Bodies {
     static final int MAX_BYTES = 16 << 20;
 
-    /** Memory follows the bytes that have arrived, so a slow sender holds little more than it has sent. */
+    /**
+     * The size of a body's first buffer. Memory grows with the bytes that have arrived, so a slow sender holds
+     * little more than it has sent.
+     */
     private static final int FIRST_PIECE_BYTES = 32 << 10;
 
     private static final int LARGEST_PIECE_BYTES = 256 << 10;

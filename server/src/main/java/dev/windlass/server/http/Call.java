@@ -11,7 +11,10 @@ import tools.jackson.core.JsonParser;
 
 /** What a client asked, for an endpoint that has a thread. */
 public final class Call extends CallHead {
-    /** The values that are read from a JSON body, in arrays that grow. Short ones take more than their text, but are few. */
+    /**
+     * The bytes of heap reserved for each byte of a JSON body, for the values read from it into growing arrays.
+     * Short values take more than their text, but are few.
+     */
     private static final int VALUES_PER_JSON_BYTE = 2;
 
     private static final int SHORT_VALUES_PER_JSON_BYTE = 10;
@@ -118,20 +121,21 @@ public final class Call extends CallHead {
         return room;
     }
 
-    /** Refuses whatever the route's endpoint would pass over, before that endpoint has any effect. */
+    /** Refuses any parameter or body that the route's endpoint would ignore, before that endpoint has any effect. */
     private void requireOnlyWhatIsTakenBy(Route route) {
         requireOnlyParameters(route.parameters().apply(this));
         if (route.takesBody()) {
             return;
         }
         if (route.method().equals("GET")) {
-            // It is not read, since a caller without a token could then hold a thread by sending slowly.
+            // Refuse a body without reading it, since a caller without a token could otherwise hold a thread by sending
+            // slowly.
             if (request.getLength() > 0 || request.getHeaders().contains(HttpHeader.TRANSFER_ENCODING)) {
                 throw Problem.badRequest("This call takes no body");
             }
             return;
         }
-        // Many clients send {} where there is nothing to say.
+        // Accept an empty JSON object, which many clients send where there is nothing to say.
         byte[] body = body();
         if (body.length > 0) {
             readJson(body, Map.of(), /* hasLongList= */ false);
@@ -141,7 +145,7 @@ public final class Call extends CallHead {
     private void readJson(byte[] body, Map<String, Consumer<JsonParser>> readers, boolean hasLongList) {
         room.take((long) VALUES_PER_JSON_BYTE * body.length
                 + Math.min((long) SHORT_VALUES_PER_JSON_BYTE * body.length, MAX_SHORT_VALUE_BYTES));
-        // The audit log has the body until the call ends.
+        // Keep counting the body's memory, since the audit log holds it until the call ends.
         room.keep(room.account().sizeOfArray(body.length));
         visit.onJsonBody(body);
         parseJson(body, readers, hasLongList);

@@ -12,16 +12,20 @@ import java.util.concurrent.TimeoutException;
 
 /** One call's part of the node's memory. The call's thread waits a little for room, and is then refused with a 429. */
 public final class CallRoom implements AutoCloseable {
-    /** Long enough to ride out a burst. */
+    /** How long a call waits for memory before it is refused. It is long enough to ride out a burst. */
     private static final Duration USUAL_WAIT = Duration.ofSeconds(1);
 
     /**
-     * In a long queue a call comes first just as its time runs out, and a large one would never see enough memory come free. So
-     * the first may wait this much longer, which is still less than the time after which a client gives up.
+     * In a long queue for memory, a call reaches the front just as its time runs out, and a large one would never
+     * see enough memory come free. So the first may wait this much longer, which is still less than the time after
+     * which a client gives up.
      */
     private static final Duration EXTRA_WAIT = Duration.ofSeconds(2);
 
-    /** The request and its reply as objects, the buffers of a JSON writer, and the stack of a fiber or a virtual thread. */
+    /**
+     * The heap of a call that only waits: its request and reply as objects, the buffers of a JSON writer, and the
+     * stack of a fiber or a virtual thread.
+     */
     static final int WAITING_CALL_BYTES = 28 << 10;
 
     private static final int WORKING_CALL_BYTES = WAITING_CALL_BYTES + Reply.BUFFER_BYTES;
@@ -34,13 +38,16 @@ public final class CallRoom implements AutoCloseable {
     private long waitedNanos;
     private boolean delayed;
 
-    /** What is left of a call. */
+    /** The remaining work of a call, which runs after it has moved to another lane. */
     @FunctionalInterface
     public interface Rest {
         void run() throws InterruptedException;
     }
 
-    /** The call's {@code pass}, if it has one yet, is told once, before the call first waits or is refused. */
+    /**
+     * Opens a call's share of memory. Its {@code pass}, which is its place in a lane, is told once before the call
+     * first waits or is refused.
+     */
     CallRoom(MemoryAccount account, Lane lane, Optional<Lane.Pass> pass) {
         this.account = account;
         this.reservation = pass.flatMap(Lane.Pass::firstRefusal)
@@ -51,7 +58,7 @@ public final class CallRoom implements AutoCloseable {
         this.ownBytes = lane.onlyWaits() ? WAITING_CALL_BYTES : WORKING_CALL_BYTES;
     }
 
-    /** Tells what things take, and how much there is. */
+    /** Returns the node's account of memory, which knows the sizes of objects and how much there is. */
     public MemoryAccount account() {
         return account;
     }
@@ -70,14 +77,20 @@ public final class CallRoom implements AutoCloseable {
         }
     }
 
-    /** Replaces all that the endpoint has counted so far, and gives back what is spare. No answer may be on its way. */
+    /**
+     * Sets the call's counted memory to {@code bytes}, and gives back what is spare. No answer from the engine may
+     * be on its way.
+     */
     public void holdOnly(long bytes) {
         memory.give(memory.heldBytes());
         take(ownBytes + bytes);
         reservation.resize(memory.heldBytes());
     }
 
-    /** Gives back this call's memory and its place, and runs the rest of it in a lane of calls that only wait. */
+    /**
+     * Gives back this call's memory and its place in its {@link Lane}, and runs the rest of it in the lane of calls
+     * that only wait.
+     */
     public void finishIn(Lane waits, Rest rest) throws InterruptedException {
         close();
         pass.ifPresent(Lane.Pass::close);
@@ -88,7 +101,10 @@ public final class CallRoom implements AutoCloseable {
         }
     }
 
-    /** Has {@link #holdOnly} go on counting bytes that have been taken. */
+    /**
+     * Marks bytes that have been taken as needed until the call ends, so that {@link #holdOnly} does not give them
+     * back.
+     */
     void keep(long bytes) {
         ownBytes += bytes;
     }
@@ -117,7 +133,7 @@ public final class CallRoom implements AutoCloseable {
         }
     }
 
-    /** {@code limit} is for all of this call's waits together. */
+    /** Waits for memory, and tells whether it was granted. {@code limit} is for all of this call's waits together. */
     private boolean await(CompletableFuture<Void> granted, Duration limit) {
         long startNanos = System.nanoTime();
         try {

@@ -3,8 +3,9 @@ package dev.windlass.server.http;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Shares out the platform threads between the lanes. A lane may have twice as many as are still free, as a port of a switch may of
- * its buffers. So a busy lane gets two thirds of them, and some are left for a quiet one however many others are busy.
+ * Shares out the platform threads between the kinds of call ({@link Lane}s). A lane may have twice as many as are
+ * still free. So a busy lane gets two thirds of them, and some are left for a quiet one however many others are
+ * busy.
  */
 final class CallThreads {
     private static final int HELD_PER_FREE_THREAD = 2;

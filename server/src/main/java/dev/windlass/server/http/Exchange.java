@@ -63,7 +63,10 @@ record Exchange(Request request, Response response, Callback callback, RouteTabl
         orFail(Guard.Visit.UNWATCHED, work);
     }
 
-    /** The visit is told of a failure before the client is. */
+    /**
+     * Runs the work, and turns a failure into an error reply. The guard's {@code visit} is told of it before the
+     * client is.
+     */
     void orFail(Guard.Visit visit, Work work) {
         try {
             work.run();
@@ -78,7 +81,8 @@ record Exchange(Request request, Response response, Callback callback, RouteTabl
             visit.onFailure(null);
             callback.failed(new EofException(e));
         } catch (RuntimeException | Error e) {
-            // Jetty does not see what is thrown on our threads, and would leave the client waiting for ever.
+            // Fail the request here. Jetty does not see what is thrown on our threads, and would leave the client
+            // waiting for ever.
             visit.onFailure(null);
             LOG.error("Could not answer {} {}", request.getMethod(), Excerpts.quote(path()), e);
             refuse(new Problem(HttpStatus.INTERNAL_SERVER_ERROR_500, "Internal error: " + e));

@@ -3,7 +3,7 @@ package dev.windlass.server.http;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Decides who is let in, and follows what they are given. */
+/** Decides which requests are let in, and is told what they get, for the audit log. */
 @FunctionalInterface
 public interface Guard {
     Guard OPEN = new Guard() {
@@ -45,7 +45,10 @@ public interface Guard {
         return true;
     }
 
-    /** Runs a task soon, on another thread, if a stranger's token proves to be valid but new. It never waits or throws. */
+    /**
+     * Runs a task soon, on another thread, if a token that this node does not know proves to be valid and just new.
+     * It never waits or throws.
+     */
     default void ifTokenIsNew(Arrival arrival, Runnable task) {}
 
     /**
@@ -64,7 +67,7 @@ public interface Guard {
             return access.changesNothingBy(method);
         }
 
-        /** Leaves out the secret. */
+        /** Leaves out the bearer token. */
         @Override
         public String toString() {
             return method + " from " + address;

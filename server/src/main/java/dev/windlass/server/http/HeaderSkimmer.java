@@ -9,7 +9,7 @@ final class HeaderSkimmer {
     private static final String KEY = "Idempotency-Key:";
     private static final String WRITER = Sender.WRITER_HEADER + ":";
 
-    /** More than a valid token, key or name needs. */
+    /** The most characters kept of a header's line. It is more than a valid token, key or name needs. */
     private static final int MAX_LINE_CHARS = 256;
 
     private final StringBuilder line = new StringBuilder();
@@ -67,7 +67,7 @@ final class HeaderSkimmer {
         fields += ended ? 0 : 1;
         String text = line.length() < MAX_LINE_CHARS ? line.toString() : "";
         line.setLength(0);
-        // Of a repeated header, the routes too see the first.
+        // Keep the first value of a repeated header, as the routes do.
         authorization = authorization == null ? valueOf(AUTHORIZATION, text) : authorization;
         idempotencyKey = idempotencyKey == null ? valueOf(KEY, text) : idempotencyKey;
         writer = writer == null ? valueOf(WRITER, text) : writer;

@@ -33,7 +33,7 @@ public final class HttpServer implements AutoCloseable {
     private static final int READ_BUFFER_BYTES_PER_THREAD = 128;
     private static final int MIN_THREADS = 4;
 
-    /** Threads that no lane can take, so that a refusal never waits for one. */
+    /** Threads that are kept back from all kinds of call, so that a refusal never waits for one. */
     private static final int SPARE_THREADS = 16;
 
     /** The heap that a connection keeps between its calls, without and with TLS. */
@@ -41,7 +41,10 @@ public final class HttpServer implements AutoCloseable {
 
     private static final int TLS_CONNECTION_BYTES = 10_000;
 
-    /** Buffers that the pool does not keep are freed only by a collection, so it must keep as many as all threads use. */
+    /**
+     * The pool's size for each thread. Buffers that the pool does not keep are freed only by a garbage collection,
+     * so it must keep as many as all threads use.
+     */
     private static final int POOLED_BYTES_PER_THREAD = 96 << 10;
 
     private final Server server;
@@ -81,11 +84,12 @@ public final class HttpServer implements AutoCloseable {
                 Long.highestOneBit((long) capacity.threads() * READ_BUFFER_BYTES_PER_THREAD),
                 MIN_READ_BUFFER_BYTES,
                 MAX_READ_BUFFER_BYTES));
-        // Each connection would have its own cache of headers, of about 100 KB.
+        // Turn off the cache of headers, which would take about 100 KB for each connection.
         http.setHeaderCacheSize(0);
         // Otherwise a header that differs only in case from an earlier one on its connection is read as that one.
         http.setHeaderCacheCaseSensitive(true);
-        // Jetty's checks protect servers that map paths to files. Ours hold ids, which may be "..", or contain "/".
+        // Turn off Jetty's checks of paths, which protect servers that map paths to files. Our paths hold ids, which
+        // may be "..", or contain "/".
         http.setUriCompliance(UriCompliance.UNSAFE);
 
         RouteTable table = new RouteTable(routes);
@@ -104,7 +108,8 @@ public final class HttpServer implements AutoCloseable {
         server.addConnector(connector);
         Router router = new Router(table, sites, guard, capacity.memory(), callThreads);
         server.setHandler(router);
-        // Otherwise Jetty would assume that the handler may block, and hand every request to a thread.
+        // Declare the handlers fixed. Otherwise Jetty would assume that the handler may block, and hand every request
+        // to a thread.
         server.setDynamic(false);
         server.setErrorHandler(router::refuseUnparsed);
     }

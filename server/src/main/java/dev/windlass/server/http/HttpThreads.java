@@ -8,11 +8,14 @@ import org.eclipse.jetty.util.thread.QueuedThreadPool;
  * as much as a whole lookup. The {@link Router} never blocks, so the thread that has sent the reply can do it itself.
  */
 final class HttpThreads extends QueuedThreadPool {
-    /** Requests that a client has sent without waiting for replies must not keep one thread, or deepen its stack. */
+    /**
+     * Is bound while a thread looks for a connection's next request itself. It does so only once, so that pipelined
+     * requests cannot keep one thread or deepen its stack.
+     */
     private static final ScopedValue<Boolean> IS_LOOKING = ScopedValue.newInstance();
 
     static {
-        // To find this out, Jetty would start JMX, which takes a tenth of a second.
+        // Set this by hand. To find it out, Jetty would start JMX, which takes a tenth of a second.
         System.setProperty("org.eclipse.jetty.util.referencesPerCacheLine", "16");
     }
 

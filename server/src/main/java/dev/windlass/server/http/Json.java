@@ -29,14 +29,18 @@ public final class Json {
     public static final String MEDIA_TYPE = "application/json";
     public static final int MAX_NESTING = 32;
 
-    /** More than a lookup has. The parser keeps every name of an object, to find one that is given twice. */
+    /**
+     * The most tokens in a JSON body, which is more than a lookup has. It bounds memory, since the parser keeps
+     * every name of an object to find one that is given twice.
+     */
     private static final int MAX_TOKENS = 200_000;
 
     /** A longer text is decoded piece by piece, since its characters would take twice its bytes. */
     private static final int MAX_DECODED_AT_ONCE = 16 << 10;
 
     static final JsonMapper MAPPER = JsonMapper.builder(JsonFactory.builder()
-                    // A thread makes a parser for each link of a batch, and would contend for a shared pool every time.
+                    // Pool buffers by thread. A thread makes a parser for each link of a batch, and would contend for a
+                    // shared pool every time.
                     .recyclerPool(JsonRecyclerPools.threadLocalPool())
                     // Python writes NaN for a missing number, and a field that is not read must not spoil a link.
                     .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
@@ -53,7 +57,10 @@ public final class Json {
             .disable(StreamWriteFeature.FLUSH_PASSED_TO_STREAM, StreamWriteFeature.AUTO_CLOSE_CONTENT)
             .build();
 
-    /** For a list of 100,000 small objects. It has no room for the names of a large one, so its reader must skip nothing. */
+    /**
+     * The factory for bodies with a list of up to 100,000 small objects. No memory is reserved for the field names
+     * of a large object, so its reader must refuse unknown values and not skip them.
+     */
     private static final JsonFactory LISTS = MAPPER.tokenStreamFactory()
             .rebuild()
             .streamReadConstraints(MAPPER.tokenStreamFactory()
@@ -101,7 +108,10 @@ public final class Json {
         }
     }
 
-    /** The JDK's decoder refuses overlong and other ill-formed sequences, which could turn two ids into one. */
+    /**
+     * Returns a parser that decodes with the JDK's decoder. That refuses overlong and other ill-formed UTF-8, which
+     * could turn two ids into one.
+     */
     private static JsonParser parserOf(byte[] utf8, int offset, int length, boolean hasLongList)
             throws CharacterCodingException {
         if (length > MAX_DECODED_AT_ONCE) {

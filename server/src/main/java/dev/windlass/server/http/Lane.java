@@ -23,7 +23,10 @@ public final class Lane {
     private int requests;
     private int heldThreads;
 
-    /** When the calls so far would have ended, had they come evenly at the highest rate. It may run a second ahead. */
+    /**
+     * The rate limiter's state: when the calls so far would have ended, had they come evenly at the highest rate.
+     * It may run a second ahead.
+     */
     private long paidUntilNanos = System.nanoTime();
 
     /** Creates a lane for a {@code kind} of requests, which is named in the plural. */
@@ -101,7 +104,7 @@ public final class Lane {
         return new Pass(sender, threads, requests);
     }
 
-    /** Notes a request that was refused for now before it got here. */
+    /** Notes a request that was temporarily refused before it reached this lane. */
     void noteTurnedAway(Sender sender) {
         onRefusal.accept(sender.key());
         beginCallOf(sender).run();
@@ -136,12 +139,15 @@ public final class Lane {
             return refused.numberOf(sender.request());
         }
 
-        /** Notes that the request found no memory, so that its retry need not begin at the back. */
+        /** Notes that the request found no memory, so that its retry need not start at the back of the queue. */
         void keepPlace() {
             refused.add(sender.request());
         }
 
-        /** Comes at most once. */
+        /**
+         * Reports that this request is kept waiting or refused, so that windows wait for its sender. Call it at
+         * most once.
+         */
         void noteDelay() {
             onRefusal.accept(sender.key());
             endWritersCall = beginCallOf(sender);

@@ -23,23 +23,32 @@ import org.eclipse.jetty.server.ServerConnector;
  * client that is left in the queue for accepting learns nothing until its time-out.
  */
 final class LimitedConnector extends ServerConnector {
-    /** For so many connections that are served, one may wait for its refusal. */
+    /** One connection over the limit may wait for its refusal for every this many that are served. */
     private static final int SERVED_PER_SURPLUS = 10;
 
-    /** A selector's thread also starts the lookups, which is about half of their work. */
+    /** The cores for each selector thread. Such a thread also starts the lookups, which is about half of their work. */
     private static final int CORES_PER_SELECTOR = 2;
 
     private static final int MAX_SELECTORS = 4;
 
     private static final int MIN_SURPLUS = 100;
 
-    /** For how long a connection that sends nothing may take the place of one that waits for its refusal. */
+    /**
+     * How long a connection over the limit may stay silent before it is closed. It takes up one of the few places
+     * for connections that wait to be refused.
+     */
     private static final Duration SURPLUS_IDLE = Duration.ofSeconds(1);
 
-    /** While those places run short, a client has this long to send its request. A check for life would otherwise queue behind slow ones. */
+    /**
+     * While the places for connections over the limit run short, such a client has this long to send its request. A
+     * liveness probe would otherwise queue behind slow ones.
+     */
     private static final Duration CROWDED_PATIENCE = Duration.ofMillis(250);
 
-    /** A connection's parser stays as large as the longest line that it has read. */
+    /**
+     * A request with a longer line leaves its connection larger than it is counted, since the parser stays as large
+     * as the longest line that it has read.
+     */
     private static final int MAX_KEPT_LINE_CHARS = 512;
 
     private final int maxConnections;
@@ -62,8 +71,8 @@ final class LimitedConnector extends ServerConnector {
                 factory);
         this.maxConnections = (int) Math.min(wantedConnections, memory.limitBytes(Use.CONNECTIONS) / connectionBytes);
         this.connectionBytes = connectionBytes;
-        // A connection within the limit is never refused, since a burst of batches would otherwise keep out a health
-        // check.
+        // Count the connections' memory without ever refusing it, since a burst of batches would otherwise keep out a
+        // health check.
         this.reservation = memory.openGauge(Use.CONNECTIONS);
         this.maxSurplus = Math.max(MIN_SURPLUS, maxConnections / SERVED_PER_SURPLUS);
         addBean(pauses);
@@ -87,7 +96,10 @@ final class LimitedConnector extends ServerConnector {
         return isSurplus(connection.getConnector(), connection.getConnection().getEndPoint()) || hasSwollen(request);
     }
 
-    /** Tells whether a request has left its connection larger than it is counted, and too many are open to pass over that. */
+    /**
+     * Tells whether a request's long lines have left its connection larger than it is counted, while too many
+     * connections are open to ignore that.
+     */
     private static boolean hasSwollen(Request request) {
         return request.getConnectionMetaData().getConnector() instanceof LimitedConnector connector
                 && connector.getConnectedEndPoints().size() > connector.maxConnections / SERVED_PER_SURPLUS

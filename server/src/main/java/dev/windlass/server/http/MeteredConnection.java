@@ -34,13 +34,19 @@ import org.jspecify.annotations.Nullable;
 final class MeteredConnection extends HttpConnection {
     static final String NO_ROOM = "This node has no memory to spare for large headers just now";
 
-    /** Covers what curl and browsers send, so that a crowd with large headers cannot keep them out. */
+    /**
+     * The bytes of headers that need no reservation of memory. It covers what curl and browsers send, so that a
+     * crowd with large headers cannot keep them out.
+     */
     private static final int UNMETERED_BYTES = 4 << 10;
 
-    /** A field, its two strings and its lower-case name. */
+    /** The heap for each header besides its text: the field, its two strings and its lower-case name. */
     private static final int BYTES_PER_FIELD = 160;
 
-    /** The text is in the parser's buffer, which grows by doubling, and then in strings. */
+    /**
+     * The heap for each character of a header. The text is in the parser's buffer, which grows by doubling, and
+     * then in strings.
+     */
     private static final int BYTES_PER_CHARACTER = 3;
 
     private final MemoryAccount memory;
@@ -52,7 +58,7 @@ final class MeteredConnection extends HttpConnection {
     private boolean outOfRoom;
     private volatile boolean refused;
 
-    /** The thread whose present turn has found a request malformed. */
+    /** The thread that is reading this connection now, if it has found a request malformed. */
     private volatile @Nullable Thread refuser;
 
     private volatile long bodyBytes;
@@ -88,7 +94,10 @@ final class MeteredConnection extends HttpConnection {
         return of(request).headers;
     }
 
-    /** Tells whether a request has found no room. Jetty reports that of a trailer as an early end of the body. */
+    /**
+     * Tells whether a request was refused for lack of memory. If that happens in a trailer, Jetty reports only an
+     * early end of the body.
+     */
     static boolean hasRefused(Request request) {
         return of(request).refused;
     }
@@ -174,8 +183,9 @@ final class MeteredConnection extends HttpConnection {
     }
 
     /**
-     * Jetty has another thread answer a request that its parser refuses, and that thread comes here while the first may still parse.
-     * Both would use and release one pooled buffer, so that other connections' bytes change. So the first makes the second's call.
+     * Lets only one thread at a time read the connection. Jetty has another thread answer a request that its parser
+     * refuses, and that thread comes here while the first may still parse. Both would use and release one pooled
+     * buffer, and so corrupt other connections' bytes. So the first thread makes the second's call for it.
      */
     @Override
     public void onFillable() {
@@ -187,8 +197,9 @@ final class MeteredConnection extends HttpConnection {
     }
 
     /**
-     * Jetty's timer would discard the body of a request that another thread has just parsed. So it takes its turn like a fill. A connection
-     * that it finds idle is closed within that turn, since a request could otherwise still slip in.
+     * Handles an idle time-out only while no other thread reads the connection, since Jetty's timer would discard
+     * the body of a request that has just been parsed. An idle connection is closed before any thread may read
+     * again, or a request could still slip in.
      */
     @Override
     public boolean onIdleExpired(TimeoutException timeout) {
@@ -223,7 +234,10 @@ final class MeteredConnection extends HttpConnection {
         }
     }
 
-    /** After bytes that it has not read itself, Jetty would read on behind a malformed request, and the client's end would cut off the refusal. */
+    /**
+     * Does not ask for more bytes after a malformed request. If we and not Jetty have read the bytes, Jetty would
+     * read on, and the client's end of stream would cut off the refusal.
+     */
     @Override
     public void fillInterested(Callback onFillable) {
         if (!Thread.currentThread().equals(refuser)) {
@@ -235,7 +249,8 @@ final class MeteredConnection extends HttpConnection {
     private boolean admitHeaders(ByteBuffer buffer) {
         if (headers.bytes() == 0) {
             requestLineBytes = getParser().getHeaderLength();
-            // Jetty has it already, and would keep it while the headers are skimmed.
+            // Reserve memory for the request line first. Jetty has parsed it already, and would keep it while the
+            // headers are skimmed.
             if (!tryReserveParsed()) {
                 throw refusal();
             }
@@ -268,7 +283,7 @@ final class MeteredConnection extends HttpConnection {
         if (bytes <= 0) {
             return true;
         }
-        // Nothing would release it after the close.
+        // Reserve nothing for a closed connection, since nothing would release it.
         if (!getEndPoint().isOpen()) {
             return false;
         }

@@ -14,15 +14,19 @@ import org.eclipse.jetty.util.thread.Invocable;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The bytes of a request's body, for as long as they keep coming. A body holds memory and windows, so it may not stall.
+ * The bytes of a request's body, for as long as they keep coming. A body holds memory and keeps windows open, so it
+ * may not stall.
  *
- * <p>Jetty reports a clean end after some cuts, and after it has discarded bytes itself. So an end counts only if the parser has met it on
- * the wire, after just the bytes that were read here.
+ * <p>Jetty reports a clean end after some cuts, and after it has discarded bytes itself. So an end counts only if
+ * the parser has met it on the wire, after just the bytes that were read here.
  */
 final class PacedBody implements AutoCloseable {
     static final int LEAST_BYTES_PER_SECOND = 4 << 10;
 
-    /** How far a body may fall behind that rate. Bytes that came faster earn no more than this. */
+    /**
+     * How far a body may fall behind the least rate that is required. Bytes that came faster earn no more credit
+     * than this.
+     */
     static final Duration SLACK = Duration.ofSeconds(5);
 
     /** A wait counts for no more than this, so that a pause of this process is not blamed on the sender. */

@@ -7,7 +7,7 @@ import org.eclipse.jetty.util.component.AbstractLifeCycle;
 
 /** Notices that this process has stood still, for long enough that its clients may have turned elsewhere. */
 final class Pauses extends AbstractLifeCycle {
-    /** Half of the time after which the documented client gives up. */
+    /** The shortest pause that counts. It is half of the time after which the documented client gives up. */
     static final Duration LEAST = Duration.ofSeconds(2);
 
     /** Requests that came during a pause are read within this time of its end, and look new. */

@@ -26,8 +26,8 @@ final class QuickCalls {
     private static final Logger LOG = LoggerFactory.getLogger(QuickCalls.class);
 
     /**
-     * If at least so many reads arrive together, their replies are written by the thread that read the requests. With fewer, that
-     * thread would have to be woken for each.
+     * If at least this many reads arrive together, their replies are written by the thread that read the requests.
+     * With fewer, that thread would have to be woken for each.
      */
     private static final int CROWD = 24;
 
@@ -75,7 +75,10 @@ final class QuickCalls {
         spareParsers.add(parser);
     }
 
-    /** Tells whether it has taken a request on. It does not if that would mean waiting, for memory or for a token to be checked. */
+    /**
+     * Starts to answer a request without a thread, and tells whether it did. It does not if that would mean
+     * waiting, for memory or for a token to be checked.
+     */
     boolean take(QuickParser.Parsed request, Client client) {
         Route route = request.match().route();
         Guard.Arrival arrival = new Guard.Arrival(

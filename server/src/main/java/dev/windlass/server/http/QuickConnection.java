@@ -29,7 +29,10 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 final class QuickConnection {
-    /** Many clients send the headers apart from the body. A body that is later than this is left to a thread, which watches its pace. */
+    /**
+     * How long to wait for a body, which many clients send apart from the headers. A later one is left to a thread,
+     * which watches its pace.
+     */
     private static final Duration GATHERING = Duration.ofMillis(50);
 
     private final Callback onFillable;
@@ -60,7 +63,10 @@ final class QuickConnection {
                 this::reply);
     }
 
-    /** Reads what has come, and tells whether Jetty has to go on with it. The caller has the connection's turn. */
+    /**
+     * Reads what has come, and tells whether Jetty has to go on with it. The caller must be the only thread that is
+     * reading this connection.
+     */
     boolean readOrLeaveToJetty() {
         synchronized (this) {
             if (isAnswering) {
@@ -107,7 +113,8 @@ final class QuickConnection {
         if (request == null || request.isWhole()) {
             return request != null && calls.take(request, client);
         }
-        // A batch holds windows from its first byte on, and only a thread tells the engine of that.
+        // Wait for the rest only of a read. A batch keeps windows open from its first byte on, and only the path with a
+        // thread tells the engine of that.
         if (head != null
                 || request.body().length > 0
                 || !request.match().route().isRead()) {
@@ -119,7 +126,10 @@ final class QuickConnection {
         return true;
     }
 
-    /** One timer serves all of a busy connection's requests, since setting one may wake a thread. */
+    /**
+     * Makes sure that a timer watches the wait for a body. One timer serves all of a busy connection's requests,
+     * since setting one may wake a thread.
+     */
     private void watchGathering() {
         if (hasTimer.compareAndSet(false, true)) {
             client.connector().getScheduler().schedule(this::endLateGathering, GATHERING);
@@ -137,7 +147,10 @@ final class QuickConnection {
         }
     }
 
-    /** The connection stays watched, since ending and resuming that would take two system calls and wake the selector. */
+    /**
+     * Begins the answer. The selector keeps watching the connection, since ending and resuming that would take two
+     * system calls and wake it.
+     */
     private void beginAnswer() {
         synchronized (this) {
             isAnswering = true;

@@ -22,7 +22,10 @@ public record QuickReply(int status, String mediaType, byte[] body, boolean isTe
         return json(body.toByteArray());
     }
 
-    /** For a refusal that is common. Failing the future has the same effect, but costs a stack trace. */
+    /**
+     * Returns a refusal as a reply, for one that is common. Failing the future has the same effect, but costs a
+     * stack trace.
+     */
     public static QuickReply of(Problem problem) {
         return new QuickReply(
                 problem.status(), Problem.MEDIA_TYPE, problem.toJson(), problem.isTemporary(), problem.isClosing());

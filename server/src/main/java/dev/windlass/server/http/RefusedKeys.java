@@ -6,7 +6,7 @@ import java.util.SequencedMap;
 
 /** Numbers the latest idempotency keys that were refused, in order. It keeps only hashes, since a false match just lets a request go earlier. */
 final class RefusedKeys {
-    /** Twice the batches that a node serves at a time. */
+    /** The most keys that are remembered: twice the batches that a node serves at a time. */
     private static final int MAX_KEYS = 1_024;
 
     private final SequencedMap<Integer, Long> numbers = new LinkedHashMap<>();

@@ -29,7 +29,7 @@ import tools.jackson.databind.DatabindException;
  * nothing has been sent, and a broken connection after that.
  */
 public final class Reply {
-    /** No more is sent at once, since the JDK copies each write to a buffer outside the heap. */
+    /** The most bytes in one write, since the JDK copies each write to a buffer outside the heap. */
     static final int BUFFER_BYTES = 32 << 10;
 
     private static final String END_MARK = "Windlass-End-Mark";
@@ -66,7 +66,8 @@ public final class Reply {
             writer.accept(json);
             json.writeRaw('\n');
         } catch (DatabindException e) {
-            // A long reply is sent while it is written, and the library wraps whatever stops that.
+            // Unwrap the cause. A long reply is sent while it is written, and the JSON library wraps whatever stops the
+            // sending.
             throw switch (e.getCause()) {
                 case IOException hungUp -> new UncheckedIOException(hungUp);
                 case Problem refusal -> refusal;
@@ -89,8 +90,9 @@ public final class Reply {
     }
 
     /**
-     * Returns a body of any length. It is always sent in chunks, so that the last chunk proves it whole. A proxy may replace those, so a
-     * client can also name a mark, which is sent as a last line once the endpoint has returned.
+     * Returns a body of any length. It is always sent in chunks, so that the last chunk proves it whole. A proxy
+     * may replace the chunks, so a client can also name an end marker, which is sent as a last line once the
+     * endpoint has returned.
      */
     public OutputStream stream(String contentType) {
         if (response.getRequest().getConnectionMetaData().getHttpVersion() != HttpVersion.HTTP_1_1) {
@@ -134,7 +136,7 @@ public final class Reply {
             ScopedValue.Carrier scope =
                     ScopedValue.where(CallMemory.CURRENT, call.room().memory());
             if (call.isRead()) {
-                // Once a reply has begun, its next write shows that the client has left.
+                // Check whether the client has left only until the reply begins. After that, the next write shows it.
                 scope = scope.where(
                         Requester.CURRENT, new WaitingReader(() -> !response.isCommitted() && call.hasClientLeft()));
             }
@@ -144,7 +146,7 @@ public final class Reply {
                 return true;
             });
         } catch (HeadersKnown _) {
-            // The endpoint got as far as a GET's first bytes, so its status stands.
+            // A HEAD request was stopped where a GET would have sent its first bytes, so the endpoint's status stands.
         } catch (IOException | InterruptedException | RuntimeException e) {
             throw e;
         } catch (Exception e) {

@@ -100,8 +100,9 @@ public record Route(
     }
 
     /**
-     * Returns a route that also has a quick way, for requests that arrive whole and are {@linkplain QuickParser plain}. All others, and those that
-     * would have to wait for memory or a token, still go to its endpoint. Both ways must give the same answers.
+     * Returns a route that can also answer without taking a thread (the quick way), for requests that arrive whole
+     * and are {@linkplain QuickParser plain}. All others, and those that would have to wait for memory or a token,
+     * still go to its endpoint. Both ways must give the same answers.
      *
      * @param names the parameters that a query may have
      */
@@ -118,7 +119,7 @@ public record Route(
                 replyHeaders);
     }
 
-    /** Returns a route whose quick way, if it has one, first does something else. */
+    /** Returns a route that runs {@code first} before each request that it answers without a thread. */
     public Route beforeQuick(Consumer<QuickCall> first) {
         return aroundQuick(then -> call -> {
             first.accept(call);

@@ -87,7 +87,7 @@ final class RouteTable {
                 : new Problem(HttpStatus.METHOD_NOT_ALLOWED_405, Excerpts.quote(path) + " takes only " + allowed);
     }
 
-    /** A request that no route fits gets the headers that the routes send. */
+    /** Returns the headers for refusing a request that no route fits. They are those that the routes send. */
     Map<String, String> headersOfRefusals() {
         return entries.stream()
                 .map(entry -> entry.route().replyHeaders().get())

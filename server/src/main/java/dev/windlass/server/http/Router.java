@@ -35,14 +35,18 @@ final class Router extends Handler.Abstract.NonBlocking {
 
     @Override
     public boolean handle(Request request, Response response, Callback callback) {
-        // An endpoint that waits for a window is not idle. Reads and writes that stall still time out.
+        // Ignore the idle time-out, since an endpoint may be waiting for a window. Reads and writes that stall still
+        // time out.
         request.addIdleTimeoutListener(_ -> false);
         Exchange exchange = new Exchange(request, response, callback, routes);
         exchange.orFail(() -> dispatch(exchange));
         return true;
     }
 
-    /** Answers a request that Jetty itself refused. One whose headers found no room is expected back. */
+    /**
+     * Answers a request that Jetty itself refused. If there was no memory for its headers, its sender is expected
+     * to retry.
+     */
     boolean refuseUnparsed(Request request, Response response, Callback callback) {
         if (response.getStatus() == HttpStatus.SERVICE_UNAVAILABLE_503) {
             HeaderSkimmer headers = MeteredConnection.headersOf(request);
@@ -116,7 +120,8 @@ final class Router extends Handler.Abstract.NonBlocking {
     }
 
     private void noteTurnedAway(Guard.Arrival arrival, RouteTable.Match match, @Nullable String writerHeader) {
-        // Only a sender that is known may hold a window for as long as it retries.
+        // Identify the sender only if its token is known to be valid, since windows wait for it for as long as it
+        // retries.
         Runnable note = () -> match.route()
                 .lane()
                 .noteTurnedAway(
@@ -143,7 +148,8 @@ final class Router extends Handler.Abstract.NonBlocking {
                 room.holdOnly(0);
                 Call call = Call.of(exchange, match, room, visit);
                 if (route.access() == Access.PUBLIC) {
-                    // Otherwise anybody could hold a thread and a place, by not reading.
+                    // Do not wait for a public reply to be read, or anybody could hold a thread and a place in the lane
+                    // by not reading.
                     exchange.newReply(visit).sendWithoutWaiting(route.endpoint(), call, exchange.callback());
                     return;
                 }

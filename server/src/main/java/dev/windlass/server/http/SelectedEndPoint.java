@@ -23,7 +23,7 @@ final class SelectedEndPoint extends SocketChannelEndPoint {
         try {
             return getChannel().socket().getInputStream().available() == 0 && isFillInterested();
         } catch (IOException _) {
-            // The client has sent all that it will.
+            // The client has closed its side, so no more will come.
             return false;
         }
     }

@@ -27,7 +27,10 @@ public record Sender(String key, String writer, long bodyBytes) {
                 bodyBytes);
     }
 
-    /** Returns what a repeat of the request has too, or an empty text. */
+    /**
+     * Returns a text by which a retry of this request is recognised: its key, or else its body's length. It is
+     * empty if there is neither.
+     */
     String request() {
         return key.isEmpty() && bodyBytes > 0 ? Long.toString(bodyBytes) : key;
     }
@@ -36,7 +39,7 @@ public record Sender(String key, String writer, long bodyBytes) {
         try {
             return PercentEncoding.decode(match.argument());
         } catch (Problem _) {
-            // The endpoint says what is wrong with it.
+            // Ignore a malformed name here. The endpoint reports it.
             return "";
         }
     }

@@ -7,7 +7,10 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 
-/** Collects the parameters or fields that a call does not take. Passing over one would answer another question. */
+/**
+ * Collects the parameters or fields that a call does not take. They are refused, since ignoring one would answer a
+ * different question than was asked.
+ */
 final class UnknownNames {
     private static final int MAX_NAMED = 10;
 

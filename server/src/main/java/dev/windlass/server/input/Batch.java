@@ -28,7 +28,10 @@ public final class Batch {
 
     private static final String REFUSED_EARLIER = "The job that first judged this batch refused it";
 
-    /** A link that is not valid. Its index counts all links of the request, from 0. The time is that of a record which only its job refuses. */
+    /**
+     * A link that is not valid. Its index counts all links of the request, from 0. It has a time only if it is a
+     * well-formed record that its job refuses.
+     */
     public record Invalid(
             int index, String detail, @Nullable Long time) {}
 
@@ -40,14 +43,20 @@ public final class Batch {
         }
     }
 
-    /** An array that grows is there twice for a moment, the second time a quarter larger. */
+    /**
+     * The heap for each byte of rows while they grow. A growing array exists twice for a moment, and the new one is
+     * a quarter larger.
+     */
     private static final double GROWING_PER_BYTE = 2.5;
 
     private static final int FIRST_COVERED_BYTES = 4 << 10;
     private static final int SAMPLED_LINKS = 256;
     private static final double ROOM_PER_FORECAST_ROW = 1.03;
 
-    /** A wrong guess must not ask for more memory than the largest batch may have. */
+    /**
+     * The forecast of a batch's size is capped at its limit divided by this, so that a wrong guess never asks for
+     * more memory than the largest batch may have.
+     */
     private static final int LIMIT_PER_FORECAST_BYTE = 2;
 
     private static final int INVALID_BYTES = 48;
@@ -62,7 +71,7 @@ public final class Batch {
     private boolean plain = true;
     private boolean isJudgedByJob;
 
-    /** {@code makeRoom} is told how much memory the batch may need in all, before it does. */
+    /** Creates an empty batch. Before it grows, {@code makeRoom} is told how much memory it may need in all. */
     public Batch(int width, long maxBytes, LongConsumer makeRoom) {
         this.makeRoom = makeRoom;
         this.maxBytes = maxBytes;
@@ -104,7 +113,10 @@ public final class Batch {
         return invalid.isEmpty() ? ALL_VALID : 2 + Math.floorMod(hash, Integer.MAX_VALUE - 1);
     }
 
-    /** Another jar may find any other set of records invalid, and the reading is the same for many small sets. So this lists them. */
+    /**
+     * Returns a list of the records that the job found invalid, to store with the verdict. Another jar may find
+     * other records invalid, and the hash in {@link #reading} is the same for many small sets.
+     */
     public Optional<byte[]> note() {
         return isJudgedByJob && !invalid.isEmpty()
                 ? Optional.of(VerdictNote.FORMAT.encode(new VerdictNote(
@@ -165,7 +177,7 @@ public final class Batch {
                 || VerdictNote.FORMAT.decode(note).invalidRecords() == hashOfInvalid();
     }
 
-    /** Notes a time in words or a field that is not read. Release 0.2.0 had other rules for both. */
+    /** Notes that a link has a time in words, or a field that is not read. Release 0.2.0 had other rules for both. */
     public void noteNotPlain() {
         plain = false;
     }
@@ -180,7 +192,7 @@ public final class Batch {
         return (long) invalid.size() * INVALID_BYTES + (long) Math.min(invalid.size(), MAX_DETAILS) * DETAIL_BYTES;
     }
 
-    /** Sets aside exactly so many rows without text, which then need no room to grow. */
+    /** Allocates exactly this many rows without text, which then need no room to grow. */
     public void reserve(int count) {
         coveredBytes = rows.encodedBytes() + (long) count * rows.width() * Long.BYTES;
         makeRoom.accept(coveredBytes);
@@ -202,7 +214,10 @@ public final class Batch {
         }
     }
 
-    /** Comes after each link, since a text can decode to several times its size. */
+    /**
+     * Throws if the batch has outgrown its limit. Call it after each link, since a text can decode to several times
+     * its size.
+     */
     public void requireWithinLimit() {
         if (rows.encodedBytes() > maxBytes) {
             throw new TooLarge(maxBytes, size());

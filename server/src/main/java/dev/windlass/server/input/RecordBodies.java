@@ -105,7 +105,10 @@ public record RecordBodies(InputColumns input) {
         return values::get;
     }
 
-    /** A job decides for itself what its columns mean, also one that is named like a mark of deletions. */
+    /**
+     * Tells whether the job has a column of this name. Such a column means what the job decides, even if it is
+     * named like a deletion marker.
+     */
     private boolean isOwn(String name) {
         return input.names().contains(name);
     }

@@ -8,7 +8,10 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 
-/** Keeps some valid rows of a batch out. Their verdict is {@code denied}, or {@code invalid} if they have a flaw. */
+/**
+ * A filter, such as the deny-list, that keeps some well-formed rows of a batch out. Their verdict is
+ * {@code denied}, or {@code invalid} if they have a flaw.
+ */
 public interface Screen<O extends Screen.Outcome> {
     Screen<Outcome> NONE = (_, _, _) -> new NothingDenied();
 
@@ -22,7 +25,7 @@ public interface Screen<O extends Screen.Outcome> {
             return Optional.empty();
         }
 
-        /** Returns what a sender is told who asks why. */
+        /** Returns the counts of denied rows by cause, for a sender that asks why they were denied. */
         List<?> counts();
 
         /** Returns what is stored with the verdict, so that a retry gets the same outcome. */

@@ -13,8 +13,9 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Keeps two builds of a job out of one run of a loop, be it on two nodes or through a loop that the older one saved.
- * Either fails the attempt. The next one starts from the last published window, and so succeeds once all nodes agree.
+ * Keeps two builds of a job from being mixed in one run of a loop, whether on two nodes or by resuming a loop that
+ * the older build saved. Either fails the attempt. The next attempt starts from the last published window, and so
+ * succeeds once all nodes agree.
  */
 record BuildGuard(Loop loop, long build) implements Loop {
     private static final Aggregate LOWEST = Aggregate.min("windlass.lowest-build");
@@ -64,7 +65,10 @@ record BuildGuard(Loop loop, long build) implements Loop {
         step.contribute(HIGHEST, build);
     }
 
-    /** Aggregates are saved with a loop, so this also sees which build saved it. */
+    /**
+     * Throws unless the last superstep ran with this build everywhere. Aggregates are saved with a loop, so this
+     * also sees which build saved it.
+     */
     private void check(LoopPhase phase) {
         if (phase.aggregated(LOWEST) != build || phase.aggregated(HIGHEST) != build) {
             throw new IllegalStateException(

@@ -53,7 +53,7 @@ final class JarCopy extends JarFile {
         return original.toString();
     }
 
-    /** All connections share it, and it could not be opened again. */
+    /** Does nothing, since all URL connections share this jar, and it could not be opened again. */
     @Override
     public void close() {}
 

@@ -45,7 +45,10 @@ final class JobJars {
         }
     }
 
-    /** It stays open, as do the copies. They have no names, so they go with the process. */
+    /**
+     * Returns a class loader for the jars. It is never closed, nor are the copies. Those have no names on disk, so
+     * they vanish with the process.
+     */
     ClassLoader newLoader() {
         return new JobLoader(classPath);
     }
@@ -71,7 +74,7 @@ final class JobJars {
         }
     }
 
-    /** The name is a URL, in which build tools leave characters unescaped. */
+    /** Adds a jar that the manifest names. The name is a URL, in which build tools leave characters unescaped. */
     private void addLibrary(Path jar, String name) throws IOException {
         try {
             String path = name.replaceFirst("^file:", "").replace("+", "%2B");

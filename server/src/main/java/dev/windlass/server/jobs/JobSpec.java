@@ -27,7 +27,7 @@ import java.util.TreeMap;
  * @param jar the absolute path of the jar that holds the class, or empty
  */
 public record JobSpec(String name, String jar, SortedMap<String, String> parameters) {
-    /** Counts the ways in which the API has laid out a loop's state. A loop that was saved in another starts again. */
+    /** The version of the API's layout of a loop's state. A loop that was saved with another version starts again. */
     private static final int LOOP_STATE_VERSION = 2;
 
     /**

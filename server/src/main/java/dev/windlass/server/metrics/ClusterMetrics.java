@@ -190,7 +190,7 @@ record ClusterMetrics(
                 worstLag = Math.max(worstLag, lagOf(summary));
             }
         } catch (EngineException _) {
-            // Earlier windows are not kept, or the coordinator has just gone. The scrape reports what it has.
+            // Ignored: earlier windows are not kept, or the coordinator has just gone. The scrape reports what it has.
         }
         if (latest != null) {
             double runSeconds = Unit.millisToSeconds(latest.publishedAt() - latest.closedAt());

@@ -23,7 +23,7 @@ public final class MetricsServer implements AutoCloseable {
 
     /** @throws IOException if the address cannot be bound */
     public MetricsServer(InetSocketAddress address, MultiCollector metrics) throws IOException {
-        // The JDK's server has no limits unless these are set before its first use.
+        // Set limits for the JDK's HTTP server, which has none unless these are set before its first use.
         System.getProperties().putIfAbsent("jdk.httpserver.maxConnections", "100");
         System.getProperties().putIfAbsent("sun.net.httpserver.maxReqTime", "10");
         ProcessMetrics.builder().register(registry);

@@ -45,7 +45,7 @@ record Choice(String option, @Nullable String value) {
         return new Choice(option, valuesOf(settings).get(option));
     }
 
-    /** Returns what turns some settings into others. */
+    /** Returns the choices that turn the settings {@code from} into {@code to}. */
     static List<Choice> between(Settings from, Settings to) {
         Map<String, String> before = valuesOf(from);
         Map<String, String> after = valuesOf(to);
@@ -122,7 +122,10 @@ record Choice(String option, @Nullable String value) {
         };
     }
 
-    /** Returns it as an operator gives it. Any role may read this, and a parameter of a user's job may be secret. */
+    /**
+     * Returns this setting as an operator would type it, but hides a value that may be secret. Any role may read
+     * the result, and a parameter of a user's job may be a secret.
+     */
     String inWords(JobSpec job) {
         if (option.startsWith(PARAMETER) && job.builtIn().isEmpty()) {
             return (value == null ? "no " : "one value of ") + option;

@@ -24,7 +24,10 @@ import picocli.CommandLine.ParameterException;
 final class ConfigFile {
     private static final String OPTION = "--config";
 
-    /** Its order gives the nodes their ids, so the command line replaces it whole. To any other list it adds. */
+    /**
+     * The one list option that the command line replaces whole, since its order gives the nodes their ids. To any
+     * other list, the command line adds.
+     */
     private static final String WHOLE_LIST = "nodes";
 
     @Option(
@@ -60,7 +63,7 @@ final class ConfigFile {
             Path file = Path.of(arguments.pop());
             int end = arguments.lastIndexOf("--") + 1;
             if (end < arguments.size()) {
-                // The file comes last, when all that the command line gives is known.
+                // Move the file's option to the end, so that it is read once all that the command line gives is known.
                 arguments.add(end, OPTION + "=" + file);
                 return;
             }
@@ -70,7 +73,8 @@ final class ConfigFile {
                 load(file).forEach((name, values) -> {
                     OptionSpec option = optionFor(name, values, command);
                     if (option.isMultiValue() && !name.equals(WHOLE_LIST)) {
-                        // A default is one entry, and any entry on the command line would replace it.
+                        // Add a list's values as arguments. A picocli default is only one entry, and any entry on the
+                        // command line would replace it.
                         values.reversed().stream()
                                 .filter(entry -> !isReplaced(option, entry))
                                 .forEach(entry -> arguments.push("--" + name + "=" + entry));

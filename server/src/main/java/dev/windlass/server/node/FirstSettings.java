@@ -55,7 +55,8 @@ final class FirstSettings {
             return metadata.compareAndSet(UPGRADED_KEY, Metadata.ABSENT, now.toJson())
                     .get();
         }
-        // The link store is never turned off, so that can only be this node's own option.
+        // Ignore a change that turns the link store off. A cluster's store is never turned off, so that can only be
+        // this node's own option.
         List<Choice> changes = Choice.between(Settings.fromJson(noted.get().value(), SOURCE), now).stream()
                 .filter(change -> !change.equals(new Choice(Choice.LINK_STORE, "off")))
                 .toList();
@@ -79,7 +80,7 @@ final class FirstSettings {
                 .get();
     }
 
-    /** Returns nothing if another node has written first. */
+    /** Finds the settings with which the cluster's record begins. Returns nothing if another node has written first. */
     static Optional<SettingsRecord> find(Metadata metadata, SettingsOptions options, int nodes)
             throws ExecutionException, InterruptedException {
         Optional<byte[]> stored = metadata.read(KEY).get().map(Metadata.Versioned::value);
@@ -102,15 +103,19 @@ final class FirstSettings {
                         : founded(created, options));
     }
 
-    /** To note each node's first start costs a write, which only another rule for ids needs. */
+    /**
+     * Returns a new cluster's record of settings. It tracks each node's first start only if this node wants another
+     * rule for ids, since that costs a write for each node.
+     */
     private static SettingsRecord founded(Settings first, SettingsOptions options) {
         boolean hasSameIds = options.forNode(first, first.nodes()).ids().equals(first.ids());
         return SettingsRecord.of(first, hasSameIds ? null : new Beginning(/* upgrade= */ false));
     }
 
     /**
-     * Releases up to 0.5.0 did not record a change of the job's parameters, so the first ones may be long out of date. They are left
-     * out, and nothing expires until all nodes have said what they were given.
+     * Returns the first settings of a cluster that is upgraded. Releases up to 0.5.0 did not record a change of the
+     * job's parameters, so the stored ones may be long out of date. They are left out, and nothing expires until
+     * all nodes have said what they were given.
      */
     private static Settings upgraded(Metadata metadata, Settings created, SettingsOptions options)
             throws ExecutionException, InterruptedException {
@@ -144,7 +149,10 @@ final class FirstSettings {
                 : on;
     }
 
-    /** Returns nothing if the job's state fits, and is from a release before these settings existed. */
+    /**
+     * Tells whether the cluster's stored state was made with these settings. Returns nothing if the state fits, but
+     * is from a release before these settings existed.
+     */
     private static Optional<Boolean> hasRunAs(Metadata metadata, Settings settings)
             throws ExecutionException, InterruptedException {
         JobPlan plan;

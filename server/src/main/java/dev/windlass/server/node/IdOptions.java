@@ -20,9 +20,9 @@ final class IdOptions {
     private @Nullable List<String> allowed;
 
     /**
-     * Takes links that name placeholders. It is off because a null that is taken for an account joins all its links into
-     * one ring. Turn it on if every sender means each id as it is spelled. It bears on meaning, so there is no figure. See
-     * journal/bugs/files/one-rule-for-links.md.
+     * Takes links that name placeholders. It is off because a null that is taken for an account joins all its links
+     * into one ring. Turn it on if every sender means each id as it is spelled. It affects results and not speed,
+     * so nothing was measured. See journal/bugs/files/one-rule-for-links.md.
      */
     @Option(
             names = "--literal-ids",
@@ -51,7 +51,10 @@ final class IdOptions {
                 .filter(Objects::nonNull);
     }
 
-    /** Returns another rule with these options over it. Either form of {@code --literal-ids} also drops the ids that it allowed. */
+    /**
+     * Returns the given rule, changed by these options. Either form of {@code --literal-ids} also drops the ids
+     * that the rule allowed.
+     */
     IdRule over(IdRule other) {
         return new IdRule(
                 requireNonNullElse(literal, other.literal()),

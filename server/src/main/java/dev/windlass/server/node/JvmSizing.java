@@ -20,17 +20,21 @@ public record JvmSizing(List<String> ownFlags) {
     private static final Pattern MAX_HEAP = Pattern.compile("(?:-Xmx|-XX:MaxHeapSize=)(.*)");
     private static final Pattern FIRST_HEAP = Pattern.compile("(?:-Xms|-XX:(?:Initial|Min)HeapSize=)(.*)");
 
-    /** What outlives one young collection is mostly input, which outlives the next ones too. */
+    /**
+     * G1's flags for a large heap. They promote objects early, since what outlives one young collection is mostly
+     * input, which outlives the next ones too.
+     */
     private static final List<String> LARGE_HEAP_GENERATIONS =
             List.of("-XX:InitiatingHeapOccupancyPercent=65", "-XX:MaxTenuringThreshold=1");
 
     private static final List<String> SMALL_HEAP_GENERATIONS = List.of(
-            // Pauses that wait for a core miss their goal, and G1 would then collect after every region.
+            // Keep a fifth of the heap for young objects. Pauses that wait for a core miss their time goal, and G1
+            // would then shrink that part until it collects after every region.
             "-XX:+UnlockExperimentalVMOptions",
             "-XX:G1NewSizePercent=20",
-            // A marking must end before the old regions have taken what that fifth leaves.
+            // Start marking early: it must end before old objects have filled the four fifths that young ones leave.
             "-XX:InitiatingHeapOccupancyPercent=55",
-            // Collections come so often that a pass's short-lived rows outlive several.
+            // Promote objects later: collections come so often that a pass's short-lived rows outlive several.
             "-XX:MaxTenuringThreshold=4",
             "-XX:SurvivorRatio=2");
 
@@ -68,15 +72,18 @@ public record JvmSizing(List<String> ownFlags) {
     public List<String> flags(MemoryBudget budget, long firstHeapBytes, int cores) {
         List<String> flags = new ArrayList<>();
         flags.add("-Xmx" + Sizes.format(budget.heapBytes()));
-        // A JVM does not start if its bounds contradict each other, so whoever sets one is left to set them all.
+        // Set the heap's bounds only if the operator has set none, since a JVM does not start if they contradict each
+        // other.
         if (own(MAX_HEAP).isEmpty() && !setsFirstHeap()) {
             flags.add("-Xms" + Sizes.format(Math.min(firstHeapBytes, budget.heapBytes())));
         }
         flags.add("-XX:ActiveProcessorCount=" + budget.cores(cores));
-        // An array of over half a region takes whole ones, and a batch is about as large as the default of 1 MiB.
+        // Use larger regions. An array of over half a region takes whole ones, and a batch is about as large as the
+        // default of 1 MiB.
         flags.add("-XX:G1HeapRegionSize=" + (budget.heapBytes() < LARGE_REGIONS_FROM_BYTES ? "2m" : "4m"));
         if (budget.cores(cores) == 1) {
-            // Its thread spins while a collection waits for the core.
+            // With one core, turn off G1's concurrent refinement, whose thread spins while a collection waits for the
+            // core.
             flags.addAll(List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:-G1UseConcRefinement"));
         }
         // Left to itself G1 marks the heap after every few collections, since passes leave much to its old regions.
@@ -85,9 +92,11 @@ public record JvmSizing(List<String> ownFlags) {
         flags.addAll(budget.heapBytes() < LARGE_REGIONS_FROM_BYTES ? SMALL_HEAP_GENERATIONS : LARGE_HEAP_GENERATIONS);
         flags.add("-XX:ReservedCodeCacheSize=" + Sizes.format(budget.codeBytes()));
         flags.addAll(Compiling.flags(budget));
-        // Otherwise malloc keeps all that the compilers have ever used at once.
+        // Return free native memory to the system. Otherwise malloc keeps all that the compilers have ever used at
+        // once.
         flags.add("-XX:TrimNativeHeapInterval=2000");
-        // The JDK would keep a direct buffer for each thread, as large as the thread's largest read or write.
+        // Limit the JDK's cache of direct buffers. It would keep one for each thread, as large as the thread's largest
+        // read or write.
         flags.add("-Djdk.nio.maxCachedBufferSize=262144");
         return flags;
     }

@@ -34,7 +34,10 @@ public record MemoryBudget(long totalBytes, long heapBytes) {
     private static final int HEAP_PER_OVERHEAD_BYTE = 8;
     private static final int TOTAL_PER_OVERHEAD_BYTE = 32;
 
-    /** Each core brings threads with stacks, buffers and malloc arenas, which the overhead must cover. */
+    /**
+     * The memory that a node needs for each core that it uses. Each core brings threads with stacks, buffers and
+     * malloc arenas.
+     */
     private static final long TOTAL_PER_CORE = 128 * MIB;
 
     /**
@@ -83,7 +86,7 @@ public record MemoryBudget(long totalBytes, long heapBytes) {
                         Runtime.getRuntime().maxMemory()));
     }
 
-    /** Returns the total that a node takes of the memory that is its own, unless it is told otherwise. */
+    /** Returns how much of the memory available to it a node takes by default. */
     public static long usualTotal(long availableBytes) {
         return Math.max(MIN_BYTES, (long) (availableBytes * USUAL_SHARE) / MIB * MIB);
     }
@@ -125,7 +128,10 @@ public record MemoryBudget(long totalBytes, long heapBytes) {
         return pagesOf(totalBytes, heapBytes);
     }
 
-    /** Returns what TLS leaves of the pages, or throws an {@link IllegalArgumentException} if that is too little. */
+    /**
+     * Returns the memory for pages of state that is left after TLS has its share, or throws an
+     * {@link IllegalArgumentException} if that is too little.
+     */
     public long pageBytesWithTls() {
         if (pageBytes() < MIN_PAGE_BYTES + TLS_OVERHEAD_BYTES) {
             long needed =

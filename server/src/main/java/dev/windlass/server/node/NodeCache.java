@@ -19,7 +19,10 @@ import org.slf4j.LoggerFactory;
 final class NodeCache {
     private static final Logger LOG = LoggerFactory.getLogger(NodeCache.class);
 
-    /** Lets a node finish its start first, and spares a short-lived one the work. */
+    /**
+     * How long to wait before making the cache. It lets a node finish its start first, and spares a short-lived one
+     * the work.
+     */
     private static final Duration DELAY = Duration.ofMinutes(2);
 
     /** What the JVM that makes the cache may take, beside the node. */
@@ -36,7 +39,7 @@ final class NodeCache {
                         file -> Thread.ofPlatform().name("node-cache").daemon().start(() -> make(file)));
     }
 
-    /** Of the nodes that share a machine, only one does the work. */
+    /** Makes the cache after a delay. A file lock ensures that only one of a machine's nodes does the work. */
     private static void make(Path file) {
         try {
             Thread.sleep(DELAY);

@@ -66,10 +66,16 @@ import picocli.CommandLine.Option;
 @Command(name = "node", description = "Run one node of a cluster.", sortOptions = false)
 @SuppressWarnings("NullAway.Init") // Picocli fills in the required options.
 public final class NodeCommand implements Callable<Integer> {
-    /** Covers an election, and must not hold up a stop of all nodes for long. */
+    /**
+     * How long a node may take to announce that it stops. It covers an election, and must not hold up a stop of all
+     * nodes for long.
+     */
     private static final Duration LONGEST_ANNOUNCEMENT = Duration.ofSeconds(2);
 
-    /** Covers loading the partitions elsewhere, and waiting for a moment between two windows. */
+    /**
+     * How long a stopping node waits for the handover of its partitions. It covers loading them elsewhere, and
+     * waiting for a moment between two windows.
+     */
     private static final Duration LONGEST_HANDOVER = Duration.ofMinutes(1);
 
     /** The engine's control code runs on virtual threads, which must not all wait for one carrier on a small machine. */
@@ -156,8 +162,9 @@ public final class NodeCommand implements Callable<Integer> {
     private int gridFromNodes = Tuning.defaults().gridFromNodes();
 
     /**
-     * A failure then repeats fewer supersteps, by an amount that was not measured. It is off because loops are saved
-     * every few seconds anyway, and each cut added about 0.33 s on eight nodes. Turn it on to measure or test cuts. See
+     * Saves a running loop (a cut) every so many supersteps. A failure then repeats fewer supersteps, by an amount
+     * that was not measured. It is off because loops are saved every few seconds anyway, and each cut added about
+     * 0.33 s on eight nodes. Turn it on to measure or test cuts. See
      * journal/decisions/project/figures-of-earlier-builds.md.
      */
     @Option(

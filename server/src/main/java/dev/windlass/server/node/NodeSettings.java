@@ -29,7 +29,10 @@ import org.slf4j.LoggerFactory;
 final class NodeSettings implements ClusterSettings {
     private static final Logger LOG = LoggerFactory.getLogger(NodeSettings.class);
 
-    /** Covers a start of all nodes by hand. One that stays down must not keep the others from working. */
+    /**
+     * How long to wait for all nodes to start. It covers starting them by hand, but a node that stays down must not
+     * keep the others from working.
+     */
     private static final Duration LONGEST_WAIT_FOR_ALL = Duration.ofMinutes(1);
 
     private static final long LEAST_PERIOD_MILLIS = 250;
@@ -63,7 +66,10 @@ final class NodeSettings implements ClusterSettings {
     private volatile List<Choice> inherited = List.of();
     private int reportedVersion;
 
-    /** Waits for the voters, and refuses options that do not suit the cluster. It enters none, since the node may never be admitted. */
+    /**
+     * Waits for the voters, and refuses options that do not suit the cluster. It stores none of them yet, since the
+     * node may never be admitted.
+     */
     NodeSettings(Metadata metadata, int node, SettingsOptions options, Supplier<Set<Integer>> members)
             throws InterruptedException {
         this.metadata = metadata;
@@ -117,7 +123,10 @@ final class NodeSettings implements ClusterSettings {
         }
     }
 
-    /** Enters this node's options. It comes before the engine starts, and before any other call. */
+    /**
+     * Records this node's options in the cluster's settings. Call it before the engine starts, and before any other
+     * method.
+     */
     void enter() throws InterruptedException {
         inheritParameters();
         boolean turnsStoreOn = record().settings().lacksLinkStore() && !wanted().lacksLinkStore();
@@ -132,7 +141,10 @@ final class NodeSettings implements ClusterSettings {
         learn(SettingsRegister.insist(() -> tryChange(record -> withOwnOptions(record, waits))));
     }
 
-    /** A coordinator renews the control record, which shows that some engine runs without the store. */
+    /**
+     * Waits a limited time for all nodes to start with the link store on. It stops early if a coordinator renews
+     * the control record, which shows that some engine is running without the store.
+     */
     private void awaitLinkStore() throws InterruptedException {
         LOG.info("Waiting for all nodes to start with --link-store on");
         SettingsRegister.Try<Integer> control = () -> {
@@ -148,7 +160,10 @@ final class NodeSettings implements ClusterSettings {
         }
     }
 
-    /** Follows the record until the process ends, and keeps telling what this node's options make of it. */
+    /**
+     * Keeps reading the cluster's settings until the process ends, and passes them to the listener with this node's
+     * options applied.
+     */
     void follow(Consumer<Settings> listener) {
         listener.accept(wanted());
         Thread.ofPlatform().name("settings").daemon().start(() -> {
@@ -165,7 +180,10 @@ final class NodeSettings implements ClusterSettings {
         });
     }
 
-    /** Leaves the others time to confirm a change that this node has completed, so that it holds once the node is up. */
+    /**
+     * Waits briefly for the other nodes to confirm a change of settings that this node was the last to ask for, so
+     * that it is in force once this node is up.
+     */
     void awaitConfirmations() throws InterruptedException {
         long end = System.nanoTime() + period().multipliedBy(PERIODS_TO_SETTLE).toNanos();
         while (record().awaitsConfirmation() && end - System.nanoTime() > 0) {
@@ -173,7 +191,10 @@ final class NodeSettings implements ClusterSettings {
         }
     }
 
-    /** Tells whether the record has changed. A restore, or a node that has left, may call for another change. */
+    /**
+     * Reads the cluster's record of settings again, and tells whether it has changed. A restore, or a node that has
+     * left, may call for another change.
+     */
     boolean refresh() throws InterruptedException {
         try {
             glance();
@@ -303,7 +324,10 @@ final class NodeSettings implements ClusterSettings {
                 .ifPresent(this::learn);
     }
 
-    /** Returns nothing if another node has written first. All may start at once, so it then stands back for a while. */
+    /**
+     * Tries to change the cluster's record of settings. Returns nothing if another node has written first, and then
+     * backs off for a while, since all may start at once.
+     */
     private Optional<Known> tryChange(UnaryOperator<SettingsRecord> change)
             throws ExecutionException, InterruptedException {
         Known before = new Known(metadata.read(SettingsRecord.KEY).get().orElseThrow());
@@ -327,8 +351,8 @@ final class NodeSettings implements ClusterSettings {
         }
         Settings wanted = wantedOver(known.record);
         Settings settings = known.record.inForce().removingNoMoreThan(wanted).waitingForRetries(wanted.maxRetryWait());
-        // A user's parameters go with the code in this node's jar. BuildGuard keeps nodes that differ in either out of
-        // one loop.
+        // A user's job keeps this node's own parameters, which go with the code in its jar. BuildGuard keeps nodes that
+        // differ in either out of one loop.
         if (settings.job().builtIn().isEmpty()) {
             settings = settings.with(wanted.job());
         }

@@ -28,12 +28,15 @@ public final class PendingOptions {
         this.replaced = replaced;
     }
 
-    /** Returns these and those of a run that is about to start its nodes, with what the nodes have now. */
+    /**
+     * Returns these pending options plus those of a run that is about to start its nodes, each with the values that
+     * the nodes have now.
+     */
     public PendingOptions plus(Set<String> named, Settings before, Settings next, List<SettingsCopy> nodes) {
         Set<String> options = new TreeSet<>(options());
         options.addAll(named);
         Choice.between(before, next).forEach(change -> options.add(change.option()));
-        // With its own value, an option stays pending where no node has a copy.
+        // Include the option's new value too, so that it stays pending even if no node has a copy of the settings.
         return new PendingOptions(Stream.concat(Stream.of(next), nodes.stream().flatMap(node -> node.read().stream()))
                 .flatMap(settings -> options.stream().map(option -> Choice.of(option, settings)))
                 .distinct()

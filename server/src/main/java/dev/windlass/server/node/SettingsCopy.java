@@ -9,7 +9,10 @@ import java.util.List;
 import java.util.Optional;
 import org.slf4j.LoggerFactory;
 
-/** The stored settings with a node's options over them, in its data directory. It serves until the voters can be asked. */
+/**
+ * A copy of the cluster's settings with a node's options applied, in that node's data directory. It is used until
+ * the voters can be asked.
+ */
 public record SettingsCopy(Path data) {
     /** Returns the settings of a local cluster's last run, with whatever has changed on all its nodes since that began. */
     public static Settings latest(Settings lastRun, PendingOptions pending, List<SettingsCopy> nodes) {
@@ -38,7 +41,7 @@ public record SettingsCopy(Path data) {
         return latest;
     }
 
-    /** Returns nothing if it is missing or damaged. The node writes it again. */
+    /** Reads the copy, or returns nothing if it is missing or damaged. The node then writes it again. */
     Optional<Settings> read() {
         try {
             Settings settings = Settings.fromJson(Files.readAllBytes(file()), file().toString());

@@ -151,7 +151,7 @@ public final class SettingsOptions {
         return awaitsRestore || backup != null;
     }
 
-    /** Returns the {@link Choice}s that these options make, be it of a default. */
+    /** Returns the names of the settings that these options give explicitly, even if with the default value. */
     public Set<String> named() {
         Stream<String> own = Stream.of(
                         grace == null ? null : Choice.GRACE,
@@ -167,7 +167,7 @@ public final class SettingsOptions {
                 .collect(Collectors.toSet());
     }
 
-    /** Returns what a node wants of a cluster, or throws a {@link CommandFailure}. */
+    /** Returns a cluster's stored settings with this node's options applied, or throws a {@link CommandFailure}. */
     Settings forNode(Settings stored, int nodes) {
         Settings settings = CommandFailure.onBadInput(() -> checked(over(stored, nodes)));
         settings.requireCompatibleWith(stored);

@@ -19,12 +19,12 @@ import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * The one home of a cluster's settings. The names of the components are part of the stored form.
+ * The authoritative record of a cluster's settings. The names of the components are part of the stored form.
  *
  * @param settings what all nodes have agreed on
  * @param proposals where nodes were last started with something else
  * @param waiting the nodes that have not started their engines, because they wait to turn the link store on
- * @param beginning null once all members have had their first say
+ * @param beginning null once all members have reported their options once
  */
 record SettingsRecord(
         Settings settings,
@@ -37,13 +37,17 @@ record SettingsRecord(
     private static final int MOST_NODES_NAMED = 10;
 
     /**
-     * A node that is down may have been given other options since. So once all back a change, each confirms it while it runs.
+     * A change of one setting, with the nodes that were started with it. A node that is down may have been given
+     * other options since. So once all nodes want a change, each confirms it while it runs.
      *
      * @param ofUpgrade whether it was first made during the upgrade from 0.5.0. A record without it reads as false.
      */
     record Proposal(Choice choice, SortedSet<Integer> nodes, SortedSet<Integer> confirmedBy, boolean ofUpgrade) {}
 
-    /** The nodes that have entered their options since the cluster was founded, or since its upgrade from 0.5.0 began. One may have gone back after a trial, so each confirms the end of an upgrade too. */
+    /**
+     * The nodes that have entered their options since the cluster was founded, or since its upgrade from 0.5.0
+     * began. A node may have been rolled back after a trial, so each confirms the end of an upgrade too.
+     */
     record Beginning(boolean upgrade, SortedSet<Integer> heard, SortedSet<Integer> confirmedBy) {
         Beginning(boolean upgrade) {
             this(upgrade, new TreeSet<>(), new TreeSet<>());
@@ -62,7 +66,8 @@ record SettingsRecord(
         own.forEach(choice ->
                 all.putIfAbsent(choice, new Proposal(choice, new TreeSet<>(), new TreeSet<>(), isUpgrading())));
         SortedSet<Integer> nowWaiting = marking(waiting, node, waits, members);
-        // The link store changes the job's state, which no running engine can follow. Nothing expires without it.
+        // Turn the link store on only once all nodes wait for it: it changes the job's state, which no running engine
+        // can follow. Nothing expires without it.
         boolean staysWithoutStore = settings.lacksLinkStore() && !nowWaiting.containsAll(members);
         Settings next = settings;
         List<Proposal> open = new ArrayList<>();
@@ -119,7 +124,10 @@ record SettingsRecord(
                 .toList();
     }
 
-    /** A new cluster takes links before its last node has started. Until then it has the rule for ids on which the others agree. */
+    /**
+     * Returns the settings in force. A new cluster takes links before its last node has started, and until then has
+     * the rule for ids on which the others agree.
+     */
     Settings inForce() {
         Beginning first = beginning;
         if (first == null || first.upgrade) {
@@ -129,7 +137,7 @@ record SettingsRecord(
                 settings.with(with(each -> each.nodes.containsAll(first.heard)).ids()));
     }
 
-    /** Returns some settings, but for any that some node wants to remove less. */
+    /** Returns {@code base}, relaxed wherever some node's proposed setting would close, delete or expire less. */
     Settings relaxed(Settings base) {
         return proposals.stream().map(each -> each.choice.applyTo(base)).reduce(base, Settings::removingNoMoreThan);
     }
@@ -144,7 +152,10 @@ record SettingsRecord(
                 proposals.stream().filter(counts).map(Proposal::choice).toList(), settings);
     }
 
-    /** Returns each difference in words. A jar may lie elsewhere on each machine. */
+    /**
+     * Describes each setting for which nodes were given other values than are stored. A jar's path may differ
+     * between machines.
+     */
     List<String> differences(Set<Integer> members) {
         return proposals.stream()
                 .filter(each -> !each.choice.option().equals(Choice.JAR))

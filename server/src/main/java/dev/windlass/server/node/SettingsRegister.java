@@ -12,7 +12,10 @@ import java.util.concurrent.ExecutionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Checks a starting node's job against what its cluster has stored. Its own disk cannot tell it, because that may be new. */
+/**
+ * Checks a starting node's job against what its cluster has stored. The node's own disk cannot be used for that,
+ * since it may be new.
+ */
 final class SettingsRegister {
     private static final Logger LOG = LoggerFactory.getLogger(SettingsRegister.class);
     private static final Duration RETRY_PAUSE = Duration.ofMillis(250);
@@ -20,7 +23,7 @@ final class SettingsRegister {
     private SettingsRegister() {}
 
     interface Try<T> {
-        /** Returns nothing if another node has written first. */
+        /** Makes one attempt at a read or write of metadata. Returns nothing if another node has written first. */
         Optional<T> make() throws ExecutionException, InterruptedException;
     }
 

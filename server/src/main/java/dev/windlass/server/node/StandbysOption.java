@@ -9,10 +9,10 @@ import picocli.CommandLine.Option;
 /** The option that says how a node keeps other nodes' partitions ready. */
 public final class StandbysOption {
     /**
-     * Against in_memory, on_disk took 10% less CPU and 27% less memory, and none 14% less CPU, 33% less memory and half
-     * the local disk. They are off because a kill then held lookups up for 1.4 to 2.35 s, or 12 to 18 s, and not 0.5 s.
-     * Choose one if the cluster is short of CPU or disk, and can bear that. See
-     * journal/decisions/state/standbys-or-scattered-restore.md.
+     * Compared with {@code in_memory}, {@code on_disk} took 10% less CPU and 27% less memory, and {@code none} 14%
+     * less CPU, 33% less memory and half the local disk. They are off because a kill then held lookups up for 1.4
+     * to 2.35 s, or 12 to 18 s, and not 0.5 s. Choose one if the cluster is short of CPU or disk, and can bear
+     * that. See journal/decisions/state/standbys-or-scattered-restore.md.
      */
     @Option(
             names = "--standbys",

@@ -12,7 +12,10 @@ import org.jspecify.annotations.Nullable;
  * audited as one. Only the connection's thread may use it.
  */
 final class Burst {
-    /** A burst is full, and takes no further command, once it reaches any of these limits. */
+    /**
+     * A burst (the commands that arrived together) is full, and takes no further command, once it reaches any of
+     * these limits.
+     */
     private static final int FULL_KEYS = 512;
 
     private static final int FULL_COMMANDS = 512;

@@ -41,7 +41,7 @@ final class AuditFiles {
     private final long fileBytes;
     private final InstantSource clock;
 
-    /** Not a channel, which an interrupt of any one caller would close. */
+    /** The current file. It is a stream and not a channel, which an interrupt of any one caller would close. */
     private @Nullable FileOutputStream out;
 
     private long bytes;
@@ -58,7 +58,8 @@ final class AuditFiles {
     /** Returns once the line would survive a crash of the node or, if it is {@code synced}, a power cut. */
     synchronized void append(byte[] line, boolean synced) throws IOException {
         try {
-            // A file that was moved to another disk is deleted here, with all that is still written to it.
+            // Check first that the file has not been moved. One that was moved to another disk is deleted here, with
+            // all that is still written to it.
             look();
             if (bytes > 0 && bytes + line.length > fileBytes) {
                 rotate();
@@ -138,7 +139,10 @@ final class AuditFiles {
         return file;
     }
 
-    /** A full disk or a power cut can leave half a line, which must not spoil the next. */
+    /**
+     * Tells whether the file ends in half a line, as after a full disk or a power cut. That must not spoil the next
+     * line.
+     */
     private boolean endsInsideALine() throws IOException {
         try (RandomAccessFile file = new RandomAccessFile(current.toFile(), "r")) {
             file.seek(bytes - 1);

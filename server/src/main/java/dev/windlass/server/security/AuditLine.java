@@ -41,7 +41,10 @@ record AuditLine(
         this(call, token, status, null, 0, 1);
     }
 
-    /** {@code lostBefore} counts the lines that could not be written since the last that was. Finer times would be a third of a compressed line. */
+    /**
+     * Returns the line as JSON. {@code lostBefore} counts the lines that could not be written since the last that
+     * was. The time is coarse, since a finer one would be a third of a compressed line.
+     */
     byte[] toJson(Instant time, long lostBefore) {
         ByteArrayOutputStream line = new ByteArrayOutputStream(USUAL_BYTES);
         try (JsonGenerator json = JSON.createGenerator(ObjectWriteContext.empty(), line)) {

@@ -189,7 +189,7 @@ final class AuditLog {
         return fill;
     }
 
-    /** Tells whether the log is full and a token has had its part of the day. */
+    /** Tells whether the log is full and a token has used up its daily allowance of it. */
     boolean isFullFor(Token token) {
         return isFull() && bytesTodayByToken.getOrDefault(token.name(), 0L) > options.bytes / DAILY_PARTS;
     }
@@ -212,7 +212,10 @@ final class AuditLog {
         }
     }
 
-    /** Returns the files that are left to compress. */
+    /**
+     * Deletes the older files that are over the limits of age and size, and returns those that are left to
+     * compress.
+     */
     private List<File> trim() throws IOException {
         List<File> older = files.older();
         long excess = fileBytes + older.stream().mapToLong(File::length).sum() - options.bytes;

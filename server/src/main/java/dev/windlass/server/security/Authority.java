@@ -41,7 +41,7 @@ import org.bouncycastle.util.IPAddress;
 record Authority(PrivateKey key, X509CertificateHolder certificate) {
     private static final Duration LIFETIME = Duration.ofDays(20 * 365);
 
-    /** Allows for machines whose clocks are behind. */
+    /** How far back a certificate's start is dated, to allow for machines whose clocks are behind. */
     private static final Duration BACKDATING = Duration.ofDays(1);
 
     private static final int SERIAL_BITS = 127;
@@ -49,7 +49,7 @@ record Authority(PrivateKey key, X509CertificateHolder certificate) {
 
     static Authority create() throws IOException, GeneralSecurityException {
         KeyPair keys = newKeys();
-        // A name of its own, so that a client can trust several clusters.
+        // Give each authority a random name, so that a client can trust several clusters.
         X500Name name = new X500Name("CN=Windlass cluster " + HexFormat.of().toHexDigits(RANDOM.nextInt()));
         X509v3CertificateBuilder draft = draft(name, name, keys.getPublic(), LIFETIME)
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))

@@ -99,7 +99,7 @@ public record Credentials(Path root) {
     private TokenList firstTokens(List<Role> withNewSecret) throws IOException {
         List<TokenList> earlier = new ArrayList<>();
         Path hosts = root.resolve(HOSTS);
-        // A folder from 0.5.0 has the hashes only in the hosts' folders.
+        // Look in the hosts' folders too, since credentials made by 0.5.0 have the tokens' hashes only there.
         List<Path> folders = new ArrayList<>(Files.exists(hosts) ? DurableFiles.list(hosts) : List.of());
         folders.addFirst(root);
         for (Path folder : folders) {

@@ -11,20 +11,35 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
-/** A node's copy of the valid tokens. It is believed only for {@link #MAX_AGE}, which so bounds a revocation. */
+/**
+ * A node's copy of the valid tokens. It is trusted only for {@link #MAX_AGE}, which bounds how long a revoked token
+ * can still work.
+ */
 final class KnownTokens {
     static final Duration MAX_AGE = Duration.ofSeconds(30);
 
-    /** A copy that is this young is believed also about the tokens that it lacks. */
+    /**
+     * While the copy of the tokens is younger than this, a token that it lacks is refused without asking the
+     * voters.
+     */
     static final Duration FRESH = Duration.ofSeconds(1);
 
-    /** Bounds the threads that callers without a valid token can hold. */
+    /**
+     * The most calls that may wait for the voters to be asked about a token. It bounds the threads that callers
+     * without a valid token can hold.
+     */
     private static final int MAX_WAITING = 8;
 
-    /** Bounds the heap that they can hold while the voters are asked. */
+    /**
+     * The most unknown tokens that are queued to be checked again. It bounds the heap that their callers can hold
+     * while the voters are asked.
+     */
     private static final int MAX_SECOND_LOOKS = 256;
 
-    /** Its age counts from before the read was sent, so a pause on the way cannot make it look younger. */
+    /**
+     * A copy of the valid tokens. Its age counts from before the read was sent, so a pause on the way cannot make
+     * it look younger.
+     */
     private record Copy(Map<String, Token> byHash, BothClocks.Moment asked) {}
 
     private final Semaphore waiting = new Semaphore(MAX_WAITING);
@@ -50,7 +65,8 @@ final class KnownTokens {
     /** Looks for a token that may be newer than the copy. Throws a 503 if this node cannot be sure. */
     Optional<Token> find(String sha256) throws InterruptedException {
         Copy seen = copy;
-        // After a suspend or a step of the wall clock, the usual renewal may be seconds away.
+        // Renew a copy that is too old now. After a suspend or a step of the wall clock, the usual renewal may be
+        // seconds away.
         if (isOlderThan(seen, seen.byHash.containsKey(sha256) ? MAX_AGE : FRESH) && !hasFailedToRenew(seen)) {
             refreshForStranger();
         }
@@ -68,20 +84,23 @@ final class KnownTokens {
         return Optional.ofNullable(copy.byHash.get(sha256));
     }
 
-    /** Never waits. Takes a second look once the copy is {@link #FRESH}, unless too many wait or the voters do not answer. */
+    /**
+     * Runs {@code look} in the background once the copy of the tokens is {@link #FRESH}, unless too many such tasks
+     * wait or the voters do not answer. It never blocks.
+     */
     void onceFresh(Runnable look) {
         secondLooks.execute(() -> {
             try {
                 refreshUnlessFresh();
                 look.run();
             } catch (Problem | InterruptedException _) {
-                // Each of the others would wait for the voters in its turn, and be of no use by then.
+                // Drop the queued checks too. Each would wait for the voters in turn, and be of no use by then.
                 secondLooks.getQueue().clear();
             }
         });
     }
 
-    /** Never waits. Throws a 503 if this node cannot be sure. */
+    /** Tells whether a token is still valid, without waiting. Throws a 503 if this node cannot be sure. */
     boolean isStillValid(Token token) {
         return believedCopy().byHash.containsKey(token.sha256());
     }
@@ -96,7 +115,10 @@ final class KnownTokens {
         }
     }
 
-    /** A node that is cut off refuses at once, and leaves it to the usual renewal to notice the voters' return. */
+    /**
+     * Tells whether the copy is too old and the last read of the tokens failed. Such a node is cut off, so it
+     * refuses at once, and leaves it to the usual renewal to notice the voters' return.
+     */
     private boolean hasFailedToRenew(Copy seen) {
         return lastReadFailed && isOlderThan(seen, MAX_AGE);
     }

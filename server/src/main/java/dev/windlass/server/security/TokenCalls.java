@@ -41,7 +41,8 @@ record TokenCalls(TokenRegister register, KnownTokens known) {
                 .orElse(null);
         Token token = new Token(name, roles, now, expiresAt, Secrets.hash(secret));
         register.update(list -> list.withOneMadeBy(call.user(), token));
-        // After this long, no node refuses the token on the word of a copy from before it was made.
+        // Wait before replying, so that no node refuses the new token because of a copy of the tokens from before it
+        // was made.
         Thread.sleep(KnownTokens.FRESH);
         reply.json(new Created(name, token.roles(), expiresAt, secret));
     }

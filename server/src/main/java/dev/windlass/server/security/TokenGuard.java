@@ -66,7 +66,10 @@ record TokenGuard(KnownTokens tokens, Function<Kind, AuditLog> audit, InstantSou
         return new Watched(arrival, token, kind);
     }
 
-    /** Strangers wait for the voters, and refusals and changes for the audit log. */
+    /**
+     * Only reads and batches with a known token are let in without waiting. Unknown tokens wait for the voters, and
+     * refusals and changes wait for the audit log.
+     */
     @Override
     public boolean admitsAtOnce(Arrival arrival) {
         return (arrival.access() == Access.READ || arrival.access() == Access.INGEST)
@@ -107,7 +110,7 @@ record TokenGuard(KnownTokens tokens, Function<Kind, AuditLog> audit, InstantSou
                 .isPresent();
     }
 
-    /** Only batches are waited for, so other calls take no place among the second looks. */
+    /** Checks an unknown token again in the background, but only for a batch: windows wait for no other call. */
     @Override
     public void ifTokenIsNew(Arrival arrival, Runnable task) {
         if (arrival.access() == Access.INGEST && hashOf(arrival.authorization()).isPresent()) {
@@ -236,7 +239,8 @@ record TokenGuard(KnownTokens tokens, Function<Kind, AuditLog> audit, InstantSou
 
         @Override
         public void beforeSending() {
-            // Streams and waits outlast a revocation. A change that has been made must not be answered with a refusal.
+            // Check the token again before each part of a read, since streams and waits can outlast its revocation. A
+            // change that has been made must not be answered with a refusal.
             if (arrival.changesNothing() && prepared == null) {
                 requireValidToken();
             }

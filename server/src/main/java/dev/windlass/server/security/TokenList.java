@@ -79,7 +79,7 @@ record TokenList(
         if (tokens.contains(token)) {
             return this;
         }
-        // One that has expired is kept to tell its holder why it is refused, until its name or its place is needed.
+        // An expired token is kept, to tell its holder why it is refused, until its name or its slot is needed.
         List<Token> kept = tokens.stream()
                 .filter(old -> !old.hasExpired(token.createdAt())
                         || (!old.name().equals(token.name()) && tokens.size() < MAX_TOKENS))
@@ -93,7 +93,10 @@ record TokenList(
         return new TokenList(FORMAT, plus(kept, token), adopted, foreign);
     }
 
-    /** The maker's node may not have heard of its revocation yet, and the new token would outlast that. */
+    /**
+     * Adds a token, unless its maker's own token has been revoked. The maker's node may not have heard of that yet,
+     * and the new token would outlast the revocation.
+     */
     TokenList withOneMadeBy(User maker, Token token) {
         if (!holds(String.valueOf(maker.tokenHash()))) {
             throw new Problem(403, "This token has been revoked");
@@ -112,7 +115,10 @@ record TokenList(
         return new TokenList(FORMAT, rest, adopted, foreign);
     }
 
-    /** Takes in the first tokens that are new. Each replaces its namesake, which is how a lost one is replaced. */
+    /**
+     * Adds the first tokens (those from the cluster's credentials) that are new. Each replaces the token of the
+     * same name, which is how a lost one is replaced.
+     */
     TokenList adopting(TokenList first) {
         TokenList list = this;
         for (Token token : first.tokens) {
@@ -131,7 +137,10 @@ record TokenList(
                         .filter(hash -> !holds(hash)));
     }
 
-    /** Returns the hashes of the first tokens that have been revoked or replaced. */
+    /**
+     * Returns the hashes of the first tokens (those from the cluster's credentials) that have been revoked or
+     * replaced.
+     */
     List<String> revokedFirst() {
         return adopted.stream().filter(hash -> !holds(hash)).toList();
     }
@@ -147,8 +156,9 @@ record TokenList(
     }
 
     /**
-     * Revokes what a first token among these may have made, which is every token but the first ones. Only the first admin can make
-     * any, so nothing goes while the cluster has the one that it began with, and that is another.
+     * Revokes all tokens that a revoked first token among {@code hashes} may have created, which is every token
+     * that did not come with the credentials. Only the first admin token can create any, so nothing is revoked
+     * while the cluster still has its original one, and that is not among {@code hashes}.
      */
     TokenList withoutOffspringOf(List<String> hashes, @Nullable String spared) {
         Predicate<Token> isFirst = token -> adopted.contains(token.sha256());

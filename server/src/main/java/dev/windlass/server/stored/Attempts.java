@@ -11,7 +11,10 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The latest attempt at each of the changes that clients have lately had to send again. Any node can so tell that it holds an earlier one. */
+/**
+ * Stores the number of the latest attempt at each change that clients have lately had to send again. Any node can
+ * then tell that a request which it still holds is an earlier, superseded attempt.
+ */
 public final class Attempts {
     static final int REMEMBERED_CHANGES = 2_000;
 
@@ -22,7 +25,7 @@ public final class Attempts {
     public record Attempt(long change, int number) {
         private static final Pattern FORM = Pattern.compile("([A-Za-z0-9_-]{1,64})/([1-9][0-9]{0,8})");
 
-        /** Reads {@code ID/NUMBER}. Each token's ids are its own. */
+        /** Reads {@code ID/NUMBER}. The same id from two tokens names two different changes. */
         public static Attempt parse(String text, @Nullable String token) {
             Matcher parts = FORM.matcher(text);
             if (!parts.matches()) {

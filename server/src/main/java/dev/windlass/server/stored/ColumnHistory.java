@@ -4,7 +4,10 @@ import dev.windlass.engine.platform.Metadata;
 import dev.windlass.engine.wire.StoredFormat;
 import dev.windlass.server.jobs.ColumnPlaces;
 
-/** The places of all columns that a cluster's jobs have had. Each node adds its job's as it starts, and a backup carries them on. */
+/**
+ * The positions in the stored rows of all columns that a cluster's jobs have had. Each node adds its job's as it
+ * starts, and a backup carries them on.
+ */
 public final class ColumnHistory {
     public static final String KEY = "server.columns";
     public static final StoredFormat<ColumnPlaces> FORMAT =
@@ -20,7 +23,7 @@ public final class ColumnHistory {
         return stored.read();
     }
 
-    /** Adds those of a backup, which the running job must fit. */
+    /** Adds the columns' positions from a backup, which the running job must fit. */
     public void restore(ColumnPlaces saved) {
         var _ = stored.update(known -> known.and(saved));
     }

@@ -49,7 +49,7 @@ public final class StoredValue<T> {
 
     /** Stores a change, which may be applied several times, and returns the new value. */
     public T update(UnaryOperator<T> change) {
-        // One at a time on each node, so that few race, and the node holds one changed copy.
+        // Update one at a time on each node, so that few writes race, and the node holds only one changed copy.
         synchronized (updating) {
             return race(change);
         }
@@ -80,7 +80,10 @@ public final class StoredValue<T> {
         return version == last.version() ? last : fetchAtLeast(version);
     }
 
-    /** All who notice a change at once share one copy of the new value. */
+    /**
+     * Fetches the value unless that version is already known. It is synchronized, so that all threads which notice
+     * a change at once share one copy.
+     */
     private synchronized Known<T> fetchAtLeast(int version) {
         if (known.version() < version) {
             known = await(metadata.read(key))
