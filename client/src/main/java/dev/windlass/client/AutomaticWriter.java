@@ -24,7 +24,10 @@ final class AutomaticWriter implements AutoCloseable, Transport.Watcher {
      */
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
-    /** How long a queue is followed that gains nothing. A program that gives its calls up sooner has the same queue. */
+    /**
+     * How long windows wait for a program whose backlog of links does not shrink. It does not depend on the
+     * client's retry time, since a program that gives its calls up sooner has the same backlog.
+     */
     private static final Duration QUEUE_PATIENCE = Duration.ofMinutes(10);
 
     private static final long SIGN_OF_LIFE_MILLIS = 1_000;
@@ -139,7 +142,10 @@ final class AutomaticWriter implements AutoCloseable, Transport.Watcher {
         };
     }
 
-    /** A slow read of a thread that only reads must not hold the whole cluster's windows. */
+    /**
+     * Makes windows wait for a call that links may be queued behind. A slow read on a thread that only reads does
+     * not count, since it must not hold the whole cluster's windows.
+     */
     @Override
     public Runnable begin(Call call) {
         boolean mayHoldUpLinks = registration != null
@@ -148,7 +154,10 @@ final class AutomaticWriter implements AutoCloseable, Transport.Watcher {
         return mayHoldUpLinks ? progress.beginOtherCall() : () -> {};
     }
 
-    /** The mark waits for this call. So it must have the room of the mark's window, and not wait for that one's close. */
+    /**
+     * Marks a refused batch as one that the writer's mark waits for. The cluster then gives it the room of the
+     * mark's window, instead of keeping it waiting for that window to close.
+     */
     @Override
     public Call afterOverload(Call call) {
         Registration writer = registration;
@@ -282,7 +291,10 @@ final class AutomaticWriter implements AutoCloseable, Transport.Watcher {
             }
         }
 
-        /** What delays a mark delays the program too, also in calls that have no clock. */
+        /**
+         * Sends the mark to the cluster. The wait for the reply counts as a delay of the program, since whatever
+         * delays a mark also delays the program's calls, even those that are not tracked.
+         */
         private void tell() {
             Runnable endCall = lastReceipt == null ? () -> {} : progress.beginOtherCall();
             try {
@@ -376,7 +388,7 @@ final class AutomaticWriter implements AutoCloseable, Transport.Watcher {
             return Math.clamp(estimate, receipt.clusterTime() - millis(), receipt.clusterTime() - toldAt);
         }
 
-        /** Returns once the mark has moved, or is due to be repeated, or the writer is to end. */
+        /** Waits until the mark has moved, or is due to be repeated, or the writer is to end. */
         private void awaitNews() throws InterruptedException {
             long repeatAt = toldAt + (needsNoRepeat ? SIGN_OF_LIFE_MILLIS : REPEAT_MILLIS);
             for (long now = millis(); now < repeatAt && mark() <= toldMark; now = millis()) {

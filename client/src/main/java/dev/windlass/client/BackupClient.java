@@ -11,7 +11,10 @@ import org.jspecify.annotations.Nullable;
  * page are bytes that only a cluster has to understand. {@code backup} is any number that tells one backup from others.
  */
 public final class BackupClient {
-    /** A node waits some seconds for a partition, and for a deny-list to be in force. */
+    /**
+     * The time allowed for each call. A node waits some seconds for a partition, and for a deny-list to be in
+     * force.
+     */
     private static final Duration CALL_TIME = Duration.ofSeconds(8);
 
     private record Wanted(long position) {}
@@ -45,7 +48,10 @@ public final class BackupClient {
         return transport.json(Call.get("/v1/status"), Progress.class).restoring();
     }
 
-    /** Returns what a restored cluster's backup tells Kafka sources under a name. It needs the role ingest. */
+    /**
+     * Returns the Kafka sources' progress that a restored cluster's backup has stored under a name. It needs the
+     * role ingest.
+     */
     public Turn savedTurn(String name) {
         return transport.json(Call.get("/v1/keys/" + Call.escape(name)).with("of", "backup"), Turn.class);
     }

@@ -48,7 +48,7 @@ public final class Batch {
     /** Encodes links. Equal lists give equal bytes, so a batch can be built again after a crash. */
     public static Batch of(String key, List<Link> links) {
         ByteArrayOutputStream out = new ByteArrayOutputStream();
-        // Escaped, half a surrogate pair reaches the server, which refuses that link alone.
+        // Escape non-ASCII characters. Half a surrogate pair then reaches the server, which refuses that link alone.
         try (JsonGenerator json = Json.MAPPER
                 .writer()
                 .with(JsonWriteFeature.ESCAPE_NON_ASCII)
@@ -68,9 +68,12 @@ public final class Batch {
         return new Batch(key, JSON_LINES, out.toByteArray());
     }
 
-    /** Like {@link #of}, with the same verdict, in a form that costs a node less to read. The bytes differ from those. */
+    /**
+     * Like {@link #of}, with the same verdict, in a form that costs a node less to read. Its bytes differ from
+     * those of {@link #of}.
+     */
     public static Batch compact(String key, List<Link> links) {
-        // A link that has no UTF-8 is still owed a verdict.
+        // Fall back to JSON if a link cannot be encoded as UTF-8, since it must still get a verdict.
         return CompactLinks.of(links).map(all -> joining(key, List.of(all))).orElseGet(() -> of(key, links));
     }
 
@@ -116,8 +119,8 @@ public final class Batch {
     }
 
     /**
-     * Returns the same batch, whose verdict the cluster keeps until a batch with a higher turn takes the key. That one counts as new,
-     * and this one then gets a 409.
+     * Returns the same batch with a turn, which is a sequence number for its key. The cluster keeps its verdict
+     * until a batch with a higher turn takes the key. That batch counts as new, and this one then gets a 409.
      */
     public Batch inTurn(Turn given) {
         return withHeader("Windlass-Turn", Long.toString(given.number())).withHeader("Windlass-Memo", given.memo());

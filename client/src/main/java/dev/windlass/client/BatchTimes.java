@@ -43,7 +43,10 @@ final class BatchTimes {
                 .mapToLong(link -> fields.get(link * FIELDS_OF_LINK + TIME_OF_LINK));
     }
 
-    /** As for the cluster, text after a closing quote spoils no other row. A CSV library would stop there. */
+    /**
+     * Reads the times in CSV by hand. As in the cluster, text after a closing quote spoils no other row, whereas a
+     * CSV library would stop there.
+     */
     private static LongStream ofCsv(byte[] body, boolean areRecords) {
         LongStream.Builder times = LongStream.builder();
         int timeColumn = areRecords ? -1 : TIME_OF_LINK;
@@ -67,7 +70,7 @@ final class BatchTimes {
         return times.build();
     }
 
-    /** Returns the field's start if it has none. */
+    /** Returns the index of a field's closing quote, or the field's start if it has none. */
     private static int closingQuote(byte[] body, int start) {
         boolean isOpen = false;
         for (int at = start; body[start] == '"' && at < body.length; at++) {

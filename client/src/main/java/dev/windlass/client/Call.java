@@ -62,7 +62,8 @@ record Call(String method, String target, Map<String, String> headers, byte @Nul
             return this;
         }
         if (!US_ASCII.newEncoder().canEncode(value.toString())) {
-            // Java would send question marks for other characters, and so turn two different keys into one.
+            // Refuse other characters: Java would send question marks for them, and so turn two different keys into
+            // one.
             throw new IllegalArgumentException("The " + name + " may have only ASCII characters");
         }
         Map<String, String> more = new HashMap<>(headers);
@@ -132,7 +133,7 @@ record Call(String method, String target, Map<String, String> headers, byte @Nul
         return wait.isPositive() ? taking(wait).with("wait", wait.toMillis() + "ms") : this;
     }
 
-    /** Escapes text for a path segment or a query. Points too, or the id ".." would name the parent. */
+    /** Escapes text for a path segment or a query. It escapes dots too, or the id ".." would name the parent path. */
     static String escape(String text) {
         if (!UTF_8.newEncoder().canEncode(text)) {
             // Half a surrogate pair would be sent as a question mark, and so name something else.

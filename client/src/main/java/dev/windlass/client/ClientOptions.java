@@ -46,7 +46,7 @@ public record ClientOptions(
                 warning -> System.getLogger("dev.windlass.client").log(System.Logger.Level.WARNING, warning));
     }
 
-    /** Creates options with automatic holds. */
+    /** Creates options with which the client registers as a named writer by itself. */
     public ClientOptions(
             @Nullable String token,
             @Nullable SSLContext tls,
@@ -79,7 +79,10 @@ public record ClientOptions(
         return new ClientOptions(token, tls, attemptTimeout, patience, value, automaticHolds, onWriterFailure);
     }
 
-    /** With false, batches are plain. That suits a program that keeps windows open itself, or would rather have links late than windows. */
+    /**
+     * With false, the client is a plain sender, and no window waits for it. That suits a program that keeps windows
+     * open itself, or would rather have its links rejected as late than delay windows.
+     */
     public ClientOptions withAutomaticHolds(boolean value) {
         return new ClientOptions(token, tls, attemptTimeout, patience, onRetry, value, onWriterFailure);
     }

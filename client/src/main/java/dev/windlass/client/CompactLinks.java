@@ -35,7 +35,7 @@ public final class CompactLinks {
             rows.append('\n');
         }
         String text = rows.toString();
-        // A string's own encoding is far faster than a strict one, but puts a question mark for what it cannot encode.
+        // String.getBytes is far faster than a strict encoder, but puts a question mark for what it cannot encode.
         byte[] csv = text.getBytes(UTF_8);
         return new String(csv, UTF_8).equals(text)
                 ? Optional.of(
@@ -47,13 +47,14 @@ public final class CompactLinks {
         return count;
     }
 
-    /** Returns what they take of a batch's body. */
+    /** Returns how many bytes these links take in a batch's body. */
     public int bytes() {
         return csv.length;
     }
 
     static byte[] join(List<CompactLinks> parts) {
-        // Other batches get no header: one that is built again after an upgrade must have the same bytes.
+        // Add a header only if the first link would be mistaken for one. Other batches must keep the same bytes when
+        // they are built again after an upgrade.
         byte[] header = !parts.isEmpty() && parts.getFirst().startsLikeHeader ? HEADER : new byte[0];
         int bytes = header.length;
         for (CompactLinks part : parts) {
@@ -66,7 +67,10 @@ public final class CompactLinks {
         return body.array();
     }
 
-    /** A node takes a first row for a header if it has these names, in any order and case. */
+    /**
+     * Tells whether a node would mistake this link for a CSV header, because its fields are the columns' names, in
+     * any order and case.
+     */
     private static boolean looksLikeHeader(Link link) {
         return link.kind() != null
                 && link.src().strip().length() <= "time".length()

@@ -22,12 +22,15 @@ public final class DenyList {
         return transport.json(Call.get(PATH), AccountList.class).accounts();
     }
 
-    /** Returns the whole list, once no node accepts a new batch's links of these accounts. */
+    /** Denies these accounts, and returns the whole list once no node accepts a new batch's links of them. */
     public List<String> add(Collection<String> accounts) {
         return change("/add", accounts);
     }
 
-    /** Returns the whole list, once no node denies a new batch's links because of these accounts. */
+    /**
+     * Allows these accounts again, and returns the whole list once no node denies a new batch's links because of
+     * them.
+     */
     public List<String> remove(Collection<String> accounts) {
         return change("/remove", accounts);
     }

@@ -17,7 +17,7 @@ record EndMark(String text) {
     private static final String HEADER = "Windlass-End-Mark";
     private static final int BUFFER_BYTES = 64 << 10;
 
-    /** Returns a mark that no stored id can imitate. */
+    /** Returns a random end marker, which no stored id can imitate. */
     static EndMark random() {
         return new EndMark(UUID.randomUUID().toString());
     }
@@ -28,12 +28,12 @@ record EndMark(String text) {
         return new Call(call.method(), call.target(), headers, call.body(), call.hold());
     }
 
-    /** Returns a body without the mark. In place of its end, it throws if the mark is missing. */
+    /** Returns the body without its end marker. Reading it throws at the end if the marker is missing. */
     InputStream checking(InputStream body) {
         return new Checked(body, (text + "\n").getBytes(US_ASCII));
     }
 
-    /** Holds back as many bytes as the mark has. */
+    /** A stream that holds back the last bytes, as many as the end marker has, to check them at the end. */
     private static final class Checked extends InputStream {
         private final InputStream body;
         private final byte[] mark;
@@ -70,7 +70,7 @@ record EndMark(String text) {
             body.close();
         }
 
-        /** Tells whether there is a further byte before the mark. */
+        /** Tells whether there is a further byte before the end marker. */
         private boolean fill() throws IOException {
             while (end - start <= mark.length) {
                 System.arraycopy(buffer, start, buffer, 0, end - start);

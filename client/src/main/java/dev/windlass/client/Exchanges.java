@@ -29,12 +29,13 @@ public final class Exchanges {
         return begin(http, request, body, () -> deadline);
     }
 
-    /** Takes a deadline by {@link System#nanoTime}, which may move on meanwhile. */
+    /** Like the method above, with a deadline by {@link System#nanoTime} that may be extended during the wait. */
     static HttpResponse<InputStream> begin(
             HttpClient http, HttpRequest request, BodyHandler<InputStream> body, LongSupplier deadline)
             throws IOException, InterruptedException {
         CompletableFuture<HttpResponse<InputStream>> reply = new CompletableFuture<>();
-        // sendAsync would hand over the reply in the common pool, where it waits behind the program's own work.
+        // Send on a thread of our own. sendAsync would hand over the reply in the common pool, where it waits behind
+        // the program's own work.
         Thread sender = Thread.startVirtualThread(() -> {
             try {
                 HttpResponse<InputStream> response = http.send(request, body);

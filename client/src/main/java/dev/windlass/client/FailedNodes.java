@@ -67,7 +67,10 @@ public final class FailedNodes {
         return answers(node, "/health");
     }
 
-    /** Does the same by a call that needs no other node. For its health, a node may have to wait for a coordinator that has stopped. */
+    /**
+     * Like {@link #answers}, but by a call that needs no other node. To report its health, a node may have to wait
+     * for a coordinator that has stopped.
+     */
     boolean isLive(URI node) {
         return answers(node, "/live");
     }

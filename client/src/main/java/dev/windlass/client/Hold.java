@@ -7,7 +7,10 @@ import java.time.Duration;
  * thread. Senders that use the same name share a hold, which never moves back.
  */
 public final class Hold {
-    /** Often enough that an outage finds a hold with nearly all of its time left. */
+    /**
+     * How often a hold is renewed within its lifetime. That is often enough that an outage finds it with nearly all
+     * of its time left.
+     */
     private static final int RENEWALS_PER_TTL = 20;
 
     private final WindlassClient client;
@@ -31,7 +34,10 @@ public final class Hold {
         keepFrom(time, ttl);
     }
 
-    /** Does the same, but a hold that is moved or renewed by this call lasts for another time than usual. */
+    /**
+     * Like {@link #keepFrom(long)}, but if this call moves or renews the hold, it lasts for {@code lasting} instead
+     * of the usual time.
+     */
     public void keepFrom(long time, Duration lasting) {
         if (time > heldTime || System.nanoTime() - renewAtNanos >= 0) {
             client.hold(name, time, lasting);

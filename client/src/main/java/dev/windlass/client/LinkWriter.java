@@ -27,12 +27,15 @@ public final class LinkWriter implements AutoCloseable {
     private static final Duration LINGER = Duration.ofMillis(20);
     private static final int MAX_UNDER_WAY = 8;
 
-    /** A batch that was cut, and whose encoding can be repeated. */
+    /** A batch that is being gathered or has no verdict yet. It can be encoded again to the same bytes. */
     private static final class Pending {
         final String key = UUID.randomUUID().toString();
         final List<Link> links = new ArrayList<>();
 
-        /** Windows wait for it from its first link on. Null before that, and once it is sent or given up. */
+        /**
+         * The handle that keeps windows open for this batch from its first link on. Null before that, and once it
+         * is sent or given up.
+         */
         @Nullable
         Sending sending;
 

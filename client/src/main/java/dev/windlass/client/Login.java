@@ -9,7 +9,7 @@ import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How a client and a secured cluster know each other.
+ * The token with which a client signs in to a secured cluster, and the certificates that it trusts.
  *
  * @param token the bearer token, for a cluster that needs one
  * @param tls whom to trust, if not the JVM's defaults: see {@link Trust}
@@ -18,7 +18,8 @@ public record Login(@Nullable String token, @Nullable SSLContext tls) {
     public static final Login NONE = new Login(null, null);
 
     public Login {
-        // The JDK would refuse it too, in a message that quotes it.
+        // Check the token's characters here. The JDK would refuse a bad one too, but in a message that quotes the
+        // secret.
         if (token != null && !token.matches("[!-~]+")) {
             throw new IllegalArgumentException("A token is one word of ASCII, and this one is not");
         }
@@ -31,7 +32,7 @@ public record Login(@Nullable String token, @Nullable SSLContext tls) {
         return new Login(token.isEmpty() ? null : token, authority.isEmpty() ? null : Trust.in(Path.of(authority)));
     }
 
-    /** Returns every role on the cluster that {@code windlass cluster} runs in a directory. */
+    /** Returns a login with every role, for the cluster that {@code windlass cluster} runs in a directory. */
     public static Login toLocalCluster(Path directory) throws IOException {
         Path credentials = directory.resolve("credentials");
         return Files.exists(credentials)

@@ -6,10 +6,11 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * The {@linkplain Progress clocks} of a program's calls that carry no links. Links may queue up behind those too.
+ * Tracks how long a program waits for its calls that carry no links, since links may queue up behind those too.
+ * Each call has a {@linkplain Progress clock}: the time that the program would have reached had it never waited.
  *
- * <p>Only links show how far a queue has come. If each slow call went on from the clock of the one before, a program that keeps making
- * such calls would hold a window for good. So only a few in a row add up.
+ * <p>Only links show how far a queue has come. If each slow call went on from the clock of the one before, a
+ * program that keeps making such calls would hold a window for good. So the delays of only a few in a row add up.
  */
 final class OtherCalls {
     private static final int ADDED_UP = 3;
@@ -18,7 +19,10 @@ final class OtherCalls {
     static final class Wait {
         final long begunAt;
 
-        /** Where its clock stands if no slow call before it counts, if one does, and so on. */
+        /**
+         * The time that the program would have reached without waiting: if no earlier slow call's delay counts, if
+         * one does, and so on.
+         */
         private final long[] clocks = new long[ADDED_UP];
 
         private Wait(long begunAt) {
@@ -28,11 +32,11 @@ final class OtherCalls {
 
     private final Set<Wait> underWay = new HashSet<>();
 
-    /** What slow calls have left behind, in the order of {@link Wait#clocks}. */
+    /** The delays that earlier slow calls have caused, in the order of {@link Wait#clocks}. */
     private final List<Setbacks> setbacks =
             Stream.generate(Setbacks::new).limit(ADDED_UP).toList();
 
-    /** {@code batchesAt} is the earliest clock of a batch. */
+    /** Notes that a call begins. {@code batchesAt} is the earliest {@linkplain Progress clock} of any batch. */
     Wait begin(long now, long batchesAt) {
         Wait wait = new Wait(now);
         long clock = batchesAt;
@@ -48,7 +52,7 @@ final class OtherCalls {
         underWay.remove(wait);
     }
 
-    /** Keeps the clock of a call that was slow. */
+    /** Remembers the delay of a call that was slow, until {@code forgottenAt}. */
     void keep(Wait wait, long runsFrom, long forgottenAt) {
         for (int before = 0; before < ADDED_UP; before++) {
             setbacks.get(before).add(runsFrom - wait.clocks[before], forgottenAt);

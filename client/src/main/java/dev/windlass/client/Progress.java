@@ -32,7 +32,10 @@ import org.jspecify.annotations.Nullable;
  * 0:59, and takes it to 0:54, and so on until the program sends fresh links again. A program that was 30 s behind anyway moves no clock, and its links are late.
  */
 final class Progress {
-    /** With less grace than this, a link could be late on its way from the program's clock to the client. */
+    /**
+     * The least time that a program has to hand a link over. With less, a link could become late between getting
+     * its time and reaching the client.
+     */
     static final long LEAST_SLACK_MILLIS = 50;
 
     private static final long LONGEST_STANDSTILL_MILLIS = 1_000;
@@ -48,7 +51,7 @@ final class Progress {
             return time - Math.floorMod(time, windowMs);
         }
 
-        /** A batch that takes no longer than this leaves no queue behind it. */
+        /** Returns the longest wait for a verdict after which no links are assumed to have queued up in the program. */
         long ordinaryWait() {
             return Math.min(slack(), LONGEST_STANDSTILL_MILLIS);
         }
@@ -58,7 +61,7 @@ final class Progress {
     static final class Entry {
         private final long handedAt;
 
-        /** The earliest clock at the hand-over. */
+        /** The earliest of all batches' clocks at the moment when the program handed this batch over. */
         private final long othersAt;
 
         private final boolean followsUnanswered;
@@ -77,7 +80,10 @@ final class Progress {
             this.clockAt = handedAt;
         }
 
-        /** Few batches are ever read, since that costs as much as sending them. */
+        /**
+         * Returns the times of the batch's links, sorted. They are parsed only on demand, since that costs as much
+         * as sending the batch.
+         */
         private long[] sortedTimes() {
             long[] known = sortedTimes;
             if (known == null) {
@@ -91,7 +97,10 @@ final class Progress {
             return known;
         }
 
-        /** Older links were late when they came. If they counted, a steady trickle of them would keep a window open for good. */
+        /**
+         * Returns the earliest time of a link that windows must wait for. Older links were already late when they
+         * were handed over. If they counted, a steady trickle of them would keep a window open for good.
+         */
         private long firstOwedTime(Timing timing) {
             return timing.startOfWindowAt(othersAt + timing.offset() - timing.slack());
         }
@@ -105,25 +114,28 @@ final class Progress {
     private final LongSupplier millis;
     private final long patienceMillis;
 
-    /** The batches whose clocks stand. */
+    /** The batches whose clocks stand still, since the program may still be waiting for them. */
     private final List<Entry> entries = new ArrayList<>();
 
-    /** All that is kept of the batches whose clocks run. */
+    /** The delays of the answered batches whose clocks run again. Nothing else is kept of those batches. */
     private final Setbacks setbacks = new Setbacks();
 
     private final OtherCalls otherCalls = new OtherCalls();
 
     private volatile @Nullable Timing timing;
 
-    /** When the program was last delayed, or its queue last gained on the present. */
+    /** When the program was last delayed, or its backlog of links last came nearer to the present. */
     private long followedFrom = Long.MIN_VALUE;
 
-    /** How far the queue was behind when it last gained. */
+    /** How far the program's backlog was behind the present when it last shrank. */
     private long behindMillis;
 
     /**
+     * Creates a tracker of a program's progress.
+     *
      * @param millis a monotonic clock
-     * @param patience how long a queue is followed that gains nothing. Its program is too slow by its own fault.
+     * @param patience how long windows wait for a backlog that does not shrink. Its program is then too slow by its
+     *     own fault.
      */
     Progress(LongSupplier millis, Duration patience) {
         this.millis = millis;
@@ -143,7 +155,8 @@ final class Progress {
     synchronized Entry begin() {
         long now = millis.getAsLong();
         for (Entry other : entries) {
-            // Each thread may have a queue of its own. One that has ended was working for another.
+            // Restart the clocks only of this thread's answered batches, since each thread may have a backlog of its
+            // own. A thread that has ended was working for another, so its batches count too.
             Thread sender = other.sender;
             if (other.runsFrom != NOT_YET
                     && (sender == null || sender.equals(Thread.currentThread()) || !sender.isAlive())) {
@@ -192,7 +205,10 @@ final class Progress {
         }
     }
 
-    /** Comes before the {@link #end} of a batch that the client has given up. The program may send it again, so its wait goes on. */
+    /**
+     * Notes that the client has given a batch up. Call it before {@link #end}. The program may send the batch
+     * again, so its wait goes on.
+     */
     synchronized void noteUnanswered(Entry entry) {
         entry.isUnanswered = true;
         noteDelay(millis.getAsLong());
@@ -234,7 +250,10 @@ final class Progress {
         return known.startOfWindowAt(mark);
     }
 
-    /** Also lists the batches whose clocks stand, so that their links can be read without the lock. */
+    /**
+     * Returns the earliest time that any batch's clock shows. It also lists the batches whose clocks stand still,
+     * so that their links can be read without the lock.
+     */
     private synchronized long earliestClock(List<Entry> standing) {
         long now = millis.getAsLong();
         long earliest = Math.min(earliestRunningClock(now), otherCalls.earliestClock(now));
@@ -271,7 +290,7 @@ final class Progress {
         }
     }
 
-    /** Tells whether a wait has been long enough to leave a queue. */
+    /** Notes a wait, and tells whether it was long enough for links to have queued up in the program. */
     private boolean noteAnyDelay(long waitingSince, long now) {
         Timing known = timing;
         boolean isDelay = now - waitingSince > (known == null ? LEAST_SLACK_MILLIS : known.ordinaryWait());
@@ -291,7 +310,7 @@ final class Progress {
         return known == null ? LEAST_SLACK_MILLIS : known.slack();
     }
 
-    /** First starts the clocks whose time has come. */
+    /** Starts the clocks that are due to run again, and returns the earliest time that a running one shows. */
     private long earliestRunningClock(long now) {
         List<Entry> started = entries.stream()
                 .filter(entry -> entry.runsFrom <= now)

@@ -14,7 +14,10 @@ import java.util.function.Predicate;
 final class Pulse {
     private static final long LEAST_QUIET_NANOS = Duration.ofMillis(100).toNanos();
 
-    /** Until replies have shown better, the line may be a long one. */
+    /**
+     * The reply time that is assumed at first. It is long, since the network may be slow until replies show
+     * otherwise.
+     */
     private static final long FIRST_USUAL_NANOS = Duration.ofMillis(250).toNanos();
 
     private static final int REPLIES_AVERAGED = 8;
@@ -43,7 +46,8 @@ final class Pulse {
     synchronized void noteReply(URI node, long sentNanos) {
         long now = System.nanoTime();
         heard.computeIfAbsent(node, _ -> new Heard(now)).atNanos = now;
-        // One failover must not make the client slow to notice the next.
+        // Cap each reply's effect on the average, so that one failover does not make the client slow to notice the
+        // next.
         usualNanos += (Math.min(now - sentNanos, 2 * quietNanos()) - usualNanos) / REPLIES_AVERAGED;
     }
 
@@ -68,7 +72,10 @@ final class Pulse {
         return known.probedAtNanos + QUIETS_PER_PROBE * quiet;
     }
 
-    /** Returns how long a batch may wait at a node that answers. That node may be cut off from the others. */
+    /**
+     * Returns the longest that a batch waits at a node that still answers probes. There is a limit, since that node
+     * may be cut off from the others.
+     */
     synchronized long longestWaitNanos(int doublings) {
         return QUIETS_PER_ATTEMPT * (quietNanos() << doublings);
     }

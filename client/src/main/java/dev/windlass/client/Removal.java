@@ -36,7 +36,10 @@ public final class Removal {
         return new Removal(Map.of("seen", new Retraction.Seen(from, to)));
     }
 
-    /** The same, for times in milliseconds or in RFC 3339. The cluster never takes one of the latter for a mistaken unit. */
+    /**
+     * Like {@link #ofSeen(long, long)}, for times as text, in milliseconds or in RFC 3339. The cluster never
+     * suspects the latter of a mistaken unit.
+     */
     public static Removal ofSeen(String from, String to) {
         return new Removal(Map.of("seen", new TreeMap<>(Map.of("from", timeOf(from), "to", timeOf(to)))));
     }
@@ -45,7 +48,7 @@ public final class Removal {
         return text.contains(":") ? text : Long.valueOf(text);
     }
 
-    /** Returns one that has these pairs, in place of any others. */
+    /** Returns a removal that also matches these pairs, in place of any pairs that this one has. */
     public Removal andLinks(Collection<Pair> pairs) {
         return with("links", List.copyOf(pairs));
     }

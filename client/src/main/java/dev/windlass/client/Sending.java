@@ -5,7 +5,10 @@ import java.util.stream.LongStream;
 
 /** A batch that has been begun. It is either sent or given up, once. */
 interface Sending {
-    /** Returns the verdict. {@code times} gives those of the batch's links, and is seldom asked. */
+    /**
+     * Sends the batch, and returns its verdict. {@code times} supplies the times of its links, and is seldom
+     * called.
+     */
     Verdict send(Call batch, Supplier<LongStream> times);
 
     default void giveUp() {}

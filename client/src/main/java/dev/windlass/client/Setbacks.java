@@ -3,14 +3,17 @@ package dev.windlass.client;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
-/** Clocks that run, each behind the present by its setback and until it is forgotten. */
+/**
+ * Remembers recent delays of a program. Each is a clock that runs behind the present by a fixed time, its setback,
+ * until it is forgotten.
+ */
 final class Setbacks {
     private record Setback(long millis, long forgottenAt) {}
 
-    /** The largest comes first. */
+    /** The remembered delays, the largest first. */
     private final Deque<Setback> all = new ArrayDeque<>();
 
-    /** The new one must outlast all that are no larger. */
+    /** Adds a delay, and drops all that are no larger. The new one must be remembered for at least as long as those. */
     void add(long millis, long forgottenAt) {
         while (!all.isEmpty() && all.getLast().millis() <= millis) {
             all.removeLast();

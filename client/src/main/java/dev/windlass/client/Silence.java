@@ -12,7 +12,12 @@ final class Silence {
     private final BooleanSupplier isAtWork;
     private long atWorkNanos = System.nanoTime();
 
-    /** @param isAtWork asked when the limit is reached, which starts again if the node is only making the reply wait */
+    /**
+     * Creates a limit on silence.
+     *
+     * @param isAtWork asked when the limit is reached. If the node is alive and only making the reply wait, the
+     *     limit starts again
+     */
     Silence(Duration limit, BooleanSupplier isAtWork) {
         limitNanos = limit.toNanos();
         this.isAtWork = isAtWork;

@@ -9,7 +9,10 @@ public final class Tag {
     /** This many ids always fit one request. */
     private static final int ACCOUNTS_AT_ONCE = 10_000;
 
-    /** The turn for a call that is made only once under its key. Having a turn makes the cluster keep the key for good. */
+    /**
+     * The sequence number (turn) for a call that is made only once under its key. Having a turn makes the cluster
+     * keep the key for good.
+     */
     public static final Turn ONLY_TURN = new Turn(1, "once");
 
     /** An account, and from when it has the tag, in milliseconds since 1970. */
@@ -72,7 +75,10 @@ public final class Tag {
                 .withHeader("Windlass-Memo", turn.memo());
     }
 
-    /** Returns the turn that an idempotency key of tag changes holds. All tags share one set of keys, separate from the keys of links. */
+    /**
+     * Returns the sequence number (turn) that an idempotency key of tag changes holds. All tags share one set of
+     * keys, separate from the keys of links.
+     */
     public Turn turnOf(String key) {
         return transport.json(Call.get("/v1/keys/" + Call.escape(key)).with("of", "tags"), Turn.class);
     }

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Manages a secured cluster's tokens. Each call needs the role {@code admin}. */
 public final class Tokens {
-    /** By then a revocation holds on every node. */
+    /** The longest that a revocation takes to hold on every node. */
     private static final Duration LONGEST_REVOCATION = Duration.ofSeconds(30);
 
     private record Listing(List<Token> tokens) {}
@@ -44,8 +44,8 @@ public final class Tokens {
 
     /** Returns how long some node may still accept the token. A name that was unknown or revoked before this call is a 404. */
     public Duration revoke(String name) {
-        // A retry finds no token if an attempt whose reply was lost has revoked it. Only this tells that from a wrong
-        // name.
+        // Check first that the token exists. A retry finds no token if an attempt whose reply was lost has revoked it,
+        // and only this check tells that from a wrong name.
         boolean existed = list().stream().anyMatch(token -> token.name().equals(name));
         Call call = Call.postJson("/v1/tokens/" + Call.escape(name) + "/revoke", Map.of());
         try {

@@ -104,7 +104,7 @@ final class Transport implements AutoCloseable {
         pulse = new Pulse(failed::isLive);
     }
 
-    /** Wraps calls that the program has not made, and so is not told of. */
+    /** Wraps a task of the client's own, so that its calls are not reported as the program's. */
     static Runnable inBackground(Runnable calls) {
         return () -> ScopedValue.where(IN_BACKGROUND, true).run(calls);
     }
@@ -117,7 +117,10 @@ final class Transport implements AutoCloseable {
         clusterId.set(id);
     }
 
-    /** Keeps to the cluster that answers first. What it has acknowledged is in no other, so one client must not mix two. */
+    /**
+     * Keeps to the cluster that answers first. Links that it has acknowledged are in no other cluster, so one
+     * client must not mix two.
+     */
     private void noteAnswerOf(String id) {
         String own = clusterId.compareAndExchange(null, id);
         if (own != null && !own.equals(id)) {

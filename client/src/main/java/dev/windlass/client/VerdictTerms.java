@@ -9,8 +9,9 @@ import java.util.Objects;
  * @param from earlier links were late, or were restamped to this time
  * @param until links from this time on were too far ahead
  * @param allRead whether every link was well formed
- * @param deniedAccounts those entries of the deny-list that the batch met, each as a {@linkplain java.util.UUID#nameUUIDFromBytes UUID} of its UTF-8
- * @param placeholders the indexes of the links that named one
+ * @param deniedAccounts those entries of the deny-list that the batch met, each as a
+ *     {@linkplain java.util.UUID#nameUUIDFromBytes UUID} of its UTF-8
+ * @param placeholders the indexes of the links that named a placeholder id, such as {@code null}
  */
 public record VerdictTerms(
         long from,

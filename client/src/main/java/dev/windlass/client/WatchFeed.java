@@ -156,7 +156,8 @@ public final class WatchFeed implements AutoCloseable {
     private Optional<Event> parse(Map<String, String> block) {
         if (block.containsKey("id")) {
             long next = Long.parseLong(block.get("id")) + 1;
-            // A node repeats the start before it has judged it.
+            // A node first echoes the starting position, before it has checked which cluster that came from. Only a new
+            // position or an event shows that it has.
             if (unjudgedOrigin != null && (next != position() || block.containsKey("data"))) {
                 unjudgedOrigin = null;
             }

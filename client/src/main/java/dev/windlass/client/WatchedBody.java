@@ -20,7 +20,10 @@ import org.jspecify.annotations.Nullable;
  * one piece at a time, so that network and reader take turns, and it has no time-out for silence.
  */
 final class WatchedBody extends InputStream implements HttpResponse.BodySubscriber<InputStream> {
-    /** A piece is up to three of the HTTP client's buffers of 16 KiB. */
+    /**
+     * How many pieces of the body may arrive before they are read. A piece is up to three of the HTTP client's
+     * buffers of 16 KiB.
+     */
     private static final int PIECES_AHEAD = 128;
 
     private sealed interface Arrival {}

@@ -6,7 +6,10 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.Flow;
 
-/** A request's body that notes when the connection last took a piece of it, so that a slow line is not taken for a silent node. */
+/**
+ * A request's body that notes when the connection last took a piece of it, so that a slow network is not taken for
+ * a silent node.
+ */
 final class WatchedUpload implements BodyPublisher {
     private static final Duration LONGEST_DRAIN = Duration.ofSeconds(30);
 
@@ -19,8 +22,8 @@ final class WatchedUpload implements BodyPublisher {
     }
 
     /**
-     * Returns when the line may have carried all that the connection has taken. What waits in the socket cannot be seen, and on
-     * a slow line takes up to as long again as the pieces before it.
+     * Returns when the network may have carried all that the connection has taken. What waits in the socket cannot
+     * be seen, and on a slow network takes up to as long again as the pieces before it.
      */
     long busyUntilNanos() {
         long moved = movedAtNanos;

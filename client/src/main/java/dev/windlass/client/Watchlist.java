@@ -47,7 +47,7 @@ public final class Watchlist {
         return listFrom(AccountList.post(path + "/add", accounts));
     }
 
-    /** Returns the whole list. */
+    /** Stops watching accounts, and returns the whole list. */
     public List<String> remove(Collection<String> accounts) {
         return listFrom(AccountList.post(path + "/remove", accounts));
     }

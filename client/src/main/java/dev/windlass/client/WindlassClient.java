@@ -45,7 +45,7 @@ public final class WindlassClient implements AutoCloseable {
 
     private static final int NOT_FOUND = 404;
 
-    /** So many lookups in the past fit one request, whatever their ids. */
+    /** This many lookups in past windows fit one request, whatever their ids. */
     private static final int PAST_LOOKUPS_AT_ONCE = 20_000;
 
     /**
@@ -166,7 +166,10 @@ public final class WindlassClient implements AutoCloseable {
         }
     }
 
-    /** Returns the {@linkplain Batch#inTurn turn} whose verdict a key holds. Its number is 0 if there is none. */
+    /**
+     * Returns the {@linkplain Batch#inTurn turn}, or sequence number, of the batch whose verdict a key holds. The
+     * number is 0 if there is none.
+     */
     public Turn turnOf(String key) {
         return transport.json(Call.get("/v1/keys/" + Call.escape(key)), Turn.class);
     }

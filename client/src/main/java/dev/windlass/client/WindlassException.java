@@ -21,7 +21,10 @@ public final class WindlassException extends RuntimeException {
         this.refusal = refusal;
     }
 
-    /** What the cluster has said tells more than the last attempt, which may have met a dead node. */
+    /**
+     * Returns the failure of a call that has used up its retries. It leads with the cluster's last refusal, if any,
+     * since the last attempt may only have met a dead node.
+     */
     static WindlassException outOfPatience(String lastUrl, String lastFailure, @Nullable String refusal) {
         String summary = refusal == null ? "No answer from the cluster" : "The cluster is refusing: " + refusal;
         String last = lastUrl + (lastFailure.equals(refusal) ? "" : ": " + lastFailure);
