@@ -113,8 +113,8 @@ final class QuickConnection {
         if (request == null || request.isWhole()) {
             return request != null && calls.take(request, client);
         }
-        // Wait for the rest only of a read. A batch keeps windows open from its first byte on, and only the path with a
-        // thread tells the engine of that.
+        // Only a read waits here for its body. A batch keeps windows open from its first byte on, and only the path
+        // with a thread tells the engine of that.
         if (head != null
                 || request.body().length > 0
                 || !request.match().route().isRead()) {

@@ -54,8 +54,8 @@ public final class Batch {
     private static final double ROOM_PER_FORECAST_ROW = 1.03;
 
     /**
-     * The forecast of a batch's size is capped at its limit divided by this, so that a wrong guess never asks for
-     * more memory than the largest batch may have.
+     * A forecast of a batch's size is used only up to its limit divided by this, so that a wrong guess never asks
+     * for more memory than the largest batch may have.
      */
     private static final int LIMIT_PER_FORECAST_BYTE = 2;
 
