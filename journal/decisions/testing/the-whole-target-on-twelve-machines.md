@@ -130,3 +130,41 @@ The search has since lost three causes of delay, which [the hub's page](../state
 
 The sixth run is on [the page about overtime](../state/urgent-work-gets-overtime.md). It had an eighth of the lookups, and no faults.
 **Does the release hold the whole schedule at the full rates throughout, the hub included?** And where twelve machines miss a goal, **do twice as many meet it?**
+
+## The release on twelve machines
+
+This is one run of `0410ff67`, with `--phases calm,calm,burst,calm,hub,calm,pause,kill,zone,calm` and 250,000 lookups a second throughout. [The manual](../../../docs/performance.md#twelve-machines) has its table.
+All 327 million answers were exact. The hosts took 12% of the median machine's time, and 20 to 27% of four machines'. Loading took 187 s.
+
+| | Goal | Result | Why it is missed |
+|---|---|---|---|
+| Readable, p99: calm | 2 s | 1.9 to 2.2 s | A second is the window's own length. Most of the rest is barriers, which the removals' repairs share. |
+| With a kill; a pause; the burst | 5 s | 2.5; 2.8; 2.2 s | |
+| With a hub | 5 s | 11 s | The move held one window for 3.5 s, and the removals that had waited for the hub then made late windows later. |
+| Without a zone | 7 s | 6.3 s | |
+| Removals' median | 5 s | 3.0 to 4.3 s; 5.5 to 6.4 s in the burst and around the zone | Removals give way to late windows. |
+| Lookups, p99 | 10 ms more than three bare round trips, so 67 to 115 ms | 125 to 272 ms; 1.8 s around the zone | A lookup waits for the round before it, and then for up to three steps, each of which meets the slowest machine. |
+
+In the zone's phase, up to 2.5% of a client's lookups were never sent. Acknowledgements had a p99 of 0.10 to 0.25 s, and of 1.1 s in that phase. At most 0.3% of requests were retried.
+
+## Twice the machines
+
+The same build and schedule ran once on 24 such machines. **They did far worse, and so more machines are no cure here.** The hosts took 12% of the median machine's time again, but 42 to 58% of four machines'.
+
+| Phases | Readable, p99 | Removals' median | Lookups, p99 |
+|---|---|---|---|
+| Calm and the burst | 14 to 20 s | 21 to 53 s | 184 to 337 ms |
+| The hub, which took 46 s, and the calm after it | 31 to 49 s | 198 to 227 s | 298 ms |
+| A pause, a kill, a zone, and calm | 65 to 82 s | 88 to 168 s | 403 to 685 ms |
+
+These are one client's figures, and its 92 million answers were exact. My time limit ended the other three before they had reported, so their answers were not judged.
+
+A superstep took 65 ms, of which 8% was computing and 51% waiting for the last node. At about 16 supersteps for each window, that leaves nothing for catching up. A pass covered three or four windows of the backlog, and its supersteps show that they did not all share one loop.
+Of the three machines that were waited for most, two were never found to be slow, although their hosts took 43 and 49% of their time. `Paces` compares the time that nodes take for their work, so it probably misses a machine that is slow to wake.
+
+So twelve is the only size that we know to carry the rates, and no size that we tried meets every goal for delay on such hosts. What to try next:
+
+1. Judge a machine by how long the others wait for it at barriers, as well as by its computing.
+2. Let a whole backlog share one loop, so that a cluster that is behind needs fewer supersteps for each window.
+3. Let the removals that waited for a hub wait until windows are on time again.
+4. Answer a lookup in one step, by giving every node the large rings' roots.
