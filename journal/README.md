@@ -15,6 +15,7 @@ and names classes as they were then. One that is superseded says so at its top. 
 | [Passes that stay done](decisions/loop/passes-that-stay-done.md) | How can a window be larger than memory, and a failure cost one pass? |
 | [Where the time goes](decisions/loop/where-the-time-goes.md) | What do windows wait for on twelve machines and on fifty, and what is the limit? |
 | [Twelve machines with heights](decisions/loop/twelve-machines-with-heights.md) | What do they wait for once links are removed from inside a giant? |
+| [What a window waits for](decisions/loop/what-a-window-waits-for.md) | Why was a window late on half-idle machines, and what shortened a superstep? |
 | [Closing by delays](decisions/closing/closing-by-delays.md) | When may a window close if senders say nothing? |
 | [Named writers](decisions/closing/named-writers.md) | When may it close if they do? |
 | [Who closes after a restore](decisions/closing/who-closes-after-a-restore.md) | How can senders that do not know of each other replay without a loss? |
@@ -30,12 +31,16 @@ and names classes as they were then. One that is superseded says so at its top. 
 | [Windows before repairs](decisions/state/windows-before-repairs.md) | How does a removal keep out of the way of windows that are behind? |
 | [Preparing a large removal](decisions/state/preparing-a-large-removal.md) | How does a hub or an expiry go without a rebuild? |
 | [Meeting a partial flood](decisions/state/meeting-a-partial-flood.md) | Why does the first removal in a giant not wait for all heights? |
-| [A hub costs what it cuts off](decisions/state/a-hub-costs-what-it-cuts-off.md) | Why is a hub quick on one machine, and still slow on twelve? |
+| [Peeking searches](decisions/state/peeking-searches.md) | How do the first removals in a giant do half the work? |
+| [Detours in deep rings](decisions/state/detours-in-deep-rings.md) | Why was a grid slow, and how is a removed link shown to be harmless there? |
+| [A hub costs what it cuts off](decisions/state/a-hub-costs-what-it-cuts-off.md) | How are millions of cut-off accounts found with one read each? |
+| [Urgent work gets overtime](decisions/state/urgent-work-gets-overtime.md) | How does a hub get time on a cluster that has none to spare? |
 | [Freeing rows](decisions/state/expiry-and-freeing-rows.md) | How does a new id get the row of an account that is gone? |
 | [Forgetting accounts](decisions/state/forgetting-accounts.md) | How does an account go with its last link? |
 | [Finding what expires](decisions/state/finding-what-expires.md) | How does an expiry read only what is due? |
 | [Thirty minutes of churn](decisions/state/thirty-minutes-of-churn.md) | Do memory, disk and lag level off while links and ids come and go? |
 | [Links that bind](decisions/state/links-that-bind.md) | How do caps keep rings apart without a read for each link? |
+| [Repeats at capped ids](decisions/state/repeats-at-capped-ids.md) | How can a repeated link skip the count of neighbours, and stay exact? |
 | [Standbys or scattered restore](decisions/state/standbys-or-scattered-restore.md) | What does a quick failover cost? |
 | [Memory and disk as budgets](decisions/state/memory-and-disk-budgets.md) | How does a full cluster refuse instead of dying? |
 | [Two old disks outvoted a third](decisions/storage/two-disks-outvote.md) | When may a ledger end? |
@@ -47,8 +52,11 @@ and names classes as they were then. One that is superseded says so at its top. 
 | [Reads without a leader](decisions/reads/reads-without-a-leader.md) | How does a read never go back, with no clock? |
 | [Lookups in batches](decisions/reads/lookups-in-batches.md) | What does a lookup cost once many share each message? |
 | [Fewer passes and merges](decisions/ingest/fewer-passes-and-merges.md) | What does a link cost, and how far is that from its floor? |
+| [Acknowledgements that waited twice](decisions/ingest/acknowledgements-that-waited-twice.md) | Why had they become slower than in 0.6.0? |
+| [The cost of a link in 0.7.0](decisions/ingest/the-cost-of-a-link-in-0.7.0.md) | How far is each goal for links from its floor? |
 | [Large nodes and long loads](decisions/loop/large-nodes-and-long-loads.md) | What keeps a node from using 24 cores? |
 | [The tail of lookups](decisions/reads/the-tail-of-lookups.md) | Where do the slowest lookups come from, and what did not help? |
+| [The wait for a core](decisions/reads/the-wait-for-a-core.md) | What did a priority for lookups gain, and what did asking two holders? |
 | [The asker walks](decisions/reads/the-asker-walks.md) | How does a lookup get round a slow node within milliseconds? |
 | [Searching the links](decisions/reads/searching-the-links.md) | How does one search serve what is near, shortest paths and previews? |
 | [One home for progress](decisions/kafka/one-home-for-progress.md) | How does a Kafka record count once? |
@@ -60,6 +68,8 @@ and names classes as they were then. One that is superseded says so at its top. 
 | [Breaking forgetting and reused rows](decisions/testing/breaking-forgetting-and-reused-rows.md) | What did a second check from outside find? |
 | [The promises of 0.7.0](decisions/testing/promises-of-0.7.0.md) | Which check judges each new promise? |
 | [The whole target on twelve machines](decisions/testing/the-whole-target-on-twelve-machines.md) | Do they hold a million links and 250,000 lookups a second through faults? |
+| [The brief and a deployment](decisions/testing/the-brief-and-a-deployment-on-one-machine.md) | Do a hundred small nodes still hold the brief, and what do TLS, caps and expiry cost? |
+| [Checking 0.7.0](decisions/testing/checking-0.7.0.md) | What did the last check from outside record, and did each promise hold? |
 | [A cluster that would not stop](decisions/testing/process-ids-come-back.md) | Why did a test hang only on a slow machine? |
 | [The simulation](decisions/testing/simulation.md) | What do seeded faults find? |
 

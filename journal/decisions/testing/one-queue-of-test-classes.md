@@ -83,3 +83,11 @@ That starved run also showed [the hang at a cluster's stop](process-ids-come-bac
 `InterfacesIT` required `bench sizing` to find over 144 bytes for a kept link, which is three copies of its ids and their hashes. The figure is the difference between two sizes of the nodes' folders. Release 0.6.0 gave 147 and 197, and later builds 136 to 180.
 I blamed the link store's merges and turned that off, and three runs gave 154 to 160. That was wrong, since the next full run gave 136. What is freed in between is not known. Surplus copies of ledgers are one guess.
 The test has its default settings again, and now requires only the 96 bytes of the ids. That is a weaker bound.
+
+## Later runs
+
+Two full runs of `1320e31f` took 14 min 2 s and 14 min 14 s. A third took 15 min 51 s, beside a benchmark that had eight cores for three minutes. All three passed.
+`0410ff67` took 16 min 9 s, while the host took about 3% of the time, and two tests failed because batches had become quicker than they assumed. So 15 minutes are not held with any margin.
+The work is about 350 core-minutes, and filling the cores further would make the tests of real nodes less steady.
+
+On two cores and 18 GiB, the 72 classes that are new since 0.6.0 and the Python package's tests passed in 29 minutes, at `1320e31f`. The whole suite would take about three hours there, and has not been run so.
