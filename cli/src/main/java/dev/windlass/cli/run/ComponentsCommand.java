@@ -48,7 +48,10 @@ public final class ComponentsCommand implements Callable<Integer> {
     /** Each partition adds to the cost of every superstep, so a small file gets few. */
     private static final long LINKS_PER_PARTITION = 200_000;
 
-    /** With caps, links wait for the end of their window. They are then joined in parts that each take the heap divided by this. */
+    /**
+     * With caps, links wait for the end of their window, and are then joined a portion at a time. The heap divided by
+     * this is the budget for those portions, and the partitions share it equally.
+     */
     private static final int HEAP_PER_SPARE_BYTE = 4;
 
     /**

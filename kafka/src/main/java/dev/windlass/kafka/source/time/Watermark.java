@@ -86,8 +86,9 @@ public final class Watermark {
         boolean outOfPatience = !isReplaying && held.compareTo(settings.maxHold()) >= 0;
         boolean live = isLive(cluster);
         long fastest = cluster.isOnManualClock() ? -1 : windowReached(nowMillis, cluster);
-        // Take over the partitions that earlier sources gave up only if that was recent, and the topic is live.
-        // Otherwise too many links would be late because of a lag that may be over.
+        // Earlier sources may have stopped waiting for some lagging partitions. Keep closing windows without those only
+        // if that was recent and the topic is live. Otherwise wait for them again: their lag may be over, and not
+        // waiting would make too many of their links late.
         boolean inherits =
                 live && windowReached(nowMillis - settings.maxHold().toMillis(), cluster) <= counted.window() + 1;
         long slowestActive = Long.MAX_VALUE;
