@@ -17,7 +17,7 @@ The cells are the seconds until a removal was published, in each run.
 | Bitcoin OTC, 537 links a second, from the first on | 2.53; 2.53; 2.53 | 2.58; 2.59; 2.58 | 2.54; 2.54; 2.53 | 2.59; 2.58; 2.57 |
 | CollegeMsg, 345 links a second, the same | 2.53; 2.53; 2.54 | 2.55; 2.57; 2.55 | 2.54; 2.54; 2.53 | 2.57; 2.58; 2.56 |
 
-- Ten times the accounts have the same median. **Their worst, which is among the first removals, is 2.2 to 2.8 times as long,** where the goal was 1.5. The square root predicts 3.2. [Searches that peek](peeking-searches.md) have since halved that work.
+- Ten times the accounts have the same median. **Their worst, which is among the first removals, is 2.2 to 2.8 times as long,** where the goal was 1.5. The square root predicts 3.2. [Searches that peek](peeking-searches.md) have since cut that work, but not that time.
 - A run of 333 windows with 5 million accounts at `bc2374c9` had no rebuild, a median of 1.52 s and a worst of 1.55 s after its warm-up. Ten minutes were not run again.
 - The two real graphs got no links meanwhile, and their removals still take a window more than the others. We have not found out why.
 

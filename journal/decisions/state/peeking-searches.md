@@ -3,7 +3,7 @@
 **Problem.** With [a partial flood](meeting-a-partial-flood.md), the first removals in a giant of 50 million accounts took 5.7 to 7.1 s, and those in one of 5 million 2.6 s. The goal was 1.5 times as long at most.
 And on twelve machines one repair in 200 took 10 s, long after the flood had ended.
 
-**Outcome** (`403be6fb`, `f745a002`, `2deebfe8`). The first removals do about half the work, and the slow repair's cause is mended but for a rare case. [The figures](#on-a-cluster) are at the end.
+**Outcome** (`403be6fb`, `f745a002`, `2deebfe8`). The first removals send a third fewer messages, and the next two thirds fewer. **But they took no less time on a cluster, so the goal is still missed.** The slow repair's cause is mended but for a rare case. [The figures](#on-a-cluster) are at the end.
 
 ## Where the first repair's time went
 
@@ -62,4 +62,22 @@ An anchor with several branches of equal weight would have none.
 
 ## On a cluster
 
-[The manual](../../../docs/performance.md#retractions) has the current figures.
+These are the runs of `4a7fd51f` that [the manual](../../../docs/performance.md#retractions) sums up. Four clusters ran side by side on 32 cores, and where 0.6.0 has a figure it took turns with this build. Every answer was exact. Each cell is the median and the worst in seconds, for each run.
+
+| | Now | 0.6.0 |
+|---|---|---|
+| Random, 5 million, ten minutes without a rebuild | 1.53, 3.08 | |
+| Random, 5 million, from the first removal on | 1.55, 2.73; 1.54, 2.56 | |
+| Random, 50 million, the same | 1.56, **4.72**; 1.58, **6.06**; 1.55, **7.87** | |
+| Power law, the same | 1.55, 2.58; 1.55, 2.67 | 2.55, 2.67 |
+| Grid, the same | 3.55, 8.91; 2.69, 4.92; 2.57, 4.57 | 2.63, 5.03; 3.55, 7.05; 3.51, 6.50 |
+| Barely connected, the same | 3.55, 5.55; **5.58, 13.51, with a rebuild** | 27.5, 36.5 |
+| With the hub | 11.4, 19.5 | 26.5, 35.5 |
+| With the bridge | 11.6, 19.5 | 28.5, 37.5 |
+| A cycle | 20.5, 29.5 | 31.5, 39.5 |
+
+- **Ten times the accounts have a worst that is 1.8 to 3 times as long,** where the goal was 1.5. That is the range that it had before. The first repair took 2.6, 3.2 and 4.4 s for 66 to 73 supersteps, so the same work varied much with what ran beside it.
+  On a busy machine one run each went from 15.5 s to between 6 and 10 s, but the build before and after did not take turns on an idle one. Keeping part of the flood ready is the option that is left.
+- The grid's first pair of runs is 1.8 times 0.6.0's worst, and the other two are below it.
+- **The barely connected giant had a rebuild in one run.** We do not have that run's log. Its first search had grown from 162 supersteps to 226, and it may still count as deep for a while, so these changes are the likely cause. The earlier figure of 1.6 s left out the first ten removals.
+- In the ten minutes, no search after the first took more than 24 supersteps.
