@@ -5,7 +5,7 @@
 At 250,000 lookups a second, twelve nodes on one machine had a p99 of 14 to 21 ms against a goal of 10, and up to 118 ms around a fault. [The last entry](the-tail-of-lookups.md) blamed the loop and the collectors in equal parts.
 On twelve real machines a lookup took [ten bare round trips](../testing/the-whole-target-on-twelve-machines.md).
 
-**On one machine the tail is now about 10 ms, if the nodes may use a real-time priority. Between machines the median is still ten round trips.** [Performance](../../../docs/performance.md#lookups) has the present figures.
+**On one machine the goals for the tail now hold in two runs of three, if the nodes may use a real-time priority. Between machines the median is still ten round trips.** I do not know why the other run was slower. [Performance](../../../docs/performance.md#lookups) has the present figures.
 
 ## Where the tail comes from
 
