@@ -4,7 +4,7 @@
 Before this, nothing that is independent of the project had judged caps, searches, forgetting or the Redis protocol on the wall clock.
 
 **Outcome.** No run that was judged lost an acknowledged link or gave a wrong answer. Both runs of 30 minutes kept every promise. **The check is not clean:** windows missed the 90 s after all nodes had been killed, with up to 153 s on four cores,
-and other runs failed on time or on out-of-date expectations. Of the second checker's 63 faults, 50 fitted.
+and other runs failed on time or on out-of-date expectations. Of the second checker's 63 faults, 50 fitted, but only the record with 26 of them was judged in time.
 
 ## The method
 
