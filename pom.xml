@@ -5,7 +5,7 @@
 
   <groupId>dev.windlass</groupId>
   <artifactId>windlass-parent</artifactId>
-  <version>0.7.0</version>
+  <version>0.8.0</version>
   <packaging>pom</packaging>
   <name>Windlass</name>
   <description>A streaming dataflow engine that runs lockstep loops inside each window.</description>

@@ -6,7 +6,7 @@
   <parent>
     <groupId>dev.windlass</groupId>
     <artifactId>windlass-parent</artifactId>
-    <version>0.7.0</version>
+    <version>0.8.0</version>
   </parent>
 
   <artifactId>windlass-checker</artifactId>

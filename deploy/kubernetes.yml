@@ -79,7 +79,7 @@ spec:
             matchLabels: {app: windlass}
       containers:
         - name: windlass
-          image: windlass:0.7.0
+          image: windlass:0.8.0
           command: [/opt/windlass/deploy/start-pod, --config, /etc/windlass/node.conf]
           env:
             # How many nodes the cluster was created with. It stays the same when nodes are added.

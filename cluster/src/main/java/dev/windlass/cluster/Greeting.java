@@ -27,13 +27,13 @@ public record Greeting(int sender, long firstList, Optional<UUID> cluster) {
      * The newest protocol version that this node speaks. A release raises it when it adds something that a later one may come to
      * depend on.
      */
-    static final int NEWEST_VERSION = 6;
+    static final int NEWEST_VERSION = 7;
 
     /**
      * The oldest protocol version that this node accepts. A release raises it when it can no longer work beside nodes that lack what
      * a version added.
      */
-    static final int OLDEST_VERSION = 6;
+    static final int OLDEST_VERSION = 7;
 
     /** Returns what this node sends on a connection with another. */
     public static byte[] of(NodeConfig config, int receiver, Port port) {

@@ -20,7 +20,7 @@ import java.util.regex.Pattern;
 /**
  * One process's lock on a node's data directory.
  *
- * <p>An empty file names the directory's format, node and cluster size, such as {@code windlass-format-8.node-2-of-5}.
+ * <p>An empty file names the directory's format, node and cluster size, such as {@code windlass-format-9.node-2-of-5}.
  * Having no contents, it cannot be damaged into a claim that would keep a node from starting. Once the cluster's nodes
  * have been changed it leaves out the size.
  *
@@ -32,7 +32,7 @@ import java.util.regex.Pattern;
  */
 public final class DataDirectory implements Closeable {
     private static final int OLDEST_FORMAT = 1;
-    private static final int FORMAT = 8;
+    private static final int FORMAT = 9;
     private static final Pattern MARKER = Pattern.compile("windlass-format-(\\d{1,9})\\.(.+)");
 
     /**

@@ -37,7 +37,7 @@ class DataDirectoryTest {
             opened.saveNodeList(list);
         }
 
-        assertThat(directory.resolve("windlass-format-8.node-2")).exists();
+        assertThat(directory.resolve("windlass-format-9.node-2")).exists();
         assertRefused(3, 5, "belongs to node 2, but this is node 3");
         try (DataDirectory opened = open(2, 6)) {
             assertThat(opened.nodeList()).contains(list);
@@ -67,12 +67,12 @@ class DataDirectoryTest {
 
     @Test
     void aNewerFormatIsRefused() throws IOException {
-        Files.createFile(directory.resolve("windlass-format-9.anything"));
-        assertRefused(0, 1, "has format 9, and this release reads only formats 1 to 8");
+        Files.createFile(directory.resolve("windlass-format-10.anything"));
+        assertRefused(0, 1, "has format 10, and this release reads only formats 1 to 9");
     }
 
     @ParameterizedTest
-    @CsvSource({"1, node-2-of-5", "2, node-2", "3, node-2-of-5", "5, node-2", "6, node-2", "7, node-2"})
+    @CsvSource({"1, node-2-of-5", "2, node-2", "3, node-2-of-5", "5, node-2", "6, node-2", "7, node-2", "8, node-2"})
     void anEarlierFormatIsRaisedByItsOwnerAlone(int format, String owner) throws IOException {
         Path earlier = Files.createFile(directory.resolve("windlass-format-" + format + "." + owner));
         assertRefused(3, 5, "belongs to node 2");
@@ -81,7 +81,7 @@ class DataDirectoryTest {
         open(2, 5).close();
 
         assertThat(DurableFiles.list(directory))
-                .containsExactlyInAnyOrder(directory.resolve("lock"), directory.resolve("windlass-format-8." + owner));
+                .containsExactlyInAnyOrder(directory.resolve("lock"), directory.resolve("windlass-format-9." + owner));
     }
 
     /** A crash leaves the marker with either number, and the stamp present or not. */
@@ -131,7 +131,7 @@ class DataDirectoryTest {
     void anAbsentDirectoryIsCreated() throws IOException {
         DurableFiles.deleteTree(directory);
         open(0, 1).close();
-        assertThat(directory.resolve("windlass-format-8.node-0-of-1")).exists();
+        assertThat(directory.resolve("windlass-format-9.node-0-of-1")).exists();
     }
 
     private DataDirectory open(int id, int nodes) throws IOException {
