@@ -1,7 +1,5 @@
 package dev.windlass.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -31,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * <p>It also leaves a node that answers slowly, as when failures have brought that node too many clients. While its node is slow, a
  * lookup is now and then also sent to the next node as a <em>trial</em>. The pipeline switches once that node has been far quicker
  * several times in a row.
+ *
+ * <p>A node of another cluster is left too, and its answers never count. If most nodes are such strangers, the cluster has been
+ * replaced, and the lookup fails.
  */
 public final class LookupPipeline implements AutoCloseable {
     private static final long WATCH_MILLIS = 2;
@@ -72,6 +73,7 @@ public final class LookupPipeline implements AutoCloseable {
 
     private final Supplier<List<URI>> nodes;
     private final Login login;
+    private final OwnCluster ownCluster;
     private final Map<URI, Line> lines = new HashMap<>();
     private final Map<URI, Long> endedAtNanos = new HashMap<>();
     private final Queue<PendingLookup> byDeadline = new PriorityQueue<>(earliest(lookup -> lookup.deadlineNanos));
@@ -96,6 +98,11 @@ public final class LookupPipeline implements AutoCloseable {
      * lookup.
      */
     public LookupPipeline(Supplier<List<URI>> nodes, Login login) {
+        this(nodes, login, new OwnCluster());
+    }
+
+    LookupPipeline(Supplier<List<URI>> nodes, Login login, OwnCluster ownCluster) {
+        this.ownCluster = ownCluster;
         this.nodes = nodes;
         this.login = login;
     }
@@ -224,12 +231,6 @@ public final class LookupPipeline implements AutoCloseable {
     private Line open(URI node) {
         Line line = new Line(node);
         lines.put(node, line);
-        String token = login.token();
-        // Greet with AUTH, or with PING if there is no token. The reply shows that the node is alive.
-        line.connection.send(
-                token == null
-                        ? RespLine.command("PING", List.of())
-                        : RespLine.command("AUTH", List.of(token.getBytes(UTF_8))));
         line.connection.start();
         return line;
     }
@@ -304,8 +305,11 @@ public final class LookupPipeline implements AutoCloseable {
         /** How many of the oldest lookups in {@link #sent} have also been sent to another node. */
         private int handedOn;
 
+        /** The cluster that the node has named in its greeting. Only the connection's reading thread uses this and the next field. */
+        private @Nullable String cluster;
+
         /** The node's reason for refusing the token, if it has. Later lookups report this, since their own errors say less. */
-        private @Nullable String refusalOfToken;
+        private @Nullable WindlassException refusalOfToken;
 
         Line(URI node) {
             this.node = node;
@@ -344,10 +348,22 @@ public final class LookupPipeline implements AutoCloseable {
         }
 
         @Override
+        public void onGreeting(String named) {
+            cluster = named;
+            var _ = takeReply(/* hasValues= */ false);
+        }
+
+        @Override
         public void onValues(byte[] values, int length) {
-            Reply reply = takeReply(/* hasValues= */ true);
-            if (reply != null && !reply.lookup.answer.isDone()) {
+            WindlassException asStranger = refusalAsStranger();
+            Reply reply = takeReply(/* hasValues= */ asStranger == null);
+            if (reply == null || reply.lookup.answer.isDone()) {
+                return;
+            }
+            if (asStranger == null) {
                 reply.lookup.take(values, length);
+            } else {
+                passOver(reply, asStranger);
             }
         }
 
@@ -355,22 +371,47 @@ public final class LookupPipeline implements AutoCloseable {
         public void onError(String text) {
             Reply reply = takeReply(/* hasValues= */ false);
             boolean mayPass = text.startsWith("TRYAGAIN");
+            WindlassException asStranger = refusalAsStranger();
             if (reply == null) {
-                refusalOfToken = text.replaceFirst("^WRONGPASS", "NOAUTH");
+                refusalOfToken = PendingLookup.failureOf(text);
                 if (mayPass) {
                     throw new IllegalStateException(text);
                 }
-            } else if (!mayPass) {
-                reply.lookup.fail(refusalOfToken != null ? refusalOfToken : text);
+            } else if (asStranger != null) {
+                passOver(reply, asStranger);
+            } else if (mayPass) {
+                askElsewhere(reply, text);
             } else {
-                synchronized (LookupPipeline.this) {
-                    lastFailure = node + ": " + text;
-                    if (equals(current)) {
-                        turnToNextNode();
-                    }
-                    if (!reply.isElsewhereToo) {
-                        retryLater(reply.lookup);
-                    }
+                reply.lookup.answer.completeExceptionally(PendingLookup.failureOf(text));
+            }
+        }
+
+        /** Returns why this node seems to be of another cluster, or null. A secured one refuses the token before it names itself. */
+        private @Nullable WindlassException refusalAsStranger() {
+            if (cluster == null) {
+                return refusalOfToken;
+            }
+            return ownCluster.admits(cluster) ? null : OwnCluster.refusalOf(node, "This is cluster " + cluster);
+        }
+
+        private void passOver(Reply reply, WindlassException refusal) {
+            synchronized (LookupPipeline.this) {
+                if (2 * reply.lookup.countStranger(node) <= nodes.get().size()) {
+                    askElsewhere(reply, String.valueOf(refusal.getMessage()));
+                    return;
+                }
+            }
+            reply.lookup.answer.completeExceptionally(refusal);
+        }
+
+        private void askElsewhere(Reply reply, String reason) {
+            synchronized (LookupPipeline.this) {
+                lastFailure = node + ": " + reason;
+                if (equals(current)) {
+                    turnToNextNode();
+                }
+                if (!reply.isElsewhereToo) {
+                    retryLater(reply.lookup);
                 }
             }
         }

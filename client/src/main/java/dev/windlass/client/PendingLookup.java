@@ -3,11 +3,14 @@ package dev.windlass.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.net.HttpURLConnection;
+import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
@@ -35,6 +38,7 @@ final class PendingLookup {
     // The pipeline's lock guards these.
     int refusals;
     long retryAtNanos;
+    private Set<URI> strangers = Set.of();
 
     PendingLookup(List<String> ids, Duration deadline) {
         if (ids.isEmpty() || ids.size() > MAX_IDS) {
@@ -127,12 +131,19 @@ final class PendingLookup {
         }
     }
 
-    /** Fails the lookup with a Redis error that every node would give, translated to the matching HTTP status. */
-    void fail(String error) {
-        int status = error.startsWith("NOAUTH")
+    /** Translates a Redis error that is no request to try again to the matching HTTP status. */
+    static WindlassException failureOf(String error) {
+        int status = error.startsWith("NOAUTH") || error.startsWith("WRONGPASS")
                 ? HttpURLConnection.HTTP_UNAUTHORIZED
                 : error.startsWith("NOPERM") ? HttpURLConnection.HTTP_FORBIDDEN : HttpURLConnection.HTTP_BAD_REQUEST;
-        fail(status, error.substring(error.indexOf(' ') + 1));
+        return new WindlassException(status, error.substring(error.indexOf(' ') + 1), null);
+    }
+
+    /** Notes that a node seems to belong to another cluster, and returns how many have seemed so. */
+    int countStranger(URI node) {
+        strangers = strangers.isEmpty() ? new HashSet<>() : strangers;
+        strangers.add(node);
+        return strangers.size();
     }
 
     void fail(int status, String message) {

@@ -12,6 +12,7 @@ import java.net.Socket;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import javax.net.ssl.SSLContext;
@@ -45,6 +46,9 @@ final class RespLine implements AutoCloseable {
          * after the call.
          */
         void onValues(byte[] values, int length);
+
+        /** Receives the connection's first reply, unless that is an error. It has the id of the node's cluster. */
+        void onGreeting(String cluster);
 
         /** Receives an error reply. Its text begins with a code, such as {@code TRYAGAIN}. */
         void onError(String text);
@@ -83,7 +87,11 @@ final class RespLine implements AutoCloseable {
         return Arrays.copyOf(out.array(), out.position());
     }
 
+    /** Connects and greets, with the token if there is one. Call it before {@link #send}. */
     void start() {
+        String token = login.token();
+        List<String> words = token == null ? List.of("2") : List.of("2", "AUTH", "default", token);
+        send(command("HELLO", words.stream().map(word -> word.getBytes(UTF_8)).toList()));
         Thread.ofPlatform().name("windlass-lookups-in").daemon().start(this::run);
     }
 
@@ -115,6 +123,7 @@ final class RespLine implements AutoCloseable {
             InputStream in = socket.getInputStream();
             OutputStream out = socket.getOutputStream();
             Thread.ofPlatform().name("windlass-lookups-out").daemon().start(() -> keepWriting(out));
+            readGreeting(in);
             while (true) {
                 readReply(in);
             }
@@ -163,12 +172,31 @@ final class RespLine implements AutoCloseable {
         return due;
     }
 
+    private void readGreeting(InputStream in) throws IOException {
+        switch (readByte(in)) {
+            case '-' -> listener.onError(readLine(in));
+            case '*' -> listener.onGreeting(readClusterId(in));
+            default -> throw notOfANode();
+        }
+    }
+
+    /** Reads the names and values with which a node answers {@code HELLO}. Each is one line, or a length and then one line. */
+    private String readClusterId(InputStream in) throws IOException {
+        List<String> items = new ArrayList<>();
+        for (int left = readLength(in, MAX_ITEMS); left > 0; left--) {
+            String first = readLine(in);
+            items.add(first.startsWith("$") ? readLine(in) : first);
+        }
+        int name = items.indexOf("cluster");
+        if (name < 0 || name + 1 == items.size()) {
+            throw new IOException(
+                    "the node does not name its cluster: it has yet to join one, or is older than this client");
+        }
+        return items.get(name + 1);
+    }
+
     private void readReply(InputStream in) throws IOException {
         switch (readByte(in)) {
-            case '+' -> {
-                var _ = readLine(in);
-                listener.onValues(values, 0);
-            }
             case '-' -> listener.onError(readLine(in));
             case '*' -> {
                 valueBytes = 0;

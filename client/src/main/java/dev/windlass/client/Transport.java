@@ -20,7 +20,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
@@ -32,7 +31,6 @@ import tools.jackson.databind.JsonNode;
 final class Transport implements AutoCloseable {
     private static final String CLUSTER = "Windlass-Cluster";
     private static final int UNKNOWN_TOKEN = 401;
-    private static final int OTHER_CLUSTER = 412;
     private static final int OVERLOADED = 429;
 
     /**
@@ -91,7 +89,7 @@ final class Transport implements AutoCloseable {
     private final HttpClient http;
     private final FailedNodes failed;
     private final Pulse pulse;
-    private final AtomicReference<@Nullable String> clusterId = new AtomicReference<>();
+    private final OwnCluster cluster = new OwnCluster();
     private volatile Watcher watcher = new Watcher() {};
     private volatile boolean closing;
 
@@ -113,28 +111,14 @@ final class Transport implements AutoCloseable {
         watcher = given;
     }
 
-    void stayWith(String id) {
-        clusterId.set(id);
+    OwnCluster cluster() {
+        return cluster;
     }
 
-    /**
-     * Keeps to the cluster that answers first. Links that it has acknowledged are in no other cluster, so one
-     * client must not mix two.
-     */
     private void noteAnswerOf(String id) {
-        String own = clusterId.compareAndExchange(null, id);
-        if (own != null && !own.equals(id)) {
-            throw otherCluster("A node", "This is cluster " + id);
+        if (!cluster.admits(id)) {
+            throw OwnCluster.refusalOf("A node", "This is cluster " + id);
         }
-    }
-
-    private static WindlassException otherCluster(Object node, String detail) {
-        return new WindlassException(
-                OTHER_CLUSTER,
-                node
-                        + " is in another cluster than the one that this client began with. After a restore, start anew, and"
-                        + " send again what came after the backup. " + detail,
-                null);
     }
 
     /** Returns the reply as a record. One that is cut short is asked for again. */
@@ -294,8 +278,8 @@ final class Transport implements AutoCloseable {
                     nodes.leaveAlone(node, retryAfter);
                 }
                 failure = detail(response.statusCode(), body);
-                if (response.statusCode() == OTHER_CLUSTER) {
-                    passOver(node, strangers, otherCluster(node.url, failure));
+                if (response.statusCode() == OwnCluster.OTHER_CLUSTER) {
+                    passOver(node, strangers, OwnCluster.refusalOf(node.url, failure));
                 } else if (!ASK_AGAIN.contains(response.statusCode())) {
                     WindlassException refused =
                             mayBeStored && call.isBatch() && OF_ONE_ATTEMPT.contains(response.statusCode())
@@ -379,7 +363,7 @@ final class Transport implements AutoCloseable {
             throws IOException {
         HttpRequest.Builder request = HttpRequest.newBuilder(Urls.of(url, call.target()));
         call.headers().forEach(request::header);
-        Optional.ofNullable(clusterId.get()).ifPresent(id -> request.header(CLUSTER, id));
+        cluster.id().ifPresent(id -> request.header(CLUSTER, id));
         byte[] body = call.body();
         WatchedUpload upload = new WatchedUpload(body == null ? new byte[0] : body);
         request.method(call.method(), body == null ? BodyPublishers.noBody() : upload);

@@ -46,23 +46,28 @@ public final class WatchFeed implements AutoCloseable {
      */
     public record Gap(long from, long to) implements Event {}
 
-    private static final Pattern BOOKMARK = Pattern.compile("([0-9]{1,18})@([0-9a-f-]*)");
+    /** A cluster's id, which is empty if it is unknown, and the number that tells a list from earlier ones of its name in that cluster. */
+    private record Origin(String cluster, @Nullable String list) {}
+
+    private static final Pattern BOOKMARK = Pattern.compile("([0-9]{1,18})@([0-9a-f-]*)(?:/(-?[0-9]+))?");
 
     private final Transport transport;
     private final Call call;
     private @Nullable BufferedReader stream;
     private @Nullable Long position;
-    private @Nullable String listNumber;
 
-    private String cluster = "";
+    /** The list that was read last, or else the one that the starting position came from. */
+    private Origin origin;
 
-    /**
-     * The id of the cluster that the starting position came from, or empty if that is unknown. It is null once a node has compared
-     * it with its own.
-     */
-    private @Nullable String unjudgedOrigin;
+    /** Where the starting position came from. It is null once a node has compared that cluster with its own. */
+    private @Nullable Origin unjudgedOrigin;
 
-    WatchFeed(Transport transport, Call call, @Nullable Long fromWindow, String origin) {
+    WatchFeed(Transport transport, Call call, @Nullable Long fromWindow) {
+        this(transport, call, fromWindow, new Origin("", null));
+    }
+
+    private WatchFeed(Transport transport, Call call, @Nullable Long fromWindow, Origin origin) {
+        this.origin = origin;
         this.transport = transport;
         this.call = call;
         this.position = fromWindow;
@@ -81,7 +86,8 @@ public final class WatchFeed implements AutoCloseable {
         if (!parts.matches()) {
             throw new IllegalArgumentException("This is no bookmark of a feed: " + bookmark);
         }
-        return new WatchFeed(transport, call, Long.parseLong(parts.group(1)), parts.group(2));
+        return new WatchFeed(
+                transport, call, Long.parseLong(parts.group(1)), new Origin(parts.group(2), parts.group(3)));
     }
 
     /**
@@ -101,9 +107,10 @@ public final class WatchFeed implements AutoCloseable {
         return Objects.requireNonNull(position);
     }
 
-    /** Returns the position together with its cluster's id, as a text to store and later pass to {@link Watchlist#resume}. */
+    /** Returns the position together with its cluster and its list, as a text to store and later pass to {@link Watchlist#resume}. */
     public String bookmark() {
-        return position() + "@" + Objects.requireNonNullElse(unjudgedOrigin, cluster);
+        Origin of = Objects.requireNonNullElse(unjudgedOrigin, origin);
+        return position() + "@" + of.cluster + (of.list == null ? "" : "/" + of.list);
     }
 
     @Override
@@ -134,23 +141,25 @@ public final class WatchFeed implements AutoCloseable {
     }
 
     private BufferedReader open() {
-        String lastId = unjudgedOrigin == null ? null : (position() - 1) + "@" + unjudgedOrigin;
+        String lastId = unjudgedOrigin == null ? null : (position() - 1) + "@" + unjudgedOrigin.cluster;
         HttpResponse<InputStream> reply =
                 transport.stream(call.with("window", position).withHeader("Last-Event-ID", lastId));
         BufferedReader opened = new BufferedReader(new InputStreamReader(reply.body(), UTF_8));
         stream = opened;
-        reply.headers().firstValue("Windlass-Watchlist").ifPresent(this::requireSameList);
-        cluster = reply.headers().firstValue("Windlass-Cluster").orElse(cluster);
+        requireSameList(new Origin(
+                reply.headers().firstValue("Windlass-Cluster").orElse(origin.cluster),
+                reply.headers().firstValue("Windlass-Watchlist").orElse(origin.list)));
         return opened;
     }
 
-    private void requireSameList(String found) {
-        if (listNumber != null && !found.equals(listNumber)) {
+    /** A list of another cluster passes, since the node then sends a gap. */
+    private void requireSameList(Origin found) {
+        if (origin.list != null && found.cluster.equals(origin.cluster) && !found.equals(origin)) {
             close();
             throw new WindlassException(
                     HttpURLConnection.HTTP_NOT_FOUND, "The watchlist was deleted, and another has its name", null);
         }
-        listNumber = found;
+        origin = found;
     }
 
     private Optional<Event> parse(Map<String, String> block) {

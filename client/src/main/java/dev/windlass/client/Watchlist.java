@@ -69,10 +69,13 @@ public final class Watchlist {
      *     cluster, so the feed then begins with a {@link WatchFeed.Gap} for the windows before it. {@link #resume} avoids that.
      */
     public WatchFeed follow(@Nullable Long fromWindow) {
-        return new WatchFeed(transport, events(), fromWindow, "");
+        return new WatchFeed(transport, events(), fromWindow);
     }
 
-    /** Goes on from a {@link WatchFeed#bookmark}. If that is from another cluster, the feed begins with a gap. */
+    /**
+     * Goes on from a {@link WatchFeed#bookmark}. If that is from another cluster, the feed begins with a gap. It throws a 404 if the
+     * list has been deleted since, even if another has its name.
+     */
     public WatchFeed resume(String bookmark) {
         return WatchFeed.resume(transport, events(), bookmark);
     }

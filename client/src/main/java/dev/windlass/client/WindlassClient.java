@@ -83,7 +83,8 @@ public final class WindlassClient implements AutoCloseable {
                         .sorted(Comparator.comparingLong(
                                 url -> new SplittableRandom(order + url.hashCode()).nextLong()))
                         .toList(),
-                new Login(options.token(), options.tls()));
+                new Login(options.token(), options.tls()),
+                transport.cluster());
     }
 
     public WindlassClient(URI... urls) {
@@ -121,7 +122,7 @@ public final class WindlassClient implements AutoCloseable {
      * client keeps to the cluster that answers it first.
      */
     public void stayWith(String clusterId) {
-        transport.stayWith(clusterId);
+        transport.cluster().stayWith(clusterId);
     }
 
     /**

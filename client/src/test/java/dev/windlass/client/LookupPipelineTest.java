@@ -18,7 +18,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -109,6 +111,46 @@ class LookupPipelineTest {
     }
 
     @Test
+    void aClientKeepsToTheClusterThatAnsweredItFirst() throws IOException {
+        AtomicReference<String> greeting = new AtomicReference<>(helloOf("first"));
+        LookupPipeline pipeline = pipelineTo(node(
+                greeting::get,
+                id -> id.equals("replace")
+                                && !greeting.getAndSet(helloOf("second")).equals(helloOf("second"))
+                        ? END
+                        : answerTo(id)));
+
+        assertThat(pipeline.lookUp(List.of("a"), LONG).join().window()).isEqualTo(7);
+        assertFails(pipeline.lookUp(List.of("replace"), LONG), 412);
+    }
+
+    @Test
+    void aClientKeepsToTheClusterThatItIsToldOf() throws IOException {
+        try (WindlassClient client = new WindlassClient(node(LookupPipelineTest::answerTo))) {
+            assertThat(client.lookupAsync(List.of("a"), LONG).join().window()).isEqualTo(7);
+            client.stayWith("another");
+
+            assertFails(client.lookupAsync(List.of("a"), LONG), 412);
+        }
+    }
+
+    @Test
+    void aStrangerAtOneAddressIsPassedOver() throws IOException {
+        URI stranger = node(() -> "-WRONGPASS That is no token\r\n", _ -> "-NOAUTH\r\n");
+        URI own = node(LookupPipelineTest::answerTo);
+
+        assertThat(pipelineTo(stranger, own).lookUp(List.of("a"), LONG).join().window())
+                .isEqualTo(7);
+    }
+
+    private static void assertFails(CompletableFuture<LatestAccounts> lookup, int status) {
+        assertThatThrownBy(lookup::join)
+                .cause()
+                .isInstanceOfSatisfying(
+                        WindlassException.class, e -> assertThat(e.status()).isEqualTo(status));
+    }
+
+    @Test
     void aLookupFailsAtItsDeadlineAndWhenTheClientIsClosed() throws IOException {
         LookupPipeline pipeline = pipelineTo(node(_ -> SILENCE), node(_ -> SILENCE));
         CompletableFuture<LatestAccounts> patient = pipeline.lookUp(List.of("a"), LONG);
@@ -143,12 +185,21 @@ class LookupPipelineTest {
 
     /** Starts a node that answers lookups of one id, and returns the address that its HTTP would have. */
     private URI node(UnaryOperator<String> replies) throws IOException {
+        return node(() -> helloOf("own"), replies);
+    }
+
+    private static String helloOf(String cluster) {
+        return "*6\r\n$5\r\nproto\r\n:2\r\n$7\r\nmodules\r\n*0\r\n$7\r\ncluster\r\n$%d\r\n%s\r\n"
+                .formatted(cluster.length(), cluster);
+    }
+
+    private URI node(Supplier<String> greeting, UnaryOperator<String> replies) throws IOException {
         ServerSocket listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
         open.add(listener);
         Thread.ofPlatform().daemon().start(() -> {
             while (!listener.isClosed()) {
                 try (Socket socket = listener.accept()) {
-                    serve(socket, replies);
+                    serve(socket, greeting, replies);
                 } catch (IOException _) {
                     // The client has left, or the test is over.
                 }
@@ -157,12 +208,13 @@ class LookupPipelineTest {
         return URI.create("http://127.0.0.1:" + (listener.getLocalPort() - 7));
     }
 
-    private static void serve(Socket socket, UnaryOperator<String> replies) throws IOException {
+    private static void serve(Socket socket, Supplier<String> greeting, UnaryOperator<String> replies)
+            throws IOException {
         BufferedReader in = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
         for (String line = in.readLine(); line != null; line = in.readLine()) {
             String reply = SILENCE;
-            if (line.equals("PING")) {
-                reply = "+PONG\r\n";
+            if (line.equals("HELLO") || line.equals("PING")) {
+                reply = greeting.get();
             } else if (line.equals("MGET") && in.readLine() != null) {
                 reply = replies.apply(in.readLine());
             }

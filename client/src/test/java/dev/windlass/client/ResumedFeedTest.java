@@ -8,6 +8,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,6 +34,43 @@ class ResumedFeedTest {
                     .isInstanceOfSatisfying(
                             WindlassException.class, e -> assertThat(e.status()).isEqualTo(status));
             assertThat(feed.position()).isEqualTo(5);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"a, 7, true", "a, 8, false", "b, 8, true"})
+    void aBookmarkIsOfOneListInItsCluster(String cluster, String list, boolean goesOn) throws IOException {
+        String bookmark = bookmarkAfterAnEvent("a", "7", watchlist -> watchlist.follow(0L));
+
+        if (goesOn) {
+            assertThat(bookmarkAfterAnEvent(cluster, list, watchlist -> watchlist.resume(bookmark)))
+                    .isEqualTo(bookmarkAfterAnEvent(cluster, list, watchlist -> watchlist.follow(0L)));
+        } else {
+            assertThatThrownBy(() -> bookmarkAfterAnEvent(cluster, list, watchlist -> watchlist.resume(bookmark)))
+                    .isInstanceOfSatisfying(
+                            WindlassException.class, e -> assertThat(e.status()).isEqualTo(404));
+        }
+    }
+
+    @Test
+    void aBookmarkThatNamesNoListStillWorks() throws IOException {
+        assertThat(bookmarkAfterAnEvent("a", "7", watchlist -> watchlist.resume("2@a")))
+                .startsWith("5@a");
+    }
+
+    private static String bookmarkAfterAnEvent(String cluster, String list, Function<Watchlist, WatchFeed> start)
+            throws IOException {
+        try (FakeNode node = new FakeNode();
+                WindlassClient client = new WindlassClient(node.url())) {
+            node.serve("/v1/watchlists", exchange -> {
+                exchange.getResponseHeaders().set("Windlass-Cluster", cluster);
+                exchange.getResponseHeaders().set("Windlass-Watchlist", list);
+                FakeNode.answer(exchange, 200, event(4));
+            });
+            try (WatchFeed feed = start.apply(client.watchlist("case"))) {
+                feed.next();
+                return feed.bookmark();
+            }
         }
     }
 

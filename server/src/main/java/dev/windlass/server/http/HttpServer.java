@@ -16,7 +16,6 @@ import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
 import org.eclipse.jetty.server.SslConnectionFactory;
 import org.eclipse.jetty.util.component.LifeCycle;
-import org.eclipse.jetty.util.ssl.SslContextFactory;
 
 /** Serves a list of routes over HTTP/1.1. */
 public final class HttpServer implements AutoCloseable {
@@ -171,9 +170,8 @@ public final class HttpServer implements AutoCloseable {
 
     /** Turns TLS on. Plain HTTP is still understood, but only so that {@link SiteGuard} can say why it is refused. */
     private void useTls(SSLContext context) {
-        SslContextFactory.Server keys = new SslContextFactory.Server();
-        keys.setSslContext(context);
-        SslConnectionFactory tls = new SslConnectionFactory(keys, connector.getDefaultProtocol());
+        SslConnectionFactory tls =
+                new SslConnectionFactory(ServerTls.factoryOf(context), connector.getDefaultProtocol());
         // Jetty's customizer would check each Host header against the certificate, which is the client's business.
         tls.setEnsureSecureRequestCustomizer(false);
         connector.addFirstConnectionFactory(new DetectorConnectionFactory(tls));

@@ -50,6 +50,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -355,7 +356,8 @@ public final class NodeCommand implements Callable<Integer> {
                     guard,
                     keyspace,
                     capacity.memory(),
-                    backend.metrics()::countRequest);
+                    backend.metrics()::countRequest,
+                    () -> config.identity().get().map(UUID::toString));
         } catch (IOException e) {
             throw new CommandFailure(
                     "Cannot listen on " + address + ": " + e.getMessage()

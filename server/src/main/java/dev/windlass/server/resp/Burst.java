@@ -28,6 +28,18 @@ final class Burst {
 
     private record Answered(byte[] reply) implements Command {}
 
+    /** Commands in a row that were dropped unread for one reason. However many they are, they take the memory of one. */
+    private static final class Dropped implements Command {
+        final Problem reason;
+        final byte[] reply;
+        long count;
+
+        Dropped(Problem reason) {
+            this.reason = reason;
+            this.reply = Replies.of(reason);
+        }
+    }
+
     /**
      * A {@code GET}, or an {@code MGET} if {@code isArray}, of the burst's keys from {@code from} up to {@code to}. {@code nil} is
      * the reply for a missing value.
@@ -60,6 +72,14 @@ final class Burst {
     void addReply(byte[] reply) {
         commands.add(new Answered(reply));
         replyBytes += reply.length;
+    }
+
+    /** Adds a refusal of a command that was not read. This is allowed even if the burst is full. */
+    void addDropped(Problem reason) {
+        if (commands.isEmpty() || !(commands.getLast() instanceof Dropped last && last.reason.equals(reason))) {
+            commands.add(new Dropped(reason));
+        }
+        ((Dropped) commands.getLast()).count++;
     }
 
     /** Adds a lookup command. The caller has already added its keys, the first of them with the number {@code from}. */
@@ -109,6 +129,11 @@ final class Burst {
                 case Answered(byte[] reply) -> {
                     out.add(reply);
                     nextCommand++;
+                }
+                case Dropped dropped -> {
+                    observer.answered(ROUTE, dropped.reason.status(), nanos);
+                    out.add(dropped.reply);
+                    nextCommand += --dropped.count == 0 ? 1 : 0;
                 }
                 case Lookup lookup -> write(lookup, out, observer, nanos);
             }

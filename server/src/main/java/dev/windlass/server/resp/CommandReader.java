@@ -22,6 +22,7 @@ final class CommandReader {
     /** The only command that is accepted as a plain line and not as an array, since health checks send it that way. */
     private static final byte[] PING_LINE = "PING\r\n".getBytes(US_ASCII);
 
+    private static final String NO_STRING = "a command's parts must be strings";
     private static final int MAX_DIGITS = 9;
     private static final int INCOMPLETE = -1;
     private static final int FIRST_STRINGS = 8;
@@ -47,6 +48,14 @@ final class CommandReader {
     private int[] places = new int[2 * FIRST_STRINGS];
 
     private int afterNumber;
+
+    /** Whether the command that is being read is {@linkplain #dropUnfinished dropped}. */
+    private boolean isDropped;
+
+    /** How many bytes of a dropped command have been passed over, and how many its present string still has. */
+    private int droppedBytes;
+
+    private int bytesToDrop;
 
     void append(ByteBuf more) {
         int length = more.readableBytes();
@@ -88,11 +97,27 @@ final class CommandReader {
             }
         }
         while (count < wanted) {
-            if (!readString()) {
+            if (!(isDropped ? dropString() : readString())) {
                 return false;
             }
         }
         return true;
+    }
+
+    /**
+     * Keeps no byte of the command that {@link #next} has just found unfinished, neither those that have come nor those that will.
+     * Its end is still found, so the connection can go on.
+     */
+    void dropUnfinished() throws Malformed {
+        if (wanted != INCOMPLETE) {
+            isDropped = true;
+            var _ = dropString();
+        }
+    }
+
+    /** Tells whether the command has been dropped, and so has no strings to read. */
+    boolean isDropped() {
+        return isDropped;
     }
 
     /** Returns how many strings the command has, counting its name. */
@@ -134,6 +159,8 @@ final class CommandReader {
             commandStart = position;
             wanted = INCOMPLETE;
             count = 0;
+            isDropped = false;
+            droppedBytes = 0;
         }
     }
 
@@ -180,7 +207,7 @@ final class CommandReader {
     }
 
     private boolean readString() throws Malformed {
-        int length = readNumber('$', "a command's parts must be strings");
+        int length = readNumber('$', NO_STRING);
         if (length == INCOMPLETE) {
             return false;
         }
@@ -193,6 +220,23 @@ final class CommandReader {
         }
         addString(afterNumber, length);
         return true;
+    }
+
+    private boolean dropString() throws Malformed {
+        int length = bytesToDrop > 0 ? INCOMPLETE : readNumber('$', NO_STRING);
+        if (length != INCOMPLETE) {
+            requireRoom(afterNumber - position + length + 2);
+            position = afterNumber;
+            bytesToDrop = length + 2;
+        }
+        int present = Math.min(bytesToDrop, end - position);
+        position += present;
+        bytesToDrop -= present;
+        droppedBytes += position - commandStart;
+        commandStart = position;
+        boolean hasEnded = present > 0 && bytesToDrop == 0;
+        count += hasEnded ? 1 : 0;
+        return hasEnded;
     }
 
     private void addString(int offset, int length) {
@@ -237,7 +281,7 @@ final class CommandReader {
     }
 
     private void requireRoom(int moreBytes) throws Malformed {
-        if (position - commandStart + moreBytes > MAX_COMMAND_BYTES) {
+        if (droppedBytes + position - commandStart + moreBytes > MAX_COMMAND_BYTES) {
             throw tooLarge();
         }
     }

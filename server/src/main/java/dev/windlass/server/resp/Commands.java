@@ -1,6 +1,7 @@
 package dev.windlass.server.resp;
 
 import dev.windlass.text.Excerpts;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,9 @@ final class Commands {
          * replies with {@code onSuccess}.
          */
         void signIn(String token, Supplier<byte[]> onSuccess);
+
+        /** Returns the id of the node's cluster, unless it has yet to learn that. */
+        Optional<String> clusterId();
 
         /** Sends a last reply, and then closes the connection. */
         void end(byte[] reply);
@@ -65,8 +69,10 @@ final class Commands {
         }
         Burst burst = connection.burst();
         int from = burst.keys.size();
+        // The guard will refuse and audit a lookup without a token, so its keys need no memory.
+        int kept = connection.isSignedIn() ? count : 0;
         try {
-            for (int key = 1; key <= count; key++) {
+            for (int key = 1; key <= kept; key++) {
                 burst.keys.add(command.bytes(), command.offset(key), command.length(key));
             }
         } catch (IllegalArgumentException e) {
@@ -141,7 +147,7 @@ final class Commands {
         }
         Supplier<byte[]> greet = () -> {
             protocol = Integer.parseInt(version);
-            return Replies.hello(protocol);
+            return Replies.hello(protocol, connection.clusterId());
         };
         if (token > 0) {
             return signIn(token, greet);

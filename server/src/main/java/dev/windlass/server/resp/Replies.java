@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.windlass.engine.EngineException;
 import dev.windlass.server.http.Problem;
 import java.nio.ByteBuffer;
+import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,13 +43,15 @@ final class Replies {
 
     /**
      * Encodes the reply to {@code HELLO}. It claims to be Redis 6.0.0, which has all our commands, since clients choose what they
-     * send by the server's name and version.
+     * send by the server's name and version. The field {@code cluster} is our own.
      */
-    static byte[] hello(int protocol) {
-        return bytesOf((protocol == 3 ? "%7\r\n" : "*14\r\n")
+    static byte[] hello(int protocol, Optional<String> clusterId) {
+        int fields = clusterId.isPresent() ? 8 : 7;
+        return bytesOf((protocol == 3 ? "%" + fields : "*" + 2 * fields) + "\r\n"
                 + strings("server", "redis", "version", "6.0.0", "proto") + ":" + protocol + "\r\n"
                 + strings("id") + ":0\r\n"
-                + strings("mode", "standalone", "role", "master", "modules") + "*0\r\n");
+                + strings("mode", "standalone", "role", "master", "modules") + "*0\r\n"
+                + clusterId.map(id -> strings("cluster", id)).orElse(""));
     }
 
     /**

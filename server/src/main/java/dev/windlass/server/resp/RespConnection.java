@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -31,6 +32,9 @@ import org.slf4j.LoggerFactory;
  * <p>Commands are gathered into a {@link Burst}. That waits for memory and for its token's check, is read in parallel with earlier
  * bursts, and is written after them. A stage that is full stops the one before it, so a client that floods or reads slowly ends up
  * blocked at its own socket.
+ *
+ * <p>Waiting does not help if there is no room for the rest of a command, or for the rest of a pipeline whose client reads nothing
+ * until it has sent all. Such commands are dropped, and each gets an error in its turn.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A write that fails closes the channel.
 final class RespConnection extends ChannelInboundHandlerAdapter implements Commands.Effects {
@@ -53,6 +57,12 @@ final class RespConnection extends ChannelInboundHandlerAdapter implements Comma
      * so with a small buffer both sides would wait for ever.
      */
     private static final int MOST_BACKLOG_BYTES = 16 << 20;
+
+    /** The most unprocessed bytes that are buffered for a caller without a token. The longest {@code HELLO} fits. */
+    private static final int MOST_BYTES_OF_STRANGER = 4 << 10;
+
+    private static final Problem NO_MEMORY = new Problem(429, "This node's memory for reads is in use for now");
+    private static final Problem NO_TOKEN = new Problem(401, "The caller has no token");
 
     /**
      * How long to keep reading after the last reply. Closing a socket with unread bytes resets the connection, and the client might
@@ -98,6 +108,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter implements Comma
         this.backlog = server.memory().openGauge(Use.READS);
         this.keysAtOnce = Math.clamp(
                 server.memory().limitBytes(Use.READS) / MEMORY_PER_KEY_AT_ONCE, FEWEST_KEYS_AT_ONCE, MOST_KEYS_AT_ONCE);
+        channel.config().setRecvByteBufAllocator(new ReadSizes(this::isSignedIn));
         long millis = server.patience().toMillis();
         Future<?> checks =
                 channel.eventLoop().scheduleWithFixedDelay(this::endIfStuck, millis, millis, TimeUnit.MILLISECONDS);
@@ -189,6 +200,11 @@ final class RespConnection extends ChannelInboundHandlerAdapter implements Comma
     }
 
     @Override
+    public Optional<String> clusterId() {
+        return server.clusterId().get();
+    }
+
+    @Override
     public void end(byte[] reply) {
         burst().addReply(reply);
         isEnding = true;
@@ -209,9 +225,16 @@ final class RespConnection extends ChannelInboundHandlerAdapter implements Comma
                 takeCommands();
                 hasMoved = beginBurst();
                 hasMoved |= writeReplies();
+                if (!hasMoved) {
+                    reader.trim();
+                    countBacklog();
+                    hasMoved = dropBacklogIfItCannotWait();
+                }
             }
-            reader.trim();
-            countBacklog();
+            if (!isSignedIn() && !channel.isWritable()) {
+                // Its unread replies would take more memory than a caller without a token may have.
+                channel.close();
+            }
             endIfDone();
             readOnIfThereIsRoom();
         } catch (RuntimeException e) {
@@ -226,11 +249,43 @@ final class RespConnection extends ChannelInboundHandlerAdapter implements Comma
     private void takeCommands() {
         try {
             while (!isEnding && !isCheckingToken && !isFillingComplete() && reader.next()) {
-                commands.take();
+                if (reader.isDropped()) {
+                    refuseDropped();
+                } else {
+                    commands.take();
+                }
             }
         } catch (CommandReader.Malformed e) {
-            end(Replies.error("ERR", "Protocol error: " + e.getMessage()));
+            endAt(e);
         }
+    }
+
+    /**
+     * Drops the buffered commands if they take more room than they may, and no read that is under way will free it. Tells whether it
+     * did.
+     */
+    private boolean dropBacklogIfItCannotWait() {
+        boolean lacksRoom = isShortOfMemory || (!isSignedIn() && reader.unreadBytes() > MOST_BYTES_OF_STRANGER);
+        if (!lacksRoom || isEnding || isCheckingToken || (!isIdle() && channel.isWritable())) {
+            return false;
+        }
+        try {
+            while (reader.next()) {
+                refuseDropped();
+            }
+            reader.dropUnfinished();
+        } catch (CommandReader.Malformed e) {
+            endAt(e);
+        }
+        return true;
+    }
+
+    private void refuseDropped() {
+        burst().addDropped(isSignedIn() ? NO_MEMORY : NO_TOKEN);
+    }
+
+    private void endAt(CommandReader.Malformed mistake) {
+        end(Replies.error("ERR", "Protocol error: " + mistake.getMessage()));
     }
 
     @SuppressWarnings("ReferenceEquality") // A token that is given again begins a burst too.
@@ -255,7 +310,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter implements Comma
         bursts.add(burst);
         keysUnderWay += burst.keys.size();
         if (!hasRoom) {
-            burst.refuse(new Problem(429, "This node's memory for reads is in use for now"));
+            burst.refuse(NO_MEMORY);
             burst.room.resize(burst.bytes());
         } else if (burst.lookups() > 0) {
             admitAndRead(burst);
@@ -342,14 +397,17 @@ final class RespConnection extends ChannelInboundHandlerAdapter implements Comma
      */
     private void countBacklog() {
         long bytes = Math.max(0, reader.capacity() - CommandReader.KEPT_BYTES);
-        if (bytes != backlog.bytes()) {
-            isShortOfMemory = !backlog.tryResize(bytes);
+        if (bytes != backlog.bytes() || isShortOfMemory) {
+            // The account refuses only growth, so asking for one more byte shows whether a shortage is over.
+            isShortOfMemory = !backlog.tryResize(bytes == backlog.bytes() ? bytes + 1 : bytes);
             backlog.resize(bytes);
         }
     }
 
     private void readOnIfThereIsRoom() {
-        int mostBytes = channel.isWritable() || !isSignedIn() ? CommandReader.MAX_COMMAND_BYTES : MOST_BACKLOG_BYTES;
+        int mostBytes = !isSignedIn()
+                ? MOST_BYTES_OF_STRANGER
+                : channel.isWritable() ? CommandReader.MAX_COMMAND_BYTES : MOST_BACKLOG_BYTES;
         boolean reads = isEnding || (!isShortOfMemory && reader.unreadBytes() <= mostBytes);
         if (reads != channel.config().isAutoRead()) {
             channel.config().setAutoRead(reads);
@@ -363,13 +421,6 @@ final class RespConnection extends ChannelInboundHandlerAdapter implements Comma
     private void endIfDone() {
         if (!isIdle()) {
             return;
-        }
-        if (isShortOfMemory && !isEnding) {
-            // The buffer holds only part of one large command, and no pending reply would free any memory, so give up.
-            channel.write(channel.alloc()
-                    .buffer()
-                    .writeBytes(Replies.error("TRYAGAIN", "This node's memory for reads is in use for now")));
-            isEnding = true;
         }
         if (hasInputEnded) {
             channel.writeAndFlush(channel.alloc().buffer(0)).addListener(_ -> channel.close());

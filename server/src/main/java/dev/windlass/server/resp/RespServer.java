@@ -6,9 +6,9 @@ import dev.windlass.engine.memory.Reservation;
 import dev.windlass.engine.memory.Use;
 import dev.windlass.server.http.Guard;
 import dev.windlass.server.http.RequestObserver;
+import dev.windlass.server.http.ServerTls;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
@@ -17,9 +17,6 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
-import io.netty.channel.epoll.Epoll;
-import io.netty.channel.epoll.EpollIoHandler;
-import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
@@ -31,8 +28,8 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLEngine;
 
 /** Listens for clients of the Redis protocol. It has threads of its own, so that no client can hold up the frames between nodes. */
 public final class RespServer implements AutoCloseable {
@@ -40,7 +37,6 @@ public final class RespServer implements AutoCloseable {
     private static final int ACCEPT_QUEUE = 1_024;
     private static final int CORES_PER_THREAD = 4;
     private static final int MAX_THREADS = 4;
-    private static final int MAX_READ_BYTES = 64 << 10;
 
     /** The memory that a connection keeps between its commands, without and with TLS. */
     private static final int CONNECTION_BYTES = CommandReader.KEPT_BYTES + (12 << 10);
@@ -52,16 +48,22 @@ public final class RespServer implements AutoCloseable {
 
     /** What all connections use. */
     record Shared(
-            Keyspace keyspace, GuardedReads reads, MemoryAccount memory, RequestObserver observer, Duration patience) {}
+            Keyspace keyspace,
+            GuardedReads reads,
+            MemoryAccount memory,
+            RequestObserver observer,
+            Supplier<Optional<String>> clusterId,
+            Duration patience) {}
 
-    private final boolean hasEpoll = Epoll.isAvailable();
+    /** These use NIO, since Netty's epoll loses a socket whose client has stopped sending while replies are still being written. */
     private final EventLoopGroup threads = new MultiThreadIoEventLoopGroup(
             Math.clamp(Runtime.getRuntime().availableProcessors() / CORES_PER_THREAD, 1, MAX_THREADS),
             new DefaultThreadFactory("resp", true),
-            hasEpoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+            NioIoHandler.newFactory());
+
     private final AtomicInteger connections = new AtomicInteger();
     private final Shared shared;
-    private final Optional<SSLContext> tls;
+    private final Optional<ServerTls> tls;
     private final int connectionBytes;
     private final long maxConnections;
     private final Channel listener;
@@ -73,14 +75,15 @@ public final class RespServer implements AutoCloseable {
             Guard guard,
             Keyspace keyspace,
             MemoryAccount memory,
-            RequestObserver observer)
+            RequestObserver observer,
+            Supplier<Optional<String>> clusterId)
             throws IOException {
-        this(address, tls, new Shared(keyspace, new GuardedReads(guard), memory, observer, PATIENCE));
+        this(address, tls, new Shared(keyspace, new GuardedReads(guard), memory, observer, clusterId, PATIENCE));
     }
 
     RespServer(InetSocketAddress address, Optional<SSLContext> tls, Shared shared) throws IOException {
         this.shared = shared;
-        this.tls = tls;
+        this.tls = tls.map(ServerTls::new);
         this.connectionBytes = tls.isPresent() ? TLS_CONNECTION_BYTES : CONNECTION_BYTES;
         // Use at most half of the node's memory for connections, and leave the rest for HTTP.
         this.maxConnections =
@@ -100,7 +103,7 @@ public final class RespServer implements AutoCloseable {
     private ServerBootstrap bootstrap() {
         return new ServerBootstrap()
                 .group(threads)
-                .channel(hasEpoll ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+                .channel(NioServerSocketChannel.class)
                 .option(ChannelOption.SO_BACKLOG, ACCEPT_QUEUE)
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .childOption(ChannelOption.ALLOCATOR, DirectBuffers.POOL)
@@ -110,8 +113,6 @@ public final class RespServer implements AutoCloseable {
                 .childOption(
                         ChannelOption.WRITE_BUFFER_WATER_MARK,
                         new WriteBufferWaterMark(ReplyBuffer.PIECE_BYTES / 2, ReplyBuffer.PIECE_BYTES))
-                .childOption(
-                        ChannelOption.RECVBUF_ALLOCATOR, new AdaptiveRecvByteBufAllocator(512, 2_048, MAX_READ_BYTES))
                 .childHandler(new ChannelInitializer<SocketChannel>() {
                     @Override
                     protected void initChannel(SocketChannel channel) {
@@ -129,7 +130,7 @@ public final class RespServer implements AutoCloseable {
             room.close();
         });
         if (hasRoom) {
-            tls.ifPresent(context -> channel.pipeline().addLast(new SslHandler(engineOf(context))));
+            tls.ifPresent(keys -> channel.pipeline().addLast(new SslHandler(keys.newEngine())));
             channel.pipeline().addLast(new RespConnection(shared, channel));
         } else if (tls.isPresent()) {
             // Close without an error reply, since the TLS handshake for that would take the very memory that is
@@ -140,12 +141,6 @@ public final class RespServer implements AutoCloseable {
                             Replies.error("TRYAGAIN", "This node has no room for another connection")))
                     .addListener(ChannelFutureListener.CLOSE);
         }
-    }
-
-    private static SSLEngine engineOf(SSLContext context) {
-        SSLEngine engine = context.createSSLEngine();
-        engine.setUseClientMode(false);
-        return engine;
     }
 
     @Override

@@ -9,6 +9,7 @@ import dev.windlass.engine.memory.MemoryAccount;
 import dev.windlass.engine.memory.Reservation;
 import dev.windlass.engine.memory.Use;
 import dev.windlass.server.http.Guard;
+import dev.windlass.server.http.Problem;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -46,6 +47,7 @@ class RespServerTest {
     private final LongAccumulator mostKeysUnderWay = new LongAccumulator(Math::max, 0);
 
     private volatile boolean holdsReads;
+    private Guard guard = Guard.OPEN;
     private RespServer server;
     private RespClient client;
 
@@ -63,7 +65,7 @@ class RespServerTest {
 
     @Test
     void answersWhatClientsSendWhenTheyConnect() throws IOException {
-        assertThat(client.ask("hello")).contains("server, redis", "proto, :2");
+        assertThat(client.ask("hello")).contains("server, redis", "proto, :2", "cluster, own");
         assertThat(client.ask("HELLO 4")).startsWith("-NOPROTO");
         assertThat(client.ask("HELLO 3 AUTH only")).startsWith("-ERR");
         assertThat(client.ask("GET unseen")).isEqualTo("$-1");
@@ -203,15 +205,75 @@ class RespServerTest {
 
     @Test
     void withoutMemoryALookupIsToldToTryAgain() throws IOException {
-        List<Reservation> hogs = new ArrayList<>();
-        do {
-            hogs.add(memory.openGauge(Use.READS));
-        } while (hogs.getLast().tryResize(4 << 10));
+        List<Reservation> hogs = takeAllMemory();
 
         assertThat(client.ask("MGET a b")).startsWith("-TRYAGAIN").contains("memory");
         assertThat(client.ask("PING")).isEqualTo("+PONG");
         hogs.forEach(Reservation::close);
         assertThat(client.ask("GET a")).isEqualTo("\"a@7\"");
+    }
+
+    @Test
+    void withoutMemoryALargeCommandIsToldToTryAgainAndTheConnectionGoesOn() throws IOException {
+        List<Reservation> hogs = takeAllMemory();
+        String large = "MGET" + (" " + "x".repeat(128)).repeat(1_000);
+
+        assertThat(client.ask(large)).startsWith("-TRYAGAIN").contains("memory");
+        assertThat(client.ask("PING")).isEqualTo("+PONG");
+        hogs.forEach(Reservation::close);
+        assertThat(client.ask(large).split(",", -1)).hasSize(1_000);
+    }
+
+    /** The replies to the first commands fill the socket's buffers, and the node has no room for the others. */
+    @Test
+    void withoutMemoryAPipelineThatIsSentWholeGetsAReplyForEachCommand() throws IOException {
+        List<Reservation> hogs = takeAllMemory();
+        int commands = 700_000;
+        client.sendRaw(RespClient.spelled(List.of("GET", "a")).repeat(commands));
+
+        for (int reply = 0; reply < commands; reply++) {
+            assertThat(client.reply()).startsWith("-TRYAGAIN");
+        }
+        hogs.forEach(Reservation::close);
+        assertThat(client.ask("GET b")).isEqualTo("\"b@7\"");
+    }
+
+    @Test
+    void aLargePipelineWhoseSenderHasFinishedGetsAllItsReplies() throws IOException {
+        int commands = 100_000;
+        for (int round = 0; round < 5; round++) {
+            try (RespClient sender = new RespClient(server.port())) {
+                sender.sendRaw(
+                        RespClient.spelled(List.of("MGET", "x".repeat(100))).repeat(commands));
+                sender.socket.shutdownOutput();
+
+                for (int reply = 0; reply < commands; reply++) {
+                    assertThat(sender.reply()).endsWith("x@7\"]");
+                }
+                assertThat(sender.reply()).isNull();
+            }
+        }
+    }
+
+    @Test
+    void aCallerWithoutATokenGetsOnlyAFewKibibytes() throws IOException, InterruptedException {
+        allMemoryComesBack();
+        guard = new OneToken();
+        serve(Duration.ofMinutes(5));
+
+        assertThat(client.ask("MGET" + " a".repeat(500))).startsWith("-NOAUTH");
+        assertThat(client.ask("ECHO " + "x".repeat(900_000))).startsWith("-NOAUTH");
+        assertThat(client.ask("AUTH " + "x".repeat(900_000))).startsWith("-NOAUTH");
+        assertThat(client.ask("AUTH wrong")).startsWith("-WRONGPASS");
+        assertThat(mostReserved.get()).isLessThan(8 << 10);
+
+        int commands = 5_000;
+        client.sendRaw(RespClient.spelled(List.of("AUTH", "right"))
+                + RespClient.spelled(List.of("GET", "a")).repeat(commands));
+        assertThat(client.reply()).isEqualTo("+OK");
+        for (int reply = 0; reply < commands; reply++) {
+            assertThat(client.reply()).isEqualTo("\"a@7\"");
+        }
     }
 
     @Test
@@ -227,17 +289,48 @@ class RespServerTest {
         read.accept(7);
     }
 
+    private List<Reservation> takeAllMemory() {
+        List<Reservation> hogs = new ArrayList<>();
+        do {
+            hogs.add(memory.openGauge(Use.READS));
+        } while (hogs.getLast().tryResize(4 << 10));
+        return hogs;
+    }
+
     private void serve(Duration patience) throws IOException {
         server = new RespServer(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 Optional.empty(),
-                new RespServer.Shared(Words::new, new GuardedReads(Guard.OPEN), memory, (_, _, _) -> {}, patience));
+                new RespServer.Shared(
+                        Words::new,
+                        new GuardedReads(guard),
+                        memory,
+                        (_, _, _) -> {},
+                        () -> Optional.of("own"),
+                        patience));
         client = new RespClient(server.port());
     }
 
     private static void await(BooleanSupplier condition) throws InterruptedException {
         while (!condition.getAsBoolean()) {
             Thread.sleep(5);
+        }
+    }
+
+    /** Lets in the token "right". It notes the memory for reads whenever it is asked about a caller that it does not know. */
+    private final class OneToken implements Guard {
+        @Override
+        public Visit admit(Arrival arrival) {
+            if (!knows(arrival.authorization())) {
+                throw new Problem(401, "That is no token");
+            }
+            return Visit.UNWATCHED;
+        }
+
+        @Override
+        public boolean knows(String authorization) {
+            mostReserved.accumulate(memory.reservedBytes(Use.READS));
+            return "Bearer right".equals(authorization);
         }
     }
 

@@ -157,7 +157,7 @@ class ResumedStreamsTest extends ServedInMemory {
             assertThat(resumed.bookmark()).as("until the gap is read").isEqualTo(bookmark);
             for (WatchFeed feed : List.of(resumed, byNumber)) {
                 assertThat(feed.next()).isEqualTo(new WatchFeed.Gap(0, 1));
-                assertThat(feed.bookmark()).isEqualTo("2@" + client.status().clusterId());
+                assertThat(feed.bookmark()).matches("2@" + client.status().clusterId() + "/-?[0-9]+");
                 assertThat(feed.next()).extracting("window").isEqualTo(2L);
             }
         }
