@@ -12,6 +12,7 @@ import dev.windlass.components.contraction.removal.Cut;
 import dev.windlass.components.contraction.removal.Retractions;
 import dev.windlass.components.contraction.split.Rebuild;
 import dev.windlass.components.contraction.split.Repair;
+import dev.windlass.components.contraction.split.Work;
 import dev.windlass.components.contraction.stages.Background;
 import dev.windlass.components.contraction.stages.LocalStage;
 import dev.windlass.components.contraction.stages.Stages;
@@ -95,15 +96,9 @@ final class RebuildPlan implements Stages.Plan<RebuildPlan.Stage> {
     }
 
     static boolean isDue(LoopPhase phase) {
-        return Rebuild.phase(phase) != Rebuild.Phase.IDLE && !Rebuild.isAboutToSwitch(phase);
-    }
-
-    /**
-     * Tells whether repairs of the live forest must wait. They would let the link store drop links that the second forest's repair
-     * still has to read.
-     */
-    static boolean barsLiveForest(LoopPhase phase) {
-        return Register.BUILD_IS_IN_REPAIR.get(phase) != 0 && Register.BUILD_HAS_SEARCHED.get(phase) != 0;
+        return Work.REBUILDING.mayRun(phase)
+                && Rebuild.phase(phase) != Rebuild.Phase.IDLE
+                && !Rebuild.isAboutToSwitch(phase);
     }
 
     Repair repair() {
@@ -230,7 +225,7 @@ final class RebuildPlan implements Stages.Plan<RebuildPlan.Stage> {
         if (Register.BUILD_IS_IN_REPAIR.get(step) != 0) {
             return new Stage(Task.REPAIR);
         }
-        if (Rebuild.barsRepairs(step)) {
+        if (Rebuild.isSwitching(step)) {
             rebuild.countNew(step);
         }
         return switch (Rebuild.phase(step)) {
@@ -246,7 +241,7 @@ final class RebuildPlan implements Stages.Plan<RebuildPlan.Stage> {
     }
 
     private @Nullable Stage afterComparing(Superstep step, long signals) {
-        if (Rebuild.barsRepairs(step)) {
+        if (Rebuild.isSwitching(step)) {
             return new Stage(Task.FILE_PIECES);
         }
         return noted.get(Noted.APPLIED) == Retractions.applied(step).quick()

@@ -9,10 +9,10 @@ import dev.windlass.components.contraction.heights.HeightKeeper;
 import dev.windlass.components.contraction.heights.Proof;
 import dev.windlass.components.contraction.removal.Cut;
 import dev.windlass.components.contraction.removal.Retractions;
-import dev.windlass.components.contraction.split.Move;
 import dev.windlass.components.contraction.split.Preparation;
 import dev.windlass.components.contraction.split.Rebuild;
 import dev.windlass.components.contraction.split.Repair;
+import dev.windlass.components.contraction.split.Work;
 import dev.windlass.components.contraction.stages.Background;
 import dev.windlass.components.contraction.stages.Stages;
 import dev.windlass.components.contraction.store.ForestPhase;
@@ -55,12 +55,8 @@ final class RepairPlan implements Stages.Plan<Repair.Stage> {
         untidy = lasting.rows("untidy", 1);
     }
 
-    static boolean isAllowed(LoopPhase phase) {
-        return Register.LIVE_IS_STUCK.get(phase) == 0 && !Rebuild.barsRepairs(phase) && !Move.isUnderWay(phase);
-    }
-
     static boolean isDue(LoopPhase phase) {
-        return isAllowed(phase)
+        return Work.REPAIR.mayRun(phase)
                 && (Preparation.isUnderWay(phase) || !target(phase).equals(Retractions.applied(phase)));
     }
 
@@ -70,7 +66,7 @@ final class RepairPlan implements Stages.Plan<Repair.Stage> {
      */
     private static Cut target(LoopPhase phase) {
         Cut marked = Retractions.marked(phase);
-        return Rebuild.phase(phase) == Rebuild.Phase.IDLE && !Preparation.isUnderWay(phase)
+        return Work.REPAIR_OF_RANGES.mayRun(phase)
                 ? marked
                 : new Cut(marked.quick(), Retractions.applied(phase).slow());
     }

@@ -22,6 +22,7 @@ import dev.windlass.components.contraction.split.Rebuild;
 import dev.windlass.components.contraction.split.Removed;
 import dev.windlass.components.contraction.split.Repair;
 import dev.windlass.components.contraction.split.Sweep;
+import dev.windlass.components.contraction.split.Work;
 import dev.windlass.components.contraction.stages.Background;
 import dev.windlass.components.contraction.stages.Stages;
 import dev.windlass.components.contraction.stages.Variables;
@@ -181,7 +182,7 @@ final class RetractingPass implements Loop {
 
     @Override
     public void entry(Superstep step) {
-        flags.set(Flag.MARKS, Marking.isDue(step, context) && !Move.isUnderWay(step));
+        flags.set(Flag.MARKS, Marking.isDue(step, context) && Work.MARKING.mayRun(step));
         flags.set(Flag.PUTS_WORK_OFF, noteLateness(step));
         flags.set(Flag.HOLDS, shouldHold(step));
         if (shouldMergeRepairs(step)) {
@@ -199,10 +200,10 @@ final class RetractingPass implements Loop {
         }
         flags.set(
                 Flag.LETS_REPAIR_WAIT,
-                RepairPlan.isAllowed(step)
+                Work.REPAIR.mayRun(step)
                         && (flags.is(Flag.IS_BUSY) || Register.REPAIR_WAITS.get(step) != 0 || lacksTimeToPrepare(step))
                         && !flags.is(Flag.HOLDS));
-        if (RepairPlan.isAllowed(step) && !flags.is(Flag.LETS_REPAIR_WAIT)) {
+        if (Work.REPAIR.mayRun(step) && !flags.is(Flag.LETS_REPAIR_WAIT)) {
             resume(step, repair, Register.SUSPENDED_REPAIR, LOST_REPAIR);
         }
         resume(step, round, Register.SUSPENDED_BUILD, LOST_ROUND);
@@ -279,7 +280,7 @@ final class RetractingPass implements Loop {
         finish.publish(Finish.WORK_AT_STAKE, isAtStake ? 1 : 0);
         boolean awaitsMove =
                 Preparation.phase(finish) == Preparation.Phase.READY && Register.REPAIR_WAITS.get(finish) != 0;
-        boolean isUrgent = RepairPlan.isAllowed(finish)
+        boolean isUrgent = Work.REPAIR.mayRun(finish)
                 && !lacksRoom
                 && !awaitsMove
                 && Preparation.isUrgent(finish, context, effort);
@@ -291,7 +292,7 @@ final class RetractingPass implements Loop {
         } else if (awaitsMove && !flags.is(Flag.PUTS_WORK_OFF)) {
             finish.passBeforeInput(window + 1);
         }
-        if (RepairPlan.isAllowed(finish) && HeightKeeper.hasWork(ForestPhase.live(finish, window))) {
+        if (Work.REPAIR.mayRun(finish) && HeightKeeper.hasWork(ForestPhase.live(finish, window))) {
             finish.wakeAt(heights.lackedRoom(finish) ? window + 1 : window);
         }
         if (!Retractions.marked(finish).equals(Retractions.applied(finish))) {
@@ -410,8 +411,7 @@ final class RetractingPass implements Loop {
         return context.pass() == 0
                 && mayTakeEffect
                 && (step.isBeforeInput() || !flags.is(Flag.PUTS_WORK_OFF))
-                && RepairPlan.isAllowed(step)
-                && !RebuildPlan.barsLiveForest(step)
+                && Work.TAKING_EFFECT.mayRun(step)
                 && (fitsWhole || Register.REPAIR_WAITS.get(step) != 0);
     }
 
@@ -440,7 +440,7 @@ final class RetractingPass implements Loop {
     }
 
     private HeightKeeper.Allowance liveFlood(Superstep step) {
-        return RepairPlan.isAllowed(step) && !pausesRepair(step)
+        return Work.REPAIR.mayRun(step) && !pausesRepair(step)
                 ? flood(step, repairPlan.repair(), repairStages.current())
                 : HeightKeeper.Allowance.NONE;
     }
@@ -504,7 +504,7 @@ final class RetractingPass implements Loop {
             flags.set(Flag.HAS_BEGUN_LINKS, true);
             links.entry(step);
         }
-        if (!Move.isUnderWay(step)) {
+        if (Work.REBUILDING.mayRun(step)) {
             advanceRound(step);
         }
     }

@@ -462,7 +462,8 @@ public final class HeightKeeper {
         Consumer<Rows> take = batch -> {
             for (int row = 0; row < batch.size(); row++) {
                 heights.growTo(addsRows ? Keys.addressIndex(batch.get(row, 0)) + 1 : 0);
-                if (binding.admits(Keys.addressIndex(batch.get(row, 0)), batch.get(row, TIME))) {
+                if (batch.get(row, TIME) == CHECKED
+                        || binding.admits(Keys.addressIndex(batch.get(row, 0)), batch.get(row, TIME))) {
                     takeOffer(heights, flood, batch, row);
                 }
             }

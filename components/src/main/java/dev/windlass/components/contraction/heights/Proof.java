@@ -157,8 +157,10 @@ public final class Proof {
      * @param isOfStaged whether the {@link Staged} accounts leave by the same removals. The links that the proof reads are then
      *     joined in a later window.
      * @param isUrgent whether the proof is given time in every window, and never pauses
+     * @param allowsDetours whether an end may stay by {@link Detours}, and so without a path to any of the {@linkplain #anchors anchors}
      */
-    public record Scope(Cut cut, Cut searched, long joinedBefore, boolean isOfStaged, boolean isUrgent) {}
+    public record Scope(
+            Cut cut, Cut searched, long joinedBefore, boolean isOfStaged, boolean isUrgent, boolean allowsDetours) {}
 
     /**
      * Creates a view of the proof's state, which is kept in {@code context} and must last through both stages.
@@ -175,7 +177,7 @@ public final class Proof {
         probes = new Probes(partition, ends);
         region = new Region(context, reach, scope.isUrgent ? Pace.URGENT : Pace.STEADY, keeper, ends);
         leavers = new Leavers(context, ends, scope.isOfStaged ? Long.MAX_VALUE : scope.joinedBefore, links);
-        detours = new Detours(context, ends, leavers, links, scope.isOfStaged ? 0 : reach.mostHeld());
+        detours = new Detours(context, ends, leavers, links, scope.allowsDetours ? reach.mostHeld() : 0);
         searches = new Searches(context, reach, keeper, rings, ends, detours, scope.isOfStaged);
         terms = new Variables<>(context, "proof-terms");
     }

@@ -75,7 +75,19 @@ public final class Preparation {
         SEARCHING,
         READING,
         READY,
-        MOVING
+        MOVING;
+
+        /** The legal moves. A preparation may be given up in any phase. */
+        boolean leadsTo(Phase next) {
+            return next == IDLE
+                    || switch (this) {
+                        case IDLE -> next == SEARCHING;
+                        case SEARCHING -> next == SEARCHING || next == READING;
+                        case READING -> next == READY;
+                        case READY -> next == READING || next == MOVING;
+                        case MOVING -> false;
+                    };
+        }
     }
 
     private static final List<Phase> PHASES = List.of(Phase.values());
@@ -106,9 +118,12 @@ public final class Preparation {
 
     /** Returns what the live forest's next repair has to do. */
     public static Repair.Task nextTask(LoopPhase phase, long window) {
+        if (Work.OVERTAKING.mayRun(phase) && isToBeOvertaken(phase, window)) {
+            return Repair.Task.WHOLE;
+        }
         return switch (phase(phase)) {
             case IDLE -> Repair.Task.WHOLE;
-            case SEARCHING -> isToBeOvertaken(phase, window) ? Repair.Task.WHOLE : Repair.Task.SEARCHING;
+            case SEARCHING -> Repair.Task.SEARCHING;
             case READING -> Repair.Task.READING;
             case READY -> Repair.Task.LAST;
             case MOVING -> throw new IllegalStateException("No repair may begin while accounts are being moved");
@@ -214,6 +229,9 @@ public final class Preparation {
     }
 
     static void enter(LoopPhase phase, Phase next) {
+        if (!phase(phase).leadsTo(next)) {
+            throw new IllegalStateException("A preparation cannot go from " + phase(phase) + " to " + next);
+        }
         Register.PREPARATION_PHASE.set(phase, PHASES.indexOf(next));
         Register.SLICE_SIZE.set(phase, 0);
     }

@@ -119,7 +119,33 @@ public final class Rebuild {
         DRAINING,
         /** From here on each pass ends by giving its own links to the second forest too. */
         CATCHING_UP,
-        READY
+        READY;
+
+        boolean isFollowing() {
+            return compareTo(JOINING) >= 0;
+        }
+
+        boolean isSwitching() {
+            return compareTo(WEIGHING) >= 0;
+        }
+
+        /** The legal moves. A rebuild may begin again in any phase. */
+        boolean leadsTo(Phase next) {
+            return next == this
+                    || next == CLEARING
+                    || switch (this) {
+                        case IDLE -> false;
+                        case CLEARING -> next == JOINING || next == IDLE;
+                        case JOINING -> next == COUNTING;
+                        case COUNTING -> next == COUNTED;
+                        case COUNTED -> next == WEIGHING;
+                        case WEIGHING -> next == FILING_PIECES || next == DRAINING || next == CATCHING_UP;
+                        case FILING_PIECES -> next == FILING_HEIRS;
+                        case FILING_HEIRS, DRAINING -> next == CATCHING_UP;
+                        case CATCHING_UP -> next == READY;
+                        case READY -> next == IDLE || next == CATCHING_UP;
+                    };
+        }
     }
 
     private enum Slice {
@@ -183,11 +209,12 @@ public final class Rebuild {
 
     /** Tells whether a rebuild has got so far that the second forest must be given all new links and tags too. */
     public static boolean isFollowing(LoopPhase phase) {
-        return phase(phase).compareTo(Phase.JOINING) >= 0;
+        return phase(phase).isFollowing();
     }
 
-    public static boolean barsRepairs(LoopPhase phase) {
-        return phase(phase).compareTo(Phase.WEIGHING) >= 0;
+    /** Tells whether both forests have had all their repairs, and only the work for the switch is left. */
+    public static boolean isSwitching(LoopPhase phase) {
+        return phase(phase).isSwitching();
     }
 
     public static boolean isAboutToSwitch(LoopPhase phase) {
@@ -677,7 +704,10 @@ public final class Rebuild {
         return ForestPhase.live(phase, context.window());
     }
 
-    private static void setPhase(LoopPhase phase, Phase next) {
+    static void setPhase(LoopPhase phase, Phase next) {
+        if (!phase(phase).leadsTo(next)) {
+            throw new IllegalStateException("A rebuild cannot go from " + phase(phase) + " to " + next);
+        }
         Register.BUILD_PHASE.set(phase, PHASES.indexOf(next));
     }
 

@@ -237,7 +237,8 @@ public final class Repair {
         SEARCHED_SLOW,
         /** The signal bits, such as {@code HAS_MORE_SLICES}, that this partition has raised for the decision at the end of a stage. */
         SIGNALS,
-        OUTCOME
+        OUTCOME,
+        ALLOWS_DETOURS
     }
 
     final Effort effort;
@@ -299,6 +300,7 @@ public final class Repair {
         terms.set(
                 Term.SEARCHED_SLOW,
                 Math.max(to.slow(), isLive ? Preparation.cut(step).slow() : 0));
+        terms.set(Term.ALLOWS_DETOURS, !isLive || Work.DETOURS.mayRun(step));
         terms.set(Term.FROM_QUICK, from.quick());
         terms.set(Term.FROM_SLOW, from.slow());
         terms.set(Term.TO_QUICK, to.quick());
@@ -458,7 +460,8 @@ public final class Repair {
                 new Cut(to().quick(), terms.get(Term.SEARCHED_SLOW)),
                 joinedBefore(),
                 task() != Task.WHOLE,
-                terms.is(Term.IS_URGENT));
+                terms.is(Term.IS_URGENT),
+                terms.is(Term.ALLOWS_DETOURS));
     }
 
     /**

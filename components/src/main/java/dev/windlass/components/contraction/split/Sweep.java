@@ -68,7 +68,7 @@ public final class Sweep {
 
     /** Tells whether a sweep is under way or due in this window. At most one sweep ends in a window. */
     static boolean hasWork(LoopPhase phase, long window, Effort effort) {
-        if (Rebuild.isFollowing(phase) || Move.isUnderWay(phase)) {
+        if (!Work.SWEEP.mayRun(phase)) {
             return false;
         }
         NodeTable nodes = ForestPhase.nodes(ForestPhase.live(phase, window));
