@@ -193,7 +193,7 @@ final class BookieSupervisor implements AutoCloseable {
      * too.
      */
     private void trySettingStoreAside(Set<Long> held) throws InterruptedException {
-        peers.setGivingUpOwnStore(peers.copies() == 2);
+        peers.setGivingUpOwnStore(hasFailedForLong());
         try {
             for (long ledgerId : held) {
                 requireHeldElsewhere(ledgerId);
@@ -267,9 +267,13 @@ final class BookieSupervisor implements AutoCloseable {
         return failures >= FAILURES_BEFORE_SETTING_ASIDE
                 && switch (peers.copies()) {
                     case 1 -> false;
-                    case 2 -> peers.isLong(Duration.ofNanos(System.nanoTime() - failingSinceNanos));
+                    case 2 -> hasFailedForLong();
                     default -> true;
                 };
+    }
+
+    private boolean hasFailedForLong() {
+        return peers.isLong(Duration.ofNanos(System.nanoTime() - failingSinceNanos));
     }
 
     /**

@@ -67,6 +67,11 @@ final class Futures {
         }
     }
 
+    /** Tells whether a failure means that somebody else has changed a ledger's record first. */
+    static boolean isOvertaken(Throwable failure) {
+        return BKException.getExceptionCode(failure) == BKException.Code.MetadataVersionException;
+    }
+
     /** Tells whether a failure means that the catalog has no such ledger. */
     static boolean isDeletedLedger(Throwable failure) {
         return BKException.getExceptionCode(failure) == BKException.Code.NoSuchLedgerExistsOnMetadataServerException;

@@ -44,6 +44,9 @@ final class LedgerRecords {
     /** The name of the note that holds the id of the entry that was being confirmed when the ledger's notary last changed. */
     private static final String CONFIRMED = "confirmed";
 
+    /** The name of the note that holds the id of the last entry for which the notary has shown a seal its receipt. */
+    private static final String RECEIPT_SEEN = "receipt-seen";
+
     private static final Pattern COMMA = Pattern.compile(",");
     private static final LedgerMetadataSerDe FORMAT = new LedgerMetadataSerDe();
 
@@ -98,6 +101,17 @@ final class LedgerRecords {
         if (confirmed >= 0) {
             notes.put(CONFIRMED, Long.toString(confirmed).getBytes(US_ASCII));
         }
+        return LedgerMetadataBuilder.from(metadata).withCustomMetadata(notes).build();
+    }
+
+    /** Returns the last entry for which a seal has seen the notary's receipt, or -1. */
+    static long receiptSeen(LedgerMetadata metadata) {
+        return textOf(metadata, RECEIPT_SEEN).map(Long::valueOf).orElse(-1L);
+    }
+
+    static LedgerMetadata withReceiptSeen(LedgerMetadata metadata, long entryId) {
+        Map<String, byte[]> notes = new HashMap<>(metadata.getCustomMetadata());
+        notes.put(RECEIPT_SEEN, Long.toString(entryId).getBytes(US_ASCII));
         return LedgerMetadataBuilder.from(metadata).withCustomMetadata(notes).build();
     }
 

@@ -69,10 +69,9 @@ final class Notary {
             }
             return catalog.update(LedgerRecords.withNotary(ledger, next, entryId), record.getVersion(), Set.of())
                     .thenRun(() -> node = next)
-                    .exceptionallyCompose(failure ->
-                            BKException.getExceptionCode(failure) == BKException.Code.MetadataVersionException
-                                    ? replace(entryId, holders)
-                                    : CompletableFuture.failedFuture(failure));
+                    .exceptionallyCompose(failure -> Futures.isOvertaken(failure)
+                            ? replace(entryId, holders)
+                            : CompletableFuture.failedFuture(failure));
         });
     }
 }

@@ -8,9 +8,9 @@ import java.util.Collections;
  * answering that it lacks it.
  *
  * <p>A confirmed entry was on every copy, so one denial from a sound disk proves that the entry was not confirmed. But
- * a disk cannot always tell that it is unsound, so every copy is heard unless there is a reason to go on without it. A
- * bookie that has run ever since it was given the ledger is a <em>witness</em>: it denies from its memory, whatever has
- * become of its disk. The proof is in journal/decisions/storage/sealing-on-one-witness.md.
+ * a disk cannot always tell that it is unsound, so every copy and the {@link Notary} are heard unless there is a reason
+ * to go on without them. A bookie that has run ever since it was given the ledger is a <em>witness</em>: it denies from
+ * its memory, whatever has become of its disk. The proof is in journal/decisions/storage/sealing-on-one-witness.md.
  */
 final class SealRule {
     /** What one copy that has not shown the entry counts as. */
@@ -35,29 +35,47 @@ final class SealRule {
         AWAITED
     }
 
+    /** What is known of a {@linkplain Receipts receipt} for the entry. */
+    enum Receipt {
+        /** There is one, so all copies once had the entry. */
+        EXISTS,
+        /** There was one, but the operator has given the entry up. */
+        WITHDRAWN,
+        /** The notary says that it has none. */
+        DENIED,
+        /** The ledger has no notary, so only its copies can know. */
+        NO_NOTARY,
+        /** The notary has been silent for longer than the starts of a cluster's nodes lie apart. */
+        LONG_SILENT,
+        /** The notary does not answer at present. */
+        SILENT,
+        /** The notary's answer is on the way. */
+        AWAITED
+    }
+
     private SealRule() {}
 
     /**
-     * Tells whether a bookie that has run ever since it got the ledger lacks the entry, and no other answer is awaited.
-     * That is enough by itself to end the ledger.
+     * Tells whether the ledger may end before the entry.
+     *
+     * @param votes one for each copy
+     * @param hasSpares whether other nodes can take the place of two copies. If not, waiting for them costs nothing.
      */
-    static boolean isWitnessed(Collection<Vote> votes) {
-        return votes.contains(Vote.DENIES) && !votes.contains(Vote.AWAITED);
-    }
-
-    /**
-     * Tells whether so many copies lack the entry that the ledger may be ended even if one of them is wrong. It takes
-     * one vote for each copy.
-     */
-    static boolean mayEnd(Collection<Vote> votes) {
+    static boolean mayEnd(Collection<Vote> votes, Receipt receipt, boolean hasSpares) {
         int denials =
                 Collections.frequency(votes, Vote.DENIES) + Collections.frequency(votes, Vote.DENIES_AFTER_A_START);
         if (denials == 0 || votes.contains(Vote.AWAITED)) {
             return false;
         }
-        if (denials + Collections.frequency(votes, Vote.GONE) == votes.size()) {
-            return true;
-        }
-        return denials >= 2 && (votes.contains(Vote.DENIES) || !votes.contains(Vote.SILENT));
+        boolean allAreHeard = denials + Collections.frequency(votes, Vote.GONE) == votes.size();
+        boolean byWitness = votes.contains(Vote.DENIES) && (allAreHeard || denials >= 2 || hasSpares);
+        boolean byMajority = denials >= 2 && !votes.contains(Vote.SILENT);
+        return switch (receipt) {
+            case EXISTS, AWAITED -> false;
+            case WITHDRAWN -> allAreHeard;
+            case SILENT -> byWitness;
+            case NO_NOTARY -> byWitness || allAreHeard;
+            case DENIED, LONG_SILENT -> byWitness || allAreHeard || byMajority;
+        };
     }
 }

@@ -1,14 +1,12 @@
 package dev.windlass.cluster.ledgers;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import dev.windlass.cluster.ledgers.Entries.Entry;
+import dev.windlass.cluster.ledgers.SealRule.Receipt;
 import dev.windlass.cluster.ledgers.SealRule.Vote;
 import dev.windlass.cluster.ledgers.Survey.Answer;
 import dev.windlass.cluster.ledgers.Survey.Found;
-import dev.windlass.engine.platform.Crowding;
 import java.io.IOException;
-import java.time.Duration;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
@@ -19,7 +17,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
-import org.apache.bookkeeper.client.BKException;
 import org.apache.bookkeeper.client.LedgerMetadataBuilder;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
 import org.apache.bookkeeper.proto.BookieClient;
@@ -31,9 +28,6 @@ import org.apache.bookkeeper.versioning.Versioned;
  * that none does and that the {@link SealRule} lets go. BookKeeper's own recovery would stop at the first two denials.
  */
 final class Sealer {
-    /** How long to wait for a bookie's answer. It may hang even on a node that the coordinator still hears from. */
-    private static final Duration SILENT_AFTER = Duration.ofSeconds(1);
-
     /** How many entries are fetched or copied at once, which bounds the memory of one seal. */
     private static final int ENTRIES_IN_FLIGHT = 4;
 
@@ -41,13 +35,7 @@ final class Sealer {
     private final Catalog catalog;
     private final BookieClient bookies;
     private final Store store;
-
-    /**
-     * Since when each node has failed to answer. Entries expire, since a node that has not been asked lately may have been well in
-     * between.
-     */
-    private final Cache<Lapse, Long> lapsesSinceNanos =
-            CacheBuilder.newBuilder().expireAfterAccess(Duration.ofSeconds(30)).build();
+    private final Votes votes;
 
     interface Store {
         CompletableFuture<Void> on(int node, long ledgerId, Entry entry, long lastConfirmed);
@@ -63,9 +51,6 @@ final class Sealer {
                     .formatted(nodes, ledgerId));
         }
     }
-
-    /** A node's failure to read one ledger, or with {@link Entries#NO_LEDGER_ID} its failure to answer at all. */
-    private record Lapse(int node, long ledgerId) {}
 
     /** The ledger's entries from {@code first} on, which have too few healthy copies. {@code sound} lists the nodes with those. */
     private record WeakEnd(long first, List<Integer> sound) {}
@@ -93,6 +78,7 @@ final class Sealer {
         this.catalog = catalog;
         this.bookies = bookies;
         this.store = store;
+        this.votes = new Votes(peers);
     }
 
     /** Returns the ledger's record once that is closed, by this call or by another. */
@@ -107,7 +93,7 @@ final class Sealer {
             try {
                 record = Futures.await(catalog.update(next, record.getVersion(), Set.of()));
             } catch (IOException e) {
-                if (BKException.getExceptionCode(e) != BKException.Code.MetadataVersionException) {
+                if (!Futures.isOvertaken(e)) {
                     throw e;
                 }
                 record = Futures.await(catalog.read(ledger.getLedgerId()));
@@ -137,9 +123,8 @@ final class Sealer {
                 surveys.add(Survey.begin(bookies, nodes, ledgerId, end + surveys.size()));
             }
             Survey survey = surveys.remove();
-            Optional<Found> found = decide(ledgerId, survey, tip.isEmpty() && end > 0, hasSpares, weakEnd.isPresent());
+            Optional<Found> found = decide(ledger, survey, tip.isEmpty() && end > 0, hasSpares, weakEnd.isPresent());
             if (found.isEmpty()) {
-                requireNoReceipt(ledger, end, survey.answers());
                 break;
             }
             // Readers will rely on this entry as if it had been confirmed, so make sure that it has enough copies.
@@ -243,12 +228,15 @@ final class Sealer {
      * @param hasSpares whether other nodes can take the place of two copies, so that one that answers may be enough
      * @param isCopied whether the entry will be copied to other nodes anyway, so that it does not matter who else has it
      */
-    private Optional<Found> decide(long ledgerId, Survey survey, boolean blank, boolean hasSpares, boolean isCopied)
+    private Optional<Found> decide(
+            LedgerMetadata ledger, Survey survey, boolean blank, boolean hasSpares, boolean isCopied)
             throws IOException, InterruptedException {
+        long ledgerId = ledger.getLedgerId();
+        ReceiptInquiry inquiry = null;
         while (true) {
             Map<Integer, Answer> answers = survey.answers();
-            List<Vote> votes = answers.entrySet().stream()
-                    .flatMap(copy -> voteOf(copy.getKey(), ledgerId, copy.getValue(), survey.age()).stream())
+            List<Vote> cast = answers.entrySet().stream()
+                    .flatMap(copy -> votes.of(copy.getKey(), ledgerId, copy.getValue(), survey.age()).stream())
                     // Keep waiting for a silent copy if the others have nothing of the ledger. Their real disks may
                     // have been away while empty ones took their place.
                     .map(vote -> blank && vote == Vote.LONG_SILENT ? Vote.SILENT : vote)
@@ -256,56 +244,36 @@ final class Sealer {
             boolean allIn = !answers.containsValue(Answer.PENDING);
             if (answers.containsValue(Answer.HOLDS)) {
                 boolean hasHeardEnough = needsOtherNodes(answers, hasSpares)
-                        ? !votes.contains(Vote.AWAITED)
+                        ? !cast.contains(Vote.AWAITED)
                         : sound(answers).size() > 1;
                 if (allIn || isCopied || hasHeardEnough) {
                     return survey.found();
                 }
-            } else if (SealRule.mayEnd(votes) || (hasSpares && SealRule.isWitnessed(votes))) {
-                List<Integer> witnesses = answering(answers, Answer.DENIES);
-                if (!witnesses.isEmpty() && deniers(answers).size() < answers.size()) {
-                    requireCurrentMemory(witnesses.getFirst(), ledgerId);
+            } else if (!deniers(answers).isEmpty()) {
+                if (inquiry == null) {
+                    inquiry = new ReceiptInquiry(
+                            catalog, bookies, votes, BookKeeperLedgers.directoryOf(peers.config()), ledger, survey);
                 }
-                return Optional.empty();
+                Map<Integer, Answer> ofNotary = inquiry.answer();
+                Receipt receipt = inquiry.conclude(ofNotary);
+                if (SealRule.mayEnd(cast, receipt, hasSpares)) {
+                    List<Integer> witnesses = answering(answers, Answer.DENIES);
+                    if (!witnesses.isEmpty() && deniers(answers).size() < answers.size()) {
+                        requireCurrentMemory(witnesses.getFirst(), ledgerId);
+                    }
+                    return Optional.empty();
+                }
+                if (allIn && !ofNotary.containsValue(Answer.PENDING)) {
+                    throw new IOException(
+                            receipt == Receipt.EXISTS
+                                    ? whyLost(ledgerId, answers, inquiry.operatorsWord())
+                                    : whyUndecided(ledgerId, withSilentNotary(answers, ofNotary, receipt)));
+                }
             } else if (allIn) {
                 throw new IOException(whyUndecided(ledgerId, answers));
             }
             survey.awaitNews();
         }
-    }
-
-    /**
-     * Throws if there is a {@linkplain Receipts receipt} for an entry that the copies say they lack. They must then
-     * have lost it, so the ledger cannot be sealed before it.
-     */
-    private void requireNoReceipt(LedgerMetadata ledger, long entryId, Map<Integer, Answer> answers)
-            throws IOException, InterruptedException {
-        if (entryId > LedgerRecords.confirmed(ledger) && !notaryHasReceipt(ledger, entryId)) {
-            return;
-        }
-        Map<Integer, Answer> corrected = new TreeMap<>(answers);
-        corrected.replaceAll((_, answer) -> switch (answer) {
-            case DENIES, DENIES_AFTER_A_START -> Answer.FORGOTTEN;
-            case PENDING -> Answer.UNREACHABLE;
-            default -> answer;
-        });
-        throw new IOException(whyUndecided(ledger.getLedgerId(), corrected));
-    }
-
-    /**
-     * Asks the ledger's {@link Notary} whether it has a receipt for an entry. A notary that stays silent for as long as
-     * a copy is waited for counts as having none, since the cluster must carry on without any two nodes, or a zone.
-     */
-    private boolean notaryHasReceipt(LedgerMetadata ledger, long entryId) throws InterruptedException {
-        Optional<Integer> notary = LedgerRecords.notary(ledger);
-        if (notary.isEmpty()) {
-            return false;
-        }
-        Survey survey = Survey.ofReceipt(bookies, notary.get(), ledger.getLedgerId(), entryId);
-        while (survey.answers().containsValue(Answer.PENDING) && !isGivenUp(notary.get(), survey.age())) {
-            survey.awaitNews();
-        }
-        return survey.answers().containsValue(Answer.FORGOTTEN);
     }
 
     /**
@@ -340,45 +308,6 @@ final class Sealer {
                         .orElseGet(() -> CompletableFuture.completedFuture(null));
     }
 
-    private Optional<Vote> voteOf(int node, long ledgerId, Answer answer, Duration waited) {
-        Lapse silence = new Lapse(node, Entries.NO_LEDGER_ID);
-        if (answer != Answer.PENDING && answer != Answer.UNREACHABLE) {
-            lapsesSinceNanos.invalidate(silence);
-            peers.answered(node);
-        }
-        return switch (answer) {
-            case HOLDS -> Optional.empty();
-            case DENIES -> Optional.of(Vote.DENIES);
-            case DENIES_AFTER_A_START -> Optional.of(Vote.DENIES_AFTER_A_START);
-            case FORGOTTEN -> Optional.of(Vote.GONE);
-            case UNREADABLE -> Optional.of(hasLasted(new Lapse(node, ledgerId)) ? Vote.GONE : Vote.SILENT);
-            case UNREACHABLE -> Optional.of(silent(node, hasLasted(silence)));
-            case PENDING -> {
-                peers.asked(node);
-                yield Optional.of(isGivenUp(node, waited) ? silent(node, peers.isLong(waited)) : Vote.AWAITED);
-            }
-        };
-    }
-
-    private boolean isGivenUp(int node, Duration waited) {
-        return peers.isAvoided(node) || peers.isSlow(node) || waited.compareTo(Crowding.stretch(SILENT_AFTER)) > 0;
-    }
-
-    private Vote silent(int node, boolean forLong) {
-        if (peers.isGivingUpStoreOf(node)) {
-            return Vote.GONE;
-        }
-        if (!forLong) {
-            return Vote.SILENT;
-        }
-        return peers.retiring().contains(node) ? Vote.GONE : Vote.LONG_SILENT;
-    }
-
-    private boolean hasLasted(Lapse lapse) {
-        long now = System.nanoTime();
-        return peers.isLong(Duration.ofNanos(now - lapsesSinceNanos.asMap().computeIfAbsent(lapse, _ -> now)));
-    }
-
     private static List<Integer> holders(Map<Integer, Answer> answers) {
         return answering(answers, Answer.HOLDS);
     }
@@ -396,6 +325,24 @@ final class Sealer {
         return answers.keySet().stream()
                 .filter(node -> Arrays.asList(wanted).contains(answers.get(node)))
                 .toList();
+    }
+
+    private static Map<Integer, Answer> withSilentNotary(
+            Map<Integer, Answer> answers, Map<Integer, Answer> ofNotary, Receipt receipt) {
+        Map<Integer, Answer> all = new TreeMap<>(receipt == Receipt.SILENT ? ofNotary : Map.of());
+        all.putAll(answers);
+        return all;
+    }
+
+    /** Explains the wait for an entry that has a receipt. The copies that deny it must have lost it. */
+    private String whyLost(long ledgerId, Map<Integer, Answer> answers, Path operatorsWord) {
+        Map<Integer, Answer> corrected = new TreeMap<>(answers);
+        deniers(answers).forEach(node -> corrected.put(node, Answer.FORGOTTEN));
+        String why = whyUndecided(ledgerId, corrected);
+        return answers.containsValue(Answer.UNREACHABLE)
+                ? why
+                : "%s. To go on and lose its last entries, create %s on node %d"
+                        .formatted(why, operatorsWord, peers.self());
     }
 
     private static String whyUndecided(long ledgerId, Map<Integer, Answer> answers) {

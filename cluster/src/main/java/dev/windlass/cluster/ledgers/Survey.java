@@ -46,11 +46,14 @@ final class Survey {
     }
 
     private final long startNanos = System.nanoTime();
-    private final Semaphore news = new Semaphore(0);
+    private final long entryId;
+    private final Semaphore news;
     private final Map<Integer, Answer> answers = new TreeMap<>();
     private @Nullable Found found;
 
-    private Survey(List<Integer> nodes) {
+    private Survey(List<Integer> nodes, long entryId, Semaphore news) {
+        this.entryId = entryId;
+        this.news = news;
         nodes.forEach(node -> answers.put(node, Answer.PENDING));
     }
 
@@ -59,30 +62,34 @@ final class Survey {
      * entry that each has.
      */
     static Survey begin(BookieClient bookies, List<Integer> nodes, long ledgerId, long entryId) {
-        return ask(bookies, nodes, ledgerId, entryId, BookieProtocol.FLAG_DO_FENCING);
+        return new Survey(nodes, entryId, new Semaphore(0)).ask(bookies, ledgerId, BookieProtocol.FLAG_DO_FENCING);
     }
 
     /**
-     * Asks a {@link Notary} whether it has a receipt for an entry. The question itself makes the notary refuse later receipts, so it
-     * needs no flag for fencing.
+     * Asks a {@link Notary} whether it has a receipt for this survey's entry. Its answer is {@linkplain #awaitNews news} here too.
+     * The question itself makes the notary refuse later receipts, so it needs no flag for fencing.
      */
-    static Survey ofReceipt(BookieClient bookies, int notary, long ledgerId, long entryId) {
-        return ask(bookies, List.of(notary), ledgerId, Entries.RECEIPT_ZERO_ID + entryId, BookieProtocol.FLAG_NONE);
+    Survey askForReceipt(BookieClient bookies, int notary, long ledgerId) {
+        return new Survey(List.of(notary), Entries.RECEIPT_ZERO_ID + entryId, news)
+                .ask(bookies, ledgerId, BookieProtocol.FLAG_NONE);
     }
 
-    private static Survey ask(BookieClient bookies, List<Integer> nodes, long ledgerId, long entryId, int flags) {
-        Survey survey = new Survey(nodes);
-        for (int node : nodes) {
+    long entryId() {
+        return entryId;
+    }
+
+    private Survey ask(BookieClient bookies, long ledgerId, int flags) {
+        for (int node : answers().keySet()) {
             bookies.readEntry(
                     Peers.bookieOf(node),
                     ledgerId,
                     entryId,
-                    (code, _, _, stored, _) -> survey.take(node, Answer.of(code), stored),
+                    (code, _, _, stored, _) -> take(node, Answer.of(code), stored),
                     null,
                     flags | BookieProtocol.FLAG_HIGH_PRIORITY,
                     Entries.key());
         }
-        return survey;
+        return this;
     }
 
     synchronized Map<Integer, Answer> answers() {

@@ -130,6 +130,10 @@ class BadDiskTest {
         assertThatThrownBy(cluster.node(2).seal(ledgers.getLast())::join).hasMessageContaining("cannot be sealed");
         cluster.start(1);
         for (long ledgerId : ledgers) {
+            assertThatThrownBy(cluster.node(2).seal(ledgerId)::join).hasMessageContaining("node 0 does not answer");
+        }
+        cluster.start(0);
+        for (long ledgerId : ledgers) {
             assertHolds(cluster.awaitSeal(2, ledgerId), 9);
         }
 

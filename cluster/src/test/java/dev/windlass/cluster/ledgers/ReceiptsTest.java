@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.MoreCollectors;
 import dev.windlass.engine.platform.LedgerSealed;
 import dev.windlass.engine.platform.Ledgers;
-import dev.windlass.knownbugs.KnownBug;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.apache.bookkeeper.client.LedgerMetadataBuilder;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
 import org.apache.bookkeeper.versioning.Versioned;
@@ -65,12 +65,8 @@ class ReceiptsTest {
         }
     }
 
-    /**
-     * Without a fourth node there is no receipt. The two disks then look exactly as after a power cut, when a cluster must go on
-     * without its third node.
-     */
+    /** Without a fourth node there is no receipt, and only the third copy can tell what the two disks have lost. */
     @Test
-    @KnownBug(fails = KEPT)
     void norDoTheyInAClusterOfThree() throws Exception {
         try (TestCluster cluster =
                 new TestCluster(root, 3).givingUpAfter(Duration.ZERO).startAll()) {
@@ -81,6 +77,91 @@ class ReceiptsTest {
             cluster.start(2);
 
             assertThat(cluster.awaitSeal(0, ledgerId).size()).as(KEPT).isEqualTo(12);
+        }
+    }
+
+    /** Each ledger's file on node 2 ends somewhere else, and the first is gone. */
+    @Test
+    void besideANotaryTwoCopiesThatHaveRestartedSealWithoutTheThird() throws Exception {
+        try (TestCluster cluster = new TestCluster(root, 4).startAll()) {
+            List<Long> ledgers =
+                    Stream.generate(() -> withNotary(cluster, 3).id()).limit(12).toList();
+            cluster.stop(0, 1, 2, 3);
+            for (int index = 0; index < ledgers.size(); index++) {
+                cluster.shorten(2, ledgers.get(index), (double) index / ledgers.size());
+            }
+
+            cluster.start(1, 2, 3);
+
+            for (long ledgerId : ledgers) {
+                assertHolds(cluster.awaitSeal(2, ledgerId), 11);
+            }
+        }
+    }
+
+    @Test
+    void aReceiptThatASealHasSeenOutlastsItsNotary() throws Exception {
+        try (TestCluster cluster =
+                new TestCluster(root, 4).givingUpAfter(Duration.ZERO).startAll()) {
+            long ledgerId = confirmWhatTwoDisksThenLose(cluster, withNotary(cluster, 3));
+            cluster.start(0, 1);
+            assertThatThrownBy(cluster.node(0).seal(ledgerId)::join).hasMessageContaining("old disk");
+
+            cluster.stop(3);
+            assertThatThrownBy(cluster.node(1).seal(ledgerId)::join).hasMessageContaining("old disk");
+            cluster.start(2);
+
+            assertHolds(cluster.awaitSeal(0, ledgerId), 12);
+        }
+    }
+
+    /** The notary starts last, as after a power cut. All three copies have restarted, so none of them is a witness. */
+    @Test
+    void copiesThatHaveAllRestartedWaitForTheNotary() throws Exception {
+        try (TestCluster cluster =
+                new TestCluster(root, 4).givingUpAfter(Duration.ofMinutes(10)).startAll()) {
+            long ledgerId = withNotary(cluster, 3).id();
+            cluster.stop(3, 0, 1, 2);
+            cluster.start(0, 1, 2);
+            cluster.announceDown(3);
+
+            assertThatThrownBy(cluster.node(0).seal(ledgerId)::join).hasMessageContaining("node 3 does not answer");
+            cluster.start(3);
+            cluster.announceDown();
+
+            assertHolds(cluster.awaitSeal(0, ledgerId), 11);
+        }
+    }
+
+    @Test
+    void aNotaryThatCountsAsSlowIsStillHeard() throws Exception {
+        try (TestCluster cluster = new TestCluster(root, 4).givingUpAfter(Duration.ofMinutes(10))) {
+            cluster.start(0, 1, 2);
+            cluster.spawn(3);
+            long ledgerId = append(withNotary(cluster, 3), 1).id();
+            for (int node = 0; node < 3; node++) {
+                cluster.forgetLastEntryWhileRunning(node, ledgerId);
+            }
+            cluster.node(1).avoidSlow(Set.of(3));
+
+            assertThatThrownBy(cluster.node(1).seal(ledgerId)::join).hasMessageContaining("Put back the disks");
+        }
+    }
+
+    /** The entry's receipt is in the ledger's record, since the writer named its notary while it confirmed that entry. */
+    @Test
+    void aLossOfWhatTheRecordVouchesForStopsTheSealUntilTheOperatorGivesItUp() throws Exception {
+        try (TestCluster cluster = new TestCluster(root, 4).startAll()) {
+            long ledgerId = withNotary(cluster, 3).id();
+            for (int node = 0; node < 3; node++) {
+                cluster.forgetLastEntryWhileRunning(node, ledgerId);
+            }
+            Path word = cluster.dataDir(0).resolve("ledgers/give-up-end-of-" + ledgerId);
+
+            assertThatThrownBy(cluster.node(0).seal(ledgerId)::join).hasMessageContaining(word.toString());
+            Files.createFile(word);
+
+            assertHolds(cluster.awaitSeal(0, ledgerId), 10);
         }
     }
 

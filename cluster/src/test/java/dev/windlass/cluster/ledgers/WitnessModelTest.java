@@ -59,7 +59,8 @@ class WitnessModelTest {
                     .flatMap(copy -> Stream.ofNullable(copy.vote()))
                     .toList();
             if (votes.size() == copies.size()
-                    && SealRule.isWitnessed(votes)
+                    && votes.contains(Vote.DENIES)
+                    && SealRule.mayEnd(votes, SealRule.Receipt.SILENT, true)
                     && copies.stream().allMatch(Copy::acknowledged)) {
                 return true;
             }
