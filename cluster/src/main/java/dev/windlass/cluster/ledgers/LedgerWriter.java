@@ -7,10 +7,13 @@ import dev.windlass.cluster.DirectBuffers;
 import dev.windlass.engine.platform.LedgerSealed;
 import dev.windlass.engine.platform.Ledgers;
 import io.netty.buffer.ByteBuf;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
@@ -19,9 +22,12 @@ import org.apache.bookkeeper.client.BKException;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
 import org.apache.bookkeeper.client.api.WriteHandle;
 import org.apache.commons.lang3.reflect.MethodUtils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Appends to one ledger. BookKeeper confirms entries in order, and closes the ledger at the first failure. */
 final class LedgerWriter extends LedgerReader implements Ledgers.Writer, StallWatch.Watched {
+    private static final Logger LOG = LoggerFactory.getLogger(LedgerWriter.class);
     private static final byte[] HEADER = {'W', 'L', 1};
     private static final CompletableFuture<Void> DONE = CompletableFuture.completedFuture(null);
 
@@ -40,6 +46,11 @@ final class LedgerWriter extends LedgerReader implements Ledgers.Writer, StallWa
     private final AtomicLong started = new AtomicLong();
     private final AtomicLong finished = new AtomicLong();
     private volatile boolean closed;
+
+    /** The outcomes of the appends under way, oldest first. */
+    private final Queue<CompletableFuture<Void>> unfinished = new ConcurrentLinkedQueue<>();
+
+    private volatile boolean givenUp;
 
     private LedgerWriter(LedgerClient client, Catalog catalog, WriteHandle handle) {
         super(client, handle);
@@ -96,8 +107,7 @@ final class LedgerWriter extends LedgerReader implements Ledgers.Writer, StallWa
         // Copy it into one direct buffer, or each connection would make its own copy outside the heap.
         ByteBuf entry = DirectBuffers.POOL.directBuffer(length);
         parts.forEach(entry::writeBytes);
-        return send(entry)
-                .thenCompose(confirmedEnd::include)
+        return watched(send(entry).thenCompose(confirmedEnd::include))
                 .whenComplete((_, _) -> finished.incrementAndGet())
                 .exceptionallyCompose(failure -> {
                     // BookKeeper's client learns that the ledger is sealed either from a bookie, or from the catalog
@@ -109,6 +119,40 @@ final class LedgerWriter extends LedgerReader implements Ledgers.Writer, StallWa
                     return failedFuture(
                             sealed ? new LedgerSealed("Ledger " + id() + " is sealed: " + failure) : failure);
                 });
+    }
+
+    /** Returns the outcome of an append, which {@link #giveUp} can end without any help from BookKeeper's client. */
+    private CompletableFuture<Void> watched(CompletableFuture<Void> confirmed) {
+        CompletableFuture<Void> outcome = new CompletableFuture<>();
+        unfinished.add(outcome);
+        var _ = confirmed.whenComplete((_, failure) -> {
+            if (failure != null) {
+                outcome.completeExceptionally(failure);
+            } else if (givenUp) {
+                outcome.completeExceptionally(lostAppend());
+            } else {
+                outcome.complete(null);
+            }
+            unfinished.remove(outcome);
+        });
+        if (givenUp) {
+            outcome.completeExceptionally(lostAppend());
+        }
+        return outcome;
+    }
+
+    @Override
+    public void giveUp() {
+        givenUp = true;
+        IOException failure = lostAppend();
+        LOG.warn("{}, so its writer goes on in another ledger", failure.getMessage());
+        unfinished.forEach(outcome -> outcome.completeExceptionally(failure));
+        close();
+    }
+
+    private IOException lostAppend() {
+        return new IOException(
+                "An entry of ledger %d was not confirmed, although nodes %s answer".formatted(id(), awaited()));
     }
 
     /**

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 import org.apache.bookkeeper.client.BKException.BKNotEnoughBookiesException;
 import org.apache.bookkeeper.client.BookiesHealthInfo;
@@ -50,13 +51,14 @@ final class Placement implements EnsemblePlacementPolicy {
             Map<String, byte[]> custom,
             List<BookieId> ensemble,
             BookieId failed,
-            Set<BookieId> excluded)
-            throws BKNotEnoughBookiesException {
+            Set<BookieId> excluded) {
         peers.failed(Peers.nodeOf(failed));
         List<BookieId> others =
                 ensemble.stream().filter(bookie -> !bookie.equals(failed)).toList();
+        // Fail unchecked, which ends the ledger. The client swallows the checked exception if it has just replaced
+        // another bookie, and then waits for ever for the failed one, without sending it anything.
         int chosen = peers.choose(Peers.nodesOf(others), Peers.nodesOf(excluded))
-                .orElseThrow(BKNotEnoughBookiesException::new);
+                .orElseThrow(() -> new CompletionException(new BKNotEnoughBookiesException()));
         return PlacementResult.of(Peers.bookieOf(chosen), PlacementPolicyAdherence.MEETS_STRICT);
     }
 

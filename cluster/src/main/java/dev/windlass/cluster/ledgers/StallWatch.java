@@ -1,5 +1,8 @@
 package dev.windlass.cluster.ledgers;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Multiset;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -18,6 +21,8 @@ import java.util.function.IntFunction;
  * <p>A short time-out would do the same, but when every disk is slow it would fail every append. So the bookies of a
  * stalled writer are probed, and a silent one is dropped only while a healthy one can take its place. Time is counted
  * in ticks, so that a pause of this process is not blamed on the others.
+ *
+ * <p>A writer whose nodes answer probe after probe, while none of its appends ends, waits for nothing. It is given up.
  */
 final class StallWatch {
     static final int TICK_MILLIS = 100;
@@ -29,6 +34,9 @@ final class StallWatch {
     private static final int MAX_RECENT_DROPS = 2;
 
     private static final int RECENT_TICKS = 100;
+
+    /** An append counts as lost once each of its nodes has ended so many probes meanwhile, which takes as many ticks at least. */
+    private static final int LOST_AFTER_PROBES = 100;
 
     /** A ledger's writer, as this class sees it. */
     interface Watched {
@@ -46,10 +54,20 @@ final class StallWatch {
 
         /** Makes another node take {@code node}'s place, for the entries that are not confirmed yet and all later ones. */
         void replace(int node);
+
+        /** Fails the appends that are under way, and all later ones. */
+        void giveUp();
     }
 
-    /** A writer had {@code appendsFinished} at {@code tick}, and has been waiting for the next one since. */
-    private record Progress(long appendsFinished, long tick) {}
+    /**
+     * A writer had {@code appendsFinished} at {@code tick}, and has been waiting for the next one since. {@code probesEnded} counts
+     * each node's probes in that time.
+     */
+    private record Progress(long appendsFinished, long tick, Multiset<Integer> probesEnded) {
+        Progress(long appendsFinished, long tick) {
+            this(appendsFinished, tick, HashMultiset.create());
+        }
+    }
 
     private record Probe(CompletableFuture<Void> answer, long tick) {}
 
@@ -111,17 +129,19 @@ final class StallWatch {
 
     private void tick() {
         now++;
-        probes.values().removeIf(probe -> probe.answer().isDone());
+        Set<Integer> ended = Set.copyOf(
+                Maps.filterValues(probes, probe -> probe.answer().isDone()).keySet());
+        probes.keySet().removeAll(ended);
         droppedAtTick.values().removeIf(tick -> now - tick > RECENT_TICKS);
         probes.entrySet()
                 .removeIf(probe ->
                         dropIfSilent(probe.getKey(), now - probe.getValue().tick()));
         Set<Integer> givenUp = new HashSet<>();
-        writers.forEach((writer, last) -> lookAt(writer, last, givenUp));
+        writers.forEach((writer, last) -> lookAt(writer, last, ended, givenUp));
         givenUp.forEach(this::drop);
     }
 
-    private void lookAt(Watched writer, Progress last, Set<Integer> givenUp) {
+    private void lookAt(Watched writer, Progress last, Set<Integer> probesEnded, Set<Integer> givenUp) {
         // Move even an idle writer off a slow node, since its next append may be one that a window waits for.
         writer.nodes().stream()
                 .filter(node -> peers.isWorthLeaving(node, writer.nodes()))
@@ -132,7 +152,8 @@ final class StallWatch {
             writers.replace(writer, new Progress(finished, now));
             return;
         }
-        for (int node : writer.awaited()) {
+        List<Integer> awaited = writer.awaited();
+        for (int node : awaited) {
             if (peers.isAvoided(node) && peers.canSpare(node)) {
                 // Give the node up at once: the coordinator has already waited for it, and a window may be waiting for
                 // this append.
@@ -140,6 +161,12 @@ final class StallWatch {
             } else if (now - last.tick() >= PROBE_AFTER_TICKS) {
                 probes.computeIfAbsent(node, _ -> new Probe(sendProbe.apply(node), now));
             }
+            if (probesEnded.contains(node) || givenUp.contains(node)) {
+                last.probesEnded().add(node);
+            }
+        }
+        if (awaited.stream().allMatch(node -> last.probesEnded().count(node) >= LOST_AFTER_PROBES)) {
+            writer.giveUp();
         }
     }
 

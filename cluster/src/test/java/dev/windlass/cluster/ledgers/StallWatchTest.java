@@ -22,6 +22,11 @@ class StallWatchTest {
         public void replace(int node) {
             throw new AssertionError("No node is slow");
         }
+
+        @Override
+        public void giveUp() {
+            throw new AssertionError("The writer has a node to wait for");
+        }
     }
 
     private static final Writer STALLED = new Writer(1, 0, List.of(0, 1, 2));
@@ -41,6 +46,11 @@ class StallWatchTest {
     @Test
     void aSilentBookieIsKeptWhenNoneCanTakeItsPlace() {
         assertThat(droppedAfter(5 * TICKS_PER_SECOND, 3, STALLED, Set.of(1))).isEmpty();
+    }
+
+    @Test
+    void aWriterWaitsForASilentBookieThatItCannotSpareHoweverOftenTheOthersAnswer() {
+        assertThat(droppedAfter(60 * TICKS_PER_SECOND, 3, STALLED, Set.of(1))).isEmpty();
     }
 
     @Test
