@@ -70,3 +70,4 @@ write(
     compression="zstd",
 )
 write("raw-bytes", {"src": ["ann", "bob"], "dst": [bytes.fromhex("00ff10a1"), bytes.fromhex("c3280fa2")]})
+write("half-floats", {"src": SRC, "dst": DST, "time": MILLIS, "score": pa.array([0.9, 0.5, 0.95]).cast(pa.float16())})

@@ -20,6 +20,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class FolderTest {
     private static final String AT_NINE = "|1709283600000|";
 
+    private static final String LIVE_CARDS =
+            "kind=card/part-00000-04477b02-3aee-4e6c-8e0b-d4b564f2ece7-c000.zstd.parquet";
+
     @TempDir
     Path folder;
 
@@ -160,6 +163,106 @@ class FolderTest {
         write("_delta_log/0000000000000000000" + version + ".json", action + "\n");
 
         assertStops(cause);
+    }
+
+    @Test
+    void aRemovedFileNeedsNoSuffixToBeLeftOut() throws IOException {
+        copyDeltaTable();
+        Path unlisted = Files.copy(onlyFileIn("kind=device"), folder.resolve("kind=card/20240301_k3f9a"));
+
+        assertThat(pairsOf(onlyFileIn("kind=ip%20v4"), unlisted)).isEqualTo("5-6");
+    }
+
+    @Test
+    void aRemovedFileIsLeftOutBehindASymbolicLink(@TempDir Path outside) throws IOException {
+        copyDeltaTable();
+        Path live = folder.resolve(LIVE_CARDS);
+        Path unlisted = Files.copy(onlyFileIn("kind=device"), folder.resolve("kind=card/old.parquet"));
+        Path latest = Files.createSymbolicLink(outside.resolve("latest"), folder.resolve("kind=card"));
+        Path chosen = Files.createDirectory(outside.resolve("chosen"));
+        Files.createSymbolicLink(chosen.resolve("a"), live);
+        Files.createSymbolicLink(chosen.resolve("b"), unlisted);
+
+        assertThat(pairsOf(latest)).isEqualTo("1-2");
+        assertThat(pairsOf(latest.resolve(live.getFileName()), latest.resolve("old.parquet")))
+                .isEqualTo("1-2");
+        assertThat(pairsOf(chosen)).isEqualTo("1-2");
+        assertThat(pairsOf(latest.resolve("..")).split(" ", -1)).containsExactlyInAnyOrder("1-2", "5-6", "9-10");
+    }
+
+    @Test
+    void aPartitionMayLieElsewhere(@TempDir Path outside) throws IOException {
+        copyDeltaTable();
+        Path partition = folder.resolve("kind=card");
+        Files.createSymbolicLink(partition, Files.move(partition, outside.resolve("moved")));
+        Path live = folder.resolve(LIVE_CARDS);
+        Path unlisted = Files.copy(onlyFileIn("kind=device"), partition.resolve("old.parquet"));
+
+        assertThat(pairsOf(partition)).isEqualTo("1-2");
+        assertThat(pairsOf(live, unlisted)).isEqualTo("1-2");
+        assertThat(read().links()).hasSize(3);
+    }
+
+    @Test
+    void aLinkToAFolderKeepsItsColumns(@TempDir Path outside) throws IOException {
+        Path file = write("kind=card/a.csv", "src,dst,time\n1,2,5\n");
+        Path latest = Files.createSymbolicLink(outside.resolve("latest"), file.getParent());
+
+        assertThat(Reading.ofFiles(List.of(latest), LinkFile.Timing.REQUIRED).links())
+                .containsExactly("1|2|5|card");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "file:", "file://", "file://localhost", "FILE:"})
+    void aRemovalMaySpellItsFileInAnyWay(String scheme) throws IOException {
+        copyDeltaTable();
+        write(
+                "_delta_log/00000000000000000004.json",
+                "{\"remove\": {\"path\": \"%s%s\"}}\n".formatted(scheme, folder.resolve(LIVE_CARDS)));
+
+        assertThat(read().pairs().split(" ", -1)).containsExactlyInAnyOrder("5-6", "9-10");
+    }
+
+    @Test
+    void aTablesChangesCountOnlyIfTheyAreNamedAlone() throws IOException {
+        copyDeltaTable();
+        Path changes = Files.createDirectory(folder.resolve("_change_data"));
+        Files.copy(onlyFileIn("kind=device"), changes.resolve("cdc-0.parquet"));
+
+        assertThat(pairsOf(changes)).isEqualTo("9-10");
+        assertThat(pairsOf(changes.resolve("cdc-0.parquet"), folder.resolve("_delta_log"), folder.resolve(LIVE_CARDS)))
+                .isEqualTo("1-2");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "decimal(10,2)|10.00|10",
+                "binary|\\\\u0061\\\\u00c3\\\\u00a9|aé",
+                "binary|ab|ab",
+                "string|10.00x|10.00x"
+            })
+    void aPartitionsValueIsSpelledAsInAFile(String type, String logged, String id) throws IOException {
+        Path file = Path.of("src/test/resources/parquet/snappy.parquet");
+        Files.copy(file, folder.resolve("a.parquet"));
+        write("_delta_log/00000000000000000000.json", """
+                {"protocol": {"minReaderVersion": 1}}
+                {"metaData": {"schemaString": "{\\"fields\\": [{\\"name\\": \\"shop\\", \\"type\\": \\"%s\\"}]}"}}
+                {"add": {"path": "a.parquet", "partitionValues": {"shop": "%s"}}}
+                """.formatted(type, logged));
+
+        assertThat(read("--link=src,shop", "--id-prefix=shop=s:").pairs()).startsWith("1-s:" + id + " ");
+    }
+
+    private Path onlyFileIn(String partition) throws IOException {
+        try (Stream<Path> files = Files.list(folder.resolve(partition))) {
+            return files.findAny().orElseThrow();
+        }
+    }
+
+    private static String pairsOf(Path... named) {
+        return Reading.ofFiles(List.of(named), LinkFile.Timing.REQUIRED).pairs();
     }
 
     @Test

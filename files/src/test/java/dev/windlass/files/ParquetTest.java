@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -53,6 +54,42 @@ class ParquetTest {
         assertThat(Reading.of(sample("nulls")).told())
                 .contains("row 2: invalid: src is empty", "row 3: invalid", "row 4: invalid: 'NULL' is a placeholder")
                 .contains("4 rows read: 1 accepted, 3 refused");
+    }
+
+    /** No float of 16 bits is 0.9. The nearest is 0.8999, which stands for it. */
+    @Test
+    void aFloatOfSixteenBitsIsTheNumberThatWasMeant() throws IOException {
+        assertThat(Reading.of(sample("half-floats"), "--where=score >= 0.9").pairs())
+                .isEqualTo("1-2 3-007");
+    }
+
+    /** A change to a value cannot be noticed, since these pages have no checksums. A change to a page's size must be. */
+    @Test
+    @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void aPageThatIsLongerThanItsColumnStopsTheReading() throws IOException {
+        byte[] damaged = sample("half-floats");
+        int sizeOfFirstPageOfValues = 46;
+        damaged[sizeOfFirstPageOfValues] += 2;
+
+        assertStops(damaged, "a page is longer than its column");
+    }
+
+    @Test
+    @Timeout(value = 600, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void noDamagedByteMakesAReadingHangOrCrash() throws IOException {
+        byte[] sound = sample("snappy");
+        int stops = 0;
+        for (int at = 0; at < sound.length; at++) {
+            byte[] damaged = sound.clone();
+            damaged[at] += 2;
+            try {
+                var _ = Reading.of(damaged);
+            } catch (CommandFailure _) {
+                stops++;
+            }
+        }
+
+        assertThat(stops).isGreaterThan(sound.length / 10);
     }
 
     @Test

@@ -44,6 +44,7 @@ final class DeltaLog {
             "add.partitionValues",
             "add.deletionVector",
             "metaData.id",
+            "metaData.schemaString",
             "metaData.configuration",
             "protocol.minReaderVersion",
             "protocol.readerFeatures",

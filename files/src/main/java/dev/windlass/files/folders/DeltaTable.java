@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.MissingNode;
@@ -16,12 +17,16 @@ import tools.jackson.databind.node.MissingNode;
  * The latest version of a Delta Lake table. A table that cannot be read just by reading its files' rows, such as one with deletion
  * vectors, is refused.
  *
- * @param files the absolute path of each data file, with the values of the columns by which the table is partitioned
+ * @param files the data files, by their {@linkplain RealPaths#ofEntry real paths}
  */
-record DeltaTable(Path root, Map<Path, List<Part.Column>> files) {
+record DeltaTable(Path root, Map<Path, DataFile> files) {
+    /** A file's absolute path as the log has it, and its values of the columns by which the table is partitioned. */
+    record DataFile(Path listed, List<Part.Column> columns) {}
+
     static final String EXPORT = "Export its rows to a new folder as plain Parquet, as Spark's df.write.parquet does";
 
     private static final String LOG = "_delta_log";
+    private static final String CHANGES = "_change_data";
     private static final int LATEST_READER_VERSION = 3;
 
     /**
@@ -43,49 +48,76 @@ record DeltaTable(Path root, Map<Path, List<Part.Column>> files) {
         return Files.isDirectory(folder.resolve(LOG));
     }
 
-    static DeltaTable read(Path root) throws IOException {
-        Replay replay = new Replay();
+    /** Tells whether a file holds this table's log or its feed of changes, and so none of its present rows. */
+    boolean keepsBesideItsRows(Path realFile) {
+        return realFile.startsWith(root.resolve(LOG)) || realFile.startsWith(root.resolve(CHANGES));
+    }
+
+    static DeltaTable read(Path root, RealPaths real) throws IOException {
+        Replay replay = new Replay(root, real);
         DeltaLog.forEachAction(root.resolve(LOG), replay::apply);
         requireReadable(replay.protocol, replay.metadata);
-        Map<Path, List<Part.Column>> files = new HashMap<>();
-        replay.live.forEach((file, columns) -> {
+        PartitionValues values = new PartitionValues(replay.metadata);
+        Map<Path, DataFile> files = new HashMap<>();
+        replay.live.forEach((file, added) -> {
             if (!file.deletionVector.isEmpty()) {
                 throw unreadable("marks deleted rows in deletion vectors", "Run REORG TABLE with APPLY (PURGE). Or: ");
             }
-            files.put(locate(root, file.path), columns);
+            Path listed = locate(root, added.path)
+                    .orElseThrow(
+                            () -> unreadable("has files on another system, such as " + Excerpts.quote(added.path), ""));
+            files.put(
+                    real.ofEntry(listed),
+                    new DataFile(
+                            listed, added.columns.stream().map(values::typed).toList()));
         });
         return new DeltaTable(root, files);
     }
 
     /**
-     * Identifies a data file by its path and its deletion vector, since a commit may add it with a new vector and remove it with the
-     * old one, in either order.
+     * Identifies a data file by where it lies and by its deletion vector, since a commit may add it with a new vector and remove it
+     * with the old one, in either order. Two actions may spell one file's path differently.
      */
-    private record File(String path, String deletionVector) {
-        static File of(JsonNode action) {
+    private record File(String place, String deletionVector) {}
+
+    private record Added(String path, List<Part.Column> columns) {}
+
+    private static final class Replay {
+        final Map<File, Added> live = new HashMap<>();
+        JsonNode protocol = MissingNode.getInstance();
+        JsonNode metadata = MissingNode.getInstance();
+
+        private final Path root;
+        private final RealPaths real;
+
+        Replay(Path root, RealPaths real) {
+            this.root = root;
+            this.real = real;
+        }
+
+        void apply(String name, JsonNode action) {
+            switch (name) {
+                case "add" -> live.put(fileOf(action), new Added(pathOf(action), columnsOf(action)));
+                case "remove" -> live.remove(fileOf(action));
+                case "protocol" -> protocol = action;
+                case "metaData" -> metadata = action;
+                default -> {}
+            }
+        }
+
+        private File fileOf(JsonNode action) {
             JsonNode vector = action.path("deletionVector");
+            String path = pathOf(action);
             return new File(
-                    FolderNames.unescaped(action.required("path").asString()),
+                    locate(root, path).map(real::ofEntry).map(Path::toString).orElse(path),
                     vector.isObject()
                             ? vector.path("pathOrInlineDv").asString("") + "@"
                                     + vector.path("offset").asInt(0)
                             : "");
         }
-    }
 
-    private static final class Replay {
-        final Map<File, List<Part.Column>> live = new HashMap<>();
-        JsonNode protocol = MissingNode.getInstance();
-        JsonNode metadata = MissingNode.getInstance();
-
-        void apply(String name, JsonNode action) {
-            switch (name) {
-                case "add" -> live.put(File.of(action), columnsOf(action));
-                case "remove" -> live.remove(File.of(action));
-                case "protocol" -> protocol = action;
-                case "metaData" -> metadata = action;
-                default -> {}
-            }
+        private static String pathOf(JsonNode action) {
+            return FolderNames.unescaped(action.required("path").asString());
         }
 
         private static List<Part.Column> columnsOf(JsonNode add) {
@@ -116,11 +148,12 @@ record DeltaTable(Path root, Map<Path, List<Part.Column>> files) {
         }
     }
 
-    private static Path locate(Path root, String path) {
-        if (path.matches("(?s)[a-z][a-z0-9]*:/.*") && !path.startsWith("file:")) {
-            throw unreadable("has files on another system, such as " + Excerpts.quote(path), "");
-        }
-        return root.resolve(path.replaceFirst("^file:(//(?=/))?", "")).normalize();
+    /** Returns the absolute path of a file that the log names, unless that lies on another system. */
+    private static Optional<Path> locate(Path root, String path) {
+        String local = path.replaceFirst("(?i)^file:(//(localhost)?(?=/))?", "");
+        return local.matches("(?is)[a-z][a-z0-9]*:/.*|//.*")
+                ? Optional.empty()
+                : Optional.of(root.resolve(local).normalize());
     }
 
     static CommandFailure unreadable(String cause, String otherRemedy) {

@@ -15,11 +15,16 @@ final class FolderNames {
     private FolderNames() {}
 
     /**
-     * Returns the columns that the folders above a file give it. It looks at all of those, so the result is the same by whichever
-     * path the file is named. If a name repeats, the nearest folder wins.
+     * Returns the columns that the folders above a file give it. It looks at all of those, on each of the file's absolute paths, so
+     * the result is the same however the file is named. If a name repeats, the earlier path wins, and then the nearest folder.
      */
-    static List<Part.Column> columnsOf(Path absoluteFile) {
+    static List<Part.Column> columnsOf(List<Path> pathsOfFile) {
         Map<String, Part.Column> columns = new LinkedHashMap<>();
+        pathsOfFile.reversed().forEach(path -> addColumns(path, columns));
+        return List.copyOf(columns.values());
+    }
+
+    private static void addColumns(Path absoluteFile, Map<String, Part.Column> columns) {
         for (int depth = 0; depth < absoluteFile.getNameCount() - 1; depth++) {
             String[] sides = absoluteFile.getName(depth).toString().split("=", 2);
             if (sides.length == 2 && !sides[0].isEmpty()) {
@@ -27,7 +32,6 @@ final class FolderNames {
                 columns.put(name, new Part.Column(name, sides[1].equals(NULL) ? "" : unescaped(sides[1])));
             }
         }
-        return List.copyOf(columns.values());
     }
 
     /** Decodes the %XX escapes in a folder's name. A plus, and any other percent sign, stands for itself. */

@@ -1,5 +1,8 @@
 package dev.windlass.files.folders;
 
+import static java.util.stream.Collectors.toMap;
+
+import dev.windlass.files.parquet.ParquetFile;
 import dev.windlass.text.CommandFailure;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -13,6 +16,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -22,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Expands a command's files and folders into the files that hold rows. A Delta table keeps files of deleted rows beside the live
- * ones, so each file is checked against the table that it lies in, even if a pattern such as {@code table/*.parquet} has named it.
+ * ones, so each file is checked against the table that it lies in, even if a pattern such as {@code table/*.parquet} has named it,
+ * or a symbolic link leads to it.
  */
 public final class Parts {
     private static final String STANDARD_INPUT = "-";
@@ -38,6 +43,7 @@ public final class Parts {
     /** For each folder that was asked about, the Delta table that it belongs to. */
     private final Map<Path, Optional<DeltaTable>> tables = new HashMap<>();
 
+    private final RealPaths real = new RealPaths();
     private final Set<Path> beingListed = new HashSet<>();
     private final List<String> leftOut = new ArrayList<>();
 
@@ -52,6 +58,7 @@ public final class Parts {
     public static List<Part> of(List<String> named, Consumer<String> told) {
         Parts parts = new Parts();
         named.forEach(parts::add);
+        parts.leaveOutLogsAndChanges();
         if (!parts.leftOut.isEmpty()) {
             String what = "%s%s: the log of its Delta table does not list it, so its rows were deleted or moved"
                     .formatted(
@@ -78,7 +85,7 @@ public final class Parts {
                             "the folder has no files with rows. Names that start with . or _ hold none");
                 }
             } else {
-                addFile(path, named);
+                addFile(path, named, null);
             }
         } catch (CommandFailure e) {
             throw new CommandFailure(named + ": " + e.getMessage(), e);
@@ -87,26 +94,40 @@ public final class Parts {
         }
     }
 
-    private void addFile(Path path, String named) throws IOException {
-        Path file = absolute(path);
-        Optional<DeltaTable> table =
-                named.endsWith(".parquet") && Files.exists(file) ? tableOf(file.getParent()) : Optional.empty();
-        List<Part.Column> columns = table.isPresent() ? table.get().files().get(file) : FolderNames.columnsOf(file);
-        if (columns == null) {
-            leftOut.add(named);
-        } else {
-            found.add(new Part(named, null, columns));
+    private void addFile(Path path, String shown, @Nullable String namedFolder) throws IOException {
+        boolean isRegular = Files.isRegularFile(path);
+        List<Path> paths =
+                isRegular ? List.of(absolute(path), real.ofEntry(path), path.toRealPath()) : List.of(absolute(path));
+        Optional<DeltaTable> table = tableOfAny(isRegular && isParquet(path) ? foldersOf(paths) : List.of());
+        if (table.isEmpty()) {
+            found.add(new Part(shown, namedFolder, FolderNames.columnsOf(paths)));
+            return;
         }
+        paths.stream()
+                .map(table.get().files()::get)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .ifPresentOrElse(
+                        data -> found.add(new Part(shown, namedFolder, data.columns())), () -> leftOut.add(shown));
+    }
+
+    /** A table's files need no suffix, and one that is still being written has no content to go by. */
+    private static boolean isParquet(Path file) throws IOException {
+        return file.toString().endsWith(".parquet") || (Files.isReadable(file) && ParquetFile.isAt(file));
+    }
+
+    private static List<Path> foldersOf(List<Path> files) {
+        return files.stream().map(Path::getParent).filter(Objects::nonNull).toList();
     }
 
     private void addFolder(Path folder, String named) throws IOException {
-        Optional<DeltaTable> table = tableOf(absolute(folder));
+        Path realFolder = real.ofFolder(folder);
+        Optional<DeltaTable> table = tableOfAny(List.of(absolute(folder), realFolder));
         if (table.isPresent()) {
             addFilesOf(table.get(), folder, named);
             return;
         }
-        Path real = folder.toRealPath();
-        if (!beingListed.add(real)) {
+        if (!beingListed.add(realFolder)) {
             throw new FileSystemLoopException(folder.toString());
         }
         for (Path entry : entriesOf(folder)) {
@@ -117,10 +138,10 @@ public final class Parts {
                         entry + " is not named as a file of rows is, and its words could pass for links."
                                 + " Move it, start its name with _, or name the table's files with a pattern");
             } else {
-                found.add(new Part(entry.toString(), named, FolderNames.columnsOf(absolute(entry))));
+                addFile(entry, entry.toString(), named);
             }
         }
-        beingListed.remove(real);
+        beingListed.remove(realFolder);
     }
 
     private static List<Path> entriesOf(Path folder) throws IOException {
@@ -134,16 +155,40 @@ public final class Parts {
      * a shallow clone does.
      */
     private void addFilesOf(DeltaTable table, Path folder, String named) {
-        Path start = absolute(folder);
-        table.files().forEach((file, columns) -> {
+        Path start = real.ofFolder(folder);
+        table.files().forEach((realFile, data) -> {
+            Path file = data.listed().startsWith(start) ? data.listed() : realFile;
             if (start.equals(table.root()) || file.startsWith(start)) {
                 Path shown = file.startsWith(start) ? folder.resolve(start.relativize(file)) : file;
                 if (!Files.isRegularFile(shown)) {
                     throw new CommandFailure("the log of this Delta table lists " + shown + ", which is missing");
                 }
-                found.add(new Part(shown.toString(), named, columns));
+                found.add(new Part(shown.toString(), named, data.columns()));
             }
         });
+    }
+
+    /** A table's log and changes may be read by themselves. Beside its rows, a pattern has named them by accident. */
+    private void leaveOutLogsAndChanges() {
+        List<DeltaTable> read = tables.values().stream()
+                .flatMap(Optional::stream)
+                .collect(toMap(DeltaTable::root, table -> table, (first, _) -> first))
+                .values()
+                .stream()
+                .toList();
+        found.removeIf(part ->
+                read.stream().anyMatch(table -> table.keepsBesideItsRows(real.ofEntry(Path.of(part.file()))))
+                        && leftOut.add(part.file()));
+    }
+
+    private Optional<DeltaTable> tableOfAny(List<Path> pathsOfFolder) throws IOException {
+        for (Path folder : pathsOfFolder) {
+            Optional<DeltaTable> table = tableOf(folder);
+            if (table.isPresent()) {
+                return table;
+            }
+        }
+        return Optional.empty();
     }
 
     /**
@@ -157,7 +202,7 @@ public final class Parts {
         Optional<DeltaTable> table = tables.get(folder);
         if (table == null) {
             if (DeltaTable.isAt(folder)) {
-                table = Optional.of(DeltaTable.read(folder));
+                table = Optional.of(DeltaTable.read(real.ofFolder(folder), real));
             } else {
                 refuseOtherTables(folder);
                 boolean isApart = isHidden(folder)
@@ -199,7 +244,10 @@ public final class Parts {
         return name.startsWith(".") || name.startsWith("_");
     }
 
-    private static Path absolute(Path path) {
-        return path.toAbsolutePath().normalize();
+    /** Returns a path with the names by which it was reached. Only the system can tell where {@code ..} leads after a link. */
+    private Path absolute(Path path) {
+        Path whole = path.toAbsolutePath();
+        Path plain = whole.normalize();
+        return real.ofEntry(plain).equals(real.ofEntry(whole)) ? plain : real.ofEntry(whole);
     }
 }

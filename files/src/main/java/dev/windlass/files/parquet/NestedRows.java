@@ -8,8 +8,11 @@ import dev.hardwood.row.FieldAccessor;
 import dev.hardwood.row.PqList;
 import dev.hardwood.row.PqMap;
 import dev.hardwood.schema.ColumnProjection;
+import dev.hardwood.schema.ColumnSchema;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -29,16 +32,7 @@ public final class NestedRows {
         try (HardwoodContext context = HadoopLz4.newContext();
                 ParquetFileReader file =
                         ParquetFile.explained(() -> ParquetFileReader.open(InputFile.of(path), context))) {
-            String[] present = file.getFileSchema().getColumns().stream()
-                    .map(column -> column.fieldPath().elements())
-                    .filter(names -> names.size() >= 2)
-                    .map(names -> names.get(0) + "." + names.get(1))
-                    .filter(fields::contains)
-                    .distinct()
-                    .toArray(String[]::new);
-            try (RowReader rows = ParquetFile.explained(() -> file.buildRowReader()
-                    .projection(ColumnProjection.columns(present))
-                    .build())) {
+            try (RowReader rows = ParquetFile.explained(() -> readerOf(path, file, fields))) {
                 while (ParquetFile.explained(rows::hasNext)) {
                     consumer.accept(ParquetFile.explained(() -> {
                         rows.next();
@@ -47,6 +41,21 @@ public final class NestedRows {
                 }
             }
         }
+    }
+
+    private static RowReader readerOf(Path path, ParquetFileReader file, Set<String> fields) throws IOException {
+        Set<String> present = new LinkedHashSet<>();
+        for (ColumnSchema column : file.getFileSchema().getColumns()) {
+            List<String> names = column.fieldPath().elements();
+            String field = names.size() < 2 ? "" : names.get(0) + "." + names.get(1);
+            if (fields.contains(field)) {
+                PageSizes.check(path, file, column.columnIndex());
+                present.add(field);
+            }
+        }
+        return file.buildRowReader()
+                .projection(ColumnProjection.columns(present.toArray(String[]::new)))
+                .build();
     }
 
     private static JsonNode asJson(@Nullable Object value) {

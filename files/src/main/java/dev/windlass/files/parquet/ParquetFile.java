@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +48,8 @@ public final class ParquetFile implements Closeable {
     private static final int BULKY_CHUNK_BYTES = 1 << 20;
 
     private final HardwoodContext context = HadoopLz4.newContext();
+    private final Path path;
+    private final BitSet soundLeaves = new BitSet();
     private final ParquetFileReader file;
     private final List<ColumnSchema> columns;
 
@@ -58,6 +61,7 @@ public final class ParquetFile implements Closeable {
 
     /** Opens a file. {@code asHex} tells, by a column's name, whether its {@linkplain #isUntyped untyped bytes} are read as hexadecimal. */
     public ParquetFile(Path path, Predicate<String> asHex) throws IOException {
+        this.path = path;
         this.asHex = asHex;
         try {
             file = explained(() -> ParquetFileReader.open(InputFile.of(path), context));
@@ -128,12 +132,17 @@ public final class ParquetFile implements Closeable {
         for (int column : wanted) {
             // Columns are chosen by number, since a name may be empty or occur twice.
             scan.readers.put(
-                    column,
-                    explained(() -> file.buildColumnReader(columns.get(column).columnIndex())
-                            .batchSize(batchRows)
-                            .build()));
+                    column, explained(() -> readerOf(columns.get(column).columnIndex(), batchRows)));
         }
         return scan;
+    }
+
+    private ColumnReader readerOf(int leaf, int batchRows) throws IOException {
+        if (!soundLeaves.get(leaf)) {
+            PageSizes.check(path, file, leaf);
+            soundLeaves.set(leaf);
+        }
+        return file.buildColumnReader(leaf).batchSize(batchRows).build();
     }
 
     @Override

@@ -11,6 +11,7 @@ import dev.hardwood.reader.ColumnReader;
 import dev.hardwood.schema.ColumnSchema;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.math.MathContext;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.time.LocalDate;
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class Values {
     private static final LocalDateTime EPOCH = LocalDate.EPOCH.atStartOfDay();
     private static final int JULIAN_DAY_OF_EPOCH = 2_440_588;
+    private static final int MOST_DIGITS_OF_HALF = 5;
 
     private Values() {}
 
@@ -100,6 +102,8 @@ final class Values {
             case LogicalType.UuidType _ -> new UUID(value.getLong(), value.getLong()).toString();
             case LogicalType.DecimalType decimal ->
                 spell(new BigDecimal(new BigInteger(bytes, start, end - start), decimal.scale()));
+            case LogicalType.Float16Type _ ->
+                spellHalf(value.order(ByteOrder.LITTLE_ENDIAN).getShort());
             case LogicalType.StringType _ ->
                 StringUtils.stripEnd(new String(bytes, start, end - start, UTF_8), padding(column));
             // Older programs write text with no type, but never at a fixed length.
@@ -108,6 +112,18 @@ final class Values {
                         ? new String(bytes, start, end - start, UTF_8)
                         : HexFormat.of().formatHex(bytes, start, end);
         };
+    }
+
+    /** Returns the shortest number that is stored as these 16 bits, as {@link Float#toString} does for 32. So 0.9 stays 0.9. */
+    private static String spellHalf(short bits) {
+        float exact = Float.float16ToFloat(bits);
+        for (int digits = 1; Float.isFinite(exact) && digits <= MOST_DIGITS_OF_HALF; digits++) {
+            float rounded = new BigDecimal(exact).round(new MathContext(digits)).floatValue();
+            if (Float.floatToFloat16(rounded) == bits) {
+                return Float.toString(rounded);
+            }
+        }
+        return Float.toString(exact);
     }
 
     /** Text of a fixed length is filled up with zero bytes. */
