@@ -5,15 +5,15 @@ import random
 import pytest
 
 from windlass._batches import span_of
-from windlass._progress import QUEUE_PATIENCE, SETTLING, Progress
+from windlass._progress import QUEUE_PATIENCE, Progress, Timing
 
 START = 1_000_000_000
 
 
 class Program:
-    def __init__(self, grace: int, is_replaying: bool = False) -> None:
+    def __init__(self, grace: int) -> None:
         self.now = START
-        self.progress = Progress(lambda: self.now, grace, 1_000, is_replaying)
+        self.progress = Progress(lambda: self.now, Timing(0, 1_000, grace))
         self.mark = 0
 
     def pass_time(self, millis: int) -> None:
@@ -24,9 +24,11 @@ class Program:
 
     def send(self, times: list[int], taking: int) -> int:
         """Returns how many of the links the mark has passed before their verdict."""
-        with self.progress.waiting(span_of(times)):
-            self.pass_time(taking)
-            return sum(time < self.mark for time in times)
+        sending = self.progress.begin()
+        self.progress.note_links(sending, span_of(times))
+        self.pass_time(taking)
+        self.progress.end(sending)
+        return sum(time < self.mark for time in times)
 
 
 def test_an_idle_writer_follows_the_clock() -> None:
@@ -68,17 +70,3 @@ def test_a_queue_that_gains_nothing_is_given_up() -> None:
     late = [program.send([program.now - 30_000], taking=500) for _ in range(QUEUE_PATIENCE // 500 + 20)]
     assert not any(late[:-25])
     assert program.mark >= program.now - 2_600
-
-
-def test_a_replay_holds_the_mark_until_only_fresh_links_have_come_for_a_while() -> None:
-    program = Program(grace=1_000, is_replaying=True)
-    program.pass_time(2 * SETTLING)
-    program.progress.note_sent_until(77)
-    program.send([program.now], taking=10)
-    program.send([5], taking=10)
-    program.pass_time(2 * SETTLING)
-    assert program.mark == 77
-
-    program.send([program.now], taking=10)
-    program.pass_time(SETTLING)
-    assert program.mark >= program.now - 2_000

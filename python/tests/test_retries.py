@@ -42,7 +42,7 @@ def start() -> Iterator[Start]:
         class Handler(BaseHTTPRequestHandler):
             def do_GET(self) -> None:
                 body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
-                if self.path == "/health" or self.path.startswith("/v1/status"):
+                if self.path in ("/health", "/live") or self.path.startswith("/v1/status"):
                     status, reply = (200 if node.is_healthy else 503), b'{"nodes": []}'
                 else:
                     node.requests.append((dict(self.headers), body))
@@ -134,6 +134,12 @@ def test_an_export_that_a_proxy_has_cut_never_looks_whole(start: Start, cut: byt
     with pytest.raises(WindlassError, match="cut short"):
         seen.extend(Client(start(*replies).url).export_rows("labels", 0))
     assert all(row["account"] == "1" for row in seen)
+
+
+def test_an_export_leaves_a_silent_node(start: Start) -> None:
+    silent, good = start((SILENT, b"")), start((200, b"account,label\n1,1\nEND"))
+    rows = Client([silent.url, good.url], patience=50).export_rows("labels", 0)
+    assert list(rows) == [{"account": "1", "label": "1"}]
 
 
 @pytest.mark.parametrize("url", ["127.0.0.1:7400", "", "ftp://127.0.0.1", "http://ann:secret@127.0.0.1"])

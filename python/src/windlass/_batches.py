@@ -51,7 +51,7 @@ def batches_of(rows: Sequence[tuple[str, str, int, str]]) -> list[Batch]:
     for start in range(0, len(rows), LINKS_IN_A_BATCH):
         some = rows[start : start + LINKS_IN_A_BATCH]
         text = io.StringIO()
-        csv.writer(text, quoting=csv.QUOTE_NONNUMERIC).writerows(some)
+        csv.writer(text, quoting=csv.QUOTE_NONNUMERIC, lineterminator="\n").writerows(some)
         body = (CSV_HEADER + text.getvalue()).encode()
         batches.append(Batch(body, "text/csv", range(start, start + len(some)), span_of(row[2] for row in some)))
     return batches

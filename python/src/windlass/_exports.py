@@ -3,6 +3,7 @@
 import csv
 import io
 from collections.abc import Iterator, Mapping
+from dataclasses import replace
 from typing import Any, Literal, TypeAlias
 
 import urllib3
@@ -29,15 +30,14 @@ CUT_SHORT = "the export was cut short"
 class Download:
     """One export's call. The node ends a whole export with a random text, since a proxy may hide a broken connection."""
 
-    def __init__(
-        self, export: Export, window: int, query: Mapping[str, object], timeout: float, mark: str = ""
-    ) -> None:
+    def __init__(self, export: Export, window: int, query: Mapping[str, object], mark: str = "") -> None:
         if export not in PATHS:
             raise ValueError(f"The exports are {list(PATHS)}, not {export!r}")
         mark = mark or new_key()
         self._end = f"{mark}\n".encode()
         path = PATHS[export].format(window)
-        self.call = Call("GET", path, {"window": window, **query}, headers={"Windlass-End-Mark": mark}, timeout=timeout)
+        headers = {"Windlass-End-Mark": mark}
+        self.call = Call("GET", path, {"window": window, **query}, headers=headers, timeout=SILENCE_SECONDS)
 
     def read_whole(self, response: BaseHTTPResponse) -> memoryview:
         body = response.read()
@@ -47,7 +47,8 @@ class Download:
 
     def rows(self, transport: Transport) -> Iterator[dict[str, Any]]:
         """Yields the rows as they arrive. One that is cut short is never yielded."""
-        response = transport.exchange(self.call, lambda response: response)
+        call = replace(self.call, stream_timeout=max(transport.patience, SILENCE_SECONDS))
+        response = transport.exchange(call, lambda response: response)
         try:
             rows = csv.reader(self._lines(response))
             names = next(rows)

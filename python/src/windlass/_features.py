@@ -100,9 +100,8 @@ def ask(
         for part in parts:
             pairs = zip(ids[rows[part], columns[part]], times[rows[part]].tolist())
             queries = [{"account": account or ANY_ACCOUNT, "before": before} for account, before in pairs]
-            yield Call(
-                "POST", question.path, body=json_bytes({"queries": queries, **question.fields}), timeout=CALL_SECONDS
-            )
+            body = json_bytes({"queries": queries, **question.fields})
+            yield Call("POST", question.path, body=body, timeout=CALL_SECONDS, role="scoring")
 
     status = np.full(len(frame), OK)
     windows = {name: np.full(len(frame), None) for name in ("window", "as_of")}

@@ -8,7 +8,7 @@ import pyarrow.csv
 import pyarrow.parquet
 
 from ._columns import Array
-from ._exports import NUMBER_COLUMNS, SILENCE_SECONDS, Download, Export
+from ._exports import NUMBER_COLUMNS, Download, Export
 from ._transport import Transport, new_key
 
 TEXT_COLUMNS = {"account", "label", "old_label", "src", "dst", "kind"}
@@ -22,7 +22,7 @@ def frame_of(table: Array) -> pd.DataFrame:
 
 
 def csv_export(transport: Transport, export: Export, window: int, query: Mapping[str, object]) -> pd.DataFrame:
-    download = Download(export, window, query, SILENCE_SECONDS)
+    download = Download(export, window, query)
     types = {name: pa.string() for name in TEXT_COLUMNS} | {name: pa.int64() for name in NUMBER_COLUMNS}
     # Left to itself, the reader would make a number of 007 and a missing value of NA.
     conversion = pyarrow.csv.ConvertOptions(
@@ -41,8 +41,7 @@ def labels(transport: Transport, window: int) -> pd.DataFrame:
     shares = len(transport.status()["nodes"])
     mark = new_key()
     downloads = [
-        Download("labels", window, {"format": "parquet", "part": share, "of": shares}, SILENCE_SECONDS, mark)
-        for share in range(shares)
+        Download("labels", window, {"format": "parquet", "part": share, "of": shares}, mark) for share in range(shares)
     ]
     files = transport.each((download.call for download in downloads), downloads[0].read_whole, MOST_SHARES_AT_ONCE)
     return frame_of(pa.concat_tables([pyarrow.parquet.ParquetFile(pa.BufferReader(file)).read() for file in files]))

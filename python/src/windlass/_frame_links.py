@@ -64,17 +64,19 @@ class FrameLinks:
         count = np.searchsorted(self._times, time, side="right")
         return max(0, int(self._times[count - 1])) if count else 0
 
-    def batches(self) -> Iterator[Batch]:
-        size = INTEGER_LINKS_IN_A_BATCH if self._is_binary else LINKS_IN_A_BATCH
+    def batches(self, only_text: bool = False) -> Iterator[Batch]:
+        """With `only_text`, the batches depend on the links alone: they are those that `batches_of` would give."""
+        is_binary = self._is_binary and not only_text
+        size = INTEGER_LINKS_IN_A_BATCH if is_binary else LINKS_IN_A_BATCH
         for start in range(0, len(self), size):
             part = slice(start, start + size)
             places, times = self._places[part], self._times[part]
             src, dst = self._src.take(places), self._dst.take(places)
-            if self._is_binary:
+            if is_binary:
                 body = np.column_stack([src.to_numpy(), dst.to_numpy(), times]).astype("<i8", copy=False).tobytes()
             else:
-                body = _csv_of([src, dst, times, self._kinds.take(places)])
-            content_type = "application/octet-stream" if self._is_binary else "text/csv"
+                body = _csv_of([as_text(src), as_text(dst), times, self._kinds.take(places)])
+            content_type = "application/octet-stream" if is_binary else "text/csv"
             yield Batch(body, content_type, cast(list[int], self._rows[part]), _span_of(times))
 
 

@@ -4,7 +4,10 @@ import threading
 import time
 from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass
+from functools import partial
 from urllib.parse import urlsplit
+
+from . import _threads
 
 SECONDS_BETWEEN_PROBES = 0.5
 
@@ -36,14 +39,15 @@ class Nodes:
         """Prefers a node that answers, then one that this call has not tried, then one that has asked for no pause."""
         now = time.monotonic()
         with self._lock:
-            for node in self._nodes:
-                if node.is_silent and now >= node.next_probe_at:
-                    node.next_probe_at = float("inf")
-                    threading.Thread(target=self._probe, args=[node], name="windlass-probe", daemon=True).start()
+            due = [node for node in self._nodes if node.is_silent and now >= node.next_probe_at]
+            for node in due:
+                node.next_probe_at = float("inf")
             best = min(self._nodes, key=lambda node: (node.is_silent, node in tried, max(now, node.rests_until)))
             self._nodes.remove(best)
             self._nodes.append(best)
-            return best
+        for node in due:
+            _threads.start("probe", partial(self._probe, node))
+        return best
 
     def learn(self, listed: Collection[str]) -> None:
         """Adopts the cluster's own list. If that has none of the given URLs, a proxy is in between, and it is ignored."""

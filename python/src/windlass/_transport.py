@@ -5,27 +5,34 @@ import logging
 import os
 import random
 import re
+import socket
 import ssl
+import struct
 import threading
 import time
 import uuid
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping
-from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
+from concurrent.futures import FIRST_COMPLETED, Future, wait
+from contextlib import AbstractContextManager, ExitStack
 from dataclasses import dataclass, field
-from typing import Any, TypeVar
+from functools import partial
+from typing import Any, Literal, Protocol, TypeAlias, TypeVar
 from urllib.parse import quote, urlencode
 
 import urllib3
 from urllib3 import BaseHTTPResponse
 
+from . import _threads
 from ._nodes import Node, Nodes
 from .errors import NoAnswer, Refused, WindlassError
 
 T = TypeVar("T")
+Role: TypeAlias = Literal["scoring", "other", "wait for a window", "mark"]
 log = logging.getLogger("windlass")
 
 CLUSTER_HEADER = "Windlass-Cluster"
+HOLDING_HEADER = "Windlass-Holding"
 OTHER_CLUSTER = 412
 OVERLOADED = 429
 # 408 ends a body that came too slowly. 502 and 504 come from a proxy whose node is gone.
@@ -43,6 +50,12 @@ MOST_TIMEOUT_DOUBLINGS = 3
 MOST_CONNECTIONS_KEPT = 64
 MOST_LOOKUPS_AT_ONCE = 256
 MOST_PROBLEM_BYTES = 1 << 16
+LARGE_BODY_BYTES = 1 << 16
+SOCKET_OPTIONS = [
+    *urllib3.connection.HTTPConnection.default_socket_options,
+    # Otherwise the body of an attempt that was given up would go on travelling, and slow the next attempt.
+    (socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0)),
+]
 
 
 @dataclass(frozen=True)
@@ -57,9 +70,27 @@ class Call:
     numbers_attempts: bool = False
     """For a change without a key, so that an attempt which was given up cannot take effect after a later one."""
 
+    role: Role = "other"
+    """Tells the `Watcher` whether links may queue up behind the call."""
+    stream_timeout: float | None = None
+    """Takes the place of `timeout` once the reply has begun, for a body that cannot be asked for again."""
+
+    def is_large(self) -> bool:
+        return len(self.body or b"") >= LARGE_BODY_BYTES
+
     def target(self) -> str:
         query = {name: _spelled(value) for name, value in self.query.items() if value is not None}
         return self.path + ("?" + urlencode(query, doseq=True, quote_via=quote) if query else "")
+
+
+class Watcher(Protocol):
+    """Hears of the program's calls, since windows must wait for the links that queue up behind them."""
+
+    def waiting(self, call: Call) -> AbstractContextManager[object]:
+        """Surrounds a call. It is entered on the program's own thread."""
+
+    def held_time(self, call: Call) -> int | None:
+        """Returns the earliest time whose window the program may keep open until the call is answered."""
 
 
 class AttemptFailed(Exception):
@@ -96,10 +127,14 @@ def read_json(response: BaseHTTPResponse) -> Any:
 class Transport:
     """Safe for many threads."""
 
-    def __init__(self, urls: Iterable[str], token: str | None, ca: str | None, patience: float) -> None:
+    def __init__(
+        self, urls: Iterable[str], token: str | None, ca: str | None, patience: float, watcher: Watcher
+    ) -> None:
         if token is not None and not re.fullmatch("[!-~]+", token):
             raise ValueError("A token is one word of ASCII, and this one is not")
         self.patience = patience
+        self._watcher = watcher
+        self._seconds_per_byte = 0.0
         self.nodes = Nodes(urls, self._answers_probe)
         self._headers = {"Authorization": f"Bearer {token}"} if token else {}
         self._tls = ssl.create_default_context(cafile=ca) if ca else None
@@ -108,9 +143,12 @@ class Transport:
         self._open()
 
     def _open(self) -> None:
+        self._pools = urllib3.PoolManager(
+            num_pools=1_000, maxsize=MOST_CONNECTIONS_KEPT, ssl_context=self._tls, socket_options=SOCKET_OPTIONS
+        )
+        self._room_for_lookups = threading.Semaphore(MOST_LOOKUPS_AT_ONCE)
+        # Last, so that no other thread of a forked process goes on with the parent's connections.
         self._process = os.getpid()
-        self._pools = urllib3.PoolManager(num_pools=1_000, maxsize=MOST_CONNECTIONS_KEPT, ssl_context=self._tls)
-        self._lookups = ThreadPoolExecutor(MOST_LOOKUPS_AT_ONCE, "windlass-lookup")
 
     def _leave_parent(self) -> None:
         """A forked process has none of its parent's threads, and must not read the replies on its connections."""
@@ -118,10 +156,9 @@ class Transport:
             self._open()
 
     def close(self) -> None:
-        """Frees the connections and threads. A later call opens new ones."""
-        pools, lookups = self._pools, self._lookups
+        """Frees the connections. A later call opens new ones."""
+        pools = self._pools
         self._open()
-        lookups.shutdown(wait=False)
         pools.clear()
 
     def json(self, call: Call, patience: float | None = None) -> Any:
@@ -131,38 +168,49 @@ class Transport:
         """Makes several calls at a time, and yields their answers in order. A failure or an interrupt stops them all."""
         stop = threading.Event()
         under_way: deque[Future[T]] = deque()
-        callers = ThreadPoolExecutor(at_once, "windlass-call")
+
+        def answer_to(call: Call, waiting: ExitStack) -> T:
+            with waiting:
+                return self._keep_trying(call, read, None, stop)
+
         try:
             for call in calls:
                 if len(under_way) == at_once:
                     yield under_way.popleft().result()
-                under_way.append(callers.submit(self.exchange, call, read, stop=stop))
+                waiting = ExitStack()
+                waiting.enter_context(self._watcher.waiting(call))
+                under_way.append(_threads.start("call", partial(answer_to, call, waiting)))
             while under_way:
                 yield under_way.popleft().result()
         finally:
             stop.set()
-            callers.shutdown(wait=False)
 
-    def exchange(
-        self,
-        call: Call,
-        read: Callable[[BaseHTTPResponse], T],
-        patience: float | None = None,
-        stop: threading.Event | None = None,
-    ) -> T:
+    def exchange(self, call: Call, read: Callable[[BaseHTTPResponse], T], patience: float | None = None) -> T:
         """Returns what `read` makes of the first good reply. If `read` raises AttemptFailed, the call is repeated."""
+        with self._watcher.waiting(call):
+            return self._keep_trying(call, read, patience, threading.Event())
+
+    def _keep_trying(
+        self, call: Call, read: Callable[[BaseHTTPResponse], T], patience: float | None, stop: threading.Event
+    ) -> T:
         self._leave_parent()
         gives_up_at = time.monotonic() + (self.patience if patience is None else patience)
         has_key = "Idempotency-Key" in call.headers
         change, number, timeouts = uuid.uuid4(), 1, 0
-        pause, may_be_stored = FIRST_PAUSE_SECONDS, False
+        pause, may_be_stored, was_overloaded = FIRST_PAUSE_SECONDS, False, False
         node = self.nodes.choose()
         while True:
             headers = {"Windlass-Attempt": f"{change}/{number}"} if call.numbers_attempts else {}
-            # Windows wait for a call with a key, so it never gets longer to answer.
-            timeout = call.timeout * 2 ** (0 if has_key else min(timeouts, MOST_TIMEOUT_DOUBLINGS))
+            # Room comes free only as windows close, so a call that keeps one open must get that window's room.
+            if has_key and was_overloaded and (held_time := self._watcher.held_time(call)) is not None:
+                headers[HOLDING_HEADER] = str(held_time)
             try:
-                return self._attempt(node, call, headers, timeout, read)
+                sent_at = time.monotonic()
+                timeout = max(call.timeout, min(self._timeout_of(call, has_key, timeouts), gives_up_at - sent_at))
+                answer = self._attempt(node, call, headers, timeout, read)
+                if has_key and call.is_large():
+                    self._seconds_per_byte = (time.monotonic() - sent_at) / len(call.body or b"")
+                return answer
             except Refused as refusal:
                 if has_key and may_be_stored and refusal.status in ABOUT_ONE_ATTEMPT:
                     raise NoAnswer(f"An earlier attempt may have been accepted, and then: {refusal}") from refusal
@@ -172,39 +220,58 @@ class Transport:
                 timeouts += failure.timed_out
                 number += failure.status not in (OVERLOADED, 503)
                 may_be_stored |= failure.status != OVERLOADED
+                was_overloaded |= failure.status == OVERLOADED
                 # An overload is the whole cluster's, so going to another node at once would only add to it.
                 pause = LONGEST_PAUSE_SECONDS if failure.status == OVERLOADED else pause
                 if time.monotonic() + pause > gives_up_at:
                     raise NoAnswer(f"No answer to {call.path}. The last attempt: {node.url}: {failure}") from failure
-            if (stop or threading.Event()).wait(random.uniform(pause / 2, pause)):
+            if stop.wait(random.uniform(pause / 2, pause)):
                 raise NoAnswer(f"The call to {call.path} was given up")
             pause = min(2 * pause, LONGEST_PAUSE_SECONDS)
             node = self.nodes.choose(tried=[node])
+
+    def _timeout_of(self, call: Call, has_key: bool, timeouts: int) -> float:
+        if not has_key:
+            return call.timeout * (1 << min(timeouts, MOST_TIMEOUT_DOUBLINGS))
+        # Windows wait for a call with a key, so it gets longer only for a large body, which may be on a slow line.
+        # The time-out runs from when the system has taken the body, and not from when that has arrived.
+        if not call.is_large():
+            return call.timeout
+        return max(call.timeout, 2 * len(call.body or b"") * self._seconds_per_byte) * (1 << timeouts)
 
     def json_by_deadline(self, call: Call, seconds: float) -> Any:
         """Asks a further node whenever one has failed or a third of the time has passed. The first answer counts."""
         if not seconds > 0:
             raise ValueError("deadline must be a number of seconds above 0")
         self._leave_parent()
+        with self._watcher.waiting(call):
+            return self._first_answer(call, seconds)
+
+    def _first_answer(self, call: Call, seconds: float) -> Any:
         deadline = time.monotonic() + seconds
         attempts: dict[Future[Any], Node] = {}
         tried: list[Node] = []
         next_attempt_at, cause = 0.0, "no node has answered"
+        room = self._room_for_lookups
 
         def attempt(node: Node) -> Any:
-            left = deadline - time.monotonic()
-            if left <= 0:
-                raise AttemptFailed("this program has too many lookups under way")
-            return self._attempt(node, call, {}, left, read_json)
+            try:
+                return self._attempt(node, call, {}, max(deadline - time.monotonic(), FIRST_PAUSE_SECONDS), read_json)
+            finally:
+                room.release()
 
         while (now := time.monotonic()) < deadline:
             if now >= next_attempt_at:
                 for slow in attempts.values():
                     slow.is_silent = True
-                tried.append(self.nodes.choose(tried))
-                attempts[self._lookups.submit(attempt, tried[-1])] = tried[-1]
+                if room.acquire(timeout=0 if attempts else deadline - now):
+                    tried.append(self.nodes.choose(tried))
+                    attempts[_threads.start("lookup", partial(attempt, tried[-1]))] = tried[-1]
+                else:
+                    cause = "this program has too many lookups under way"
+                now = time.monotonic()
                 next_attempt_at = now + min(seconds / 3, ATTEMPT_SECONDS)
-            left = min(next_attempt_at, deadline) - now
+            left = max(0.0, min(next_attempt_at, deadline) - now)
             if not attempts:
                 time.sleep(left)
             for ended in wait(attempts, left, FIRST_COMPLETED).done:
@@ -217,18 +284,29 @@ class Transport:
         raise NoAnswer(f"No answer within {seconds} s: {cause}")
 
     def _attempt(
-        self, node: Node, call: Call, headers: Mapping[str, str], timeout: float, read: Callable[[BaseHTTPResponse], T]
+        self,
+        node: Node,
+        call: Call,
+        headers: Mapping[str, str],
+        timeout: float,
+        read: Callable[[BaseHTTPResponse], T],
     ) -> T:
+        request = partial(
+            self._pools.request,
+            call.method,
+            node.url + call.target(),
+            body=call.body,
+            headers={"Content-Type": "application/json", **self._headers, **headers, **call.headers},
+            timeout=call.stream_timeout or timeout,
+            retries=False,
+            preload_content=False,
+        )
         try:
-            response = self._pools.request(
-                call.method,
-                node.url + call.target(),
-                body=call.body,
-                headers={"Content-Type": "application/json", **self._headers, **call.headers, **headers},
-                timeout=timeout,
-                retries=False,
-                preload_content=False,
-            )
+            if (timeout if call.is_large() else call.timeout) > 2 * ATTEMPT_SECONDS:
+                # A probe shares the line, so it gets longer too as the call's time-out grows.
+                response = self._reply_while_alive(node, request, timeout, max(ATTEMPT_SECONDS, timeout / call.timeout))
+            else:
+                response = request()
             node.is_silent = False
             try:
                 self._require_success(node, response)
@@ -241,7 +319,21 @@ class Transport:
             if error.args and isinstance(error.args[0], ssl.SSLCertVerificationError):
                 distrust = WindlassError(f"{node.url} is not trusted (see WINDLASS_CA): {error}")
                 raise self._stranger(node, distrust) from error
-            raise AttemptFailed(str(error), timed_out=isinstance(error, urllib3.exceptions.ReadTimeoutError)) from error
+            raise AttemptFailed(str(error), timed_out=_is_timeout(error)) from error
+
+    def _reply_while_alive(
+        self, node: Node, request: Callable[[], BaseHTTPResponse], timeout: float, probe_timeout: float
+    ) -> BaseHTTPResponse:
+        """Waits for a reply that may take long to begin, but leaves a node that answers no probe either."""
+        gives_up_at = time.monotonic() + timeout
+        reply = _threads.start("call", request)
+        while not wait([reply], PROBE_SECONDS).done:
+            has_stopped = len(self.nodes) > 1 and not self._answers_probe(node.url, "/live", probe_timeout)
+            if not reply.done() and (has_stopped or time.monotonic() > gives_up_at):
+                node.is_silent = True
+                reply.add_done_callback(lambda late: None if late.exception() else late.result().close())
+                raise AttemptFailed("the node is silent", timed_out=True)
+        return reply.result()
 
     def _require_success(self, node: Node, response: BaseHTTPResponse) -> None:
         status = response.status
@@ -271,8 +363,8 @@ class Transport:
         """The address of a node that has left may have gone to another cluster. Only a given address ends the call."""
         return AttemptFailed(str(error)) if self.nodes.forget(node) else error
 
-    def status(self, patience: float | None = None) -> dict[str, Any]:
-        status: dict[str, Any] = self.json(Call("GET", "/v1/status", {"recent": True}), patience)
+    def status(self, patience: float | None = None, role: Role = "other") -> dict[str, Any]:
+        status: dict[str, Any] = self.json(Call("GET", "/v1/status", {"recent": True}, role=role), patience)
         self.nodes.learn([node["url"] for node in status["nodes"] if node.get("url")])
         return status
 
@@ -287,13 +379,19 @@ class Transport:
 
         if time.monotonic() >= self._next_listing_at:
             self._next_listing_at = time.monotonic() + SECONDS_BETWEEN_LISTINGS
-            threading.Thread(target=list_nodes, name="windlass-nodes", daemon=True).start()
+            _threads.start("nodes", list_nodes)
 
-    def _answers_probe(self, url: str) -> bool:
+    def _answers_probe(self, url: str, path: str = "/health", timeout: float = PROBE_SECONDS) -> bool:
         try:
-            return self._pools.request("GET", url + "/health", timeout=PROBE_SECONDS, retries=False).status == 200
+            return self._pools.request("GET", url + path, timeout=timeout, retries=False).status == 200
         except urllib3.exceptions.HTTPError:
             return False
+
+
+def _is_timeout(error: urllib3.exceptions.HTTPError) -> bool:
+    """One that ends the sending of a body comes wrapped in another error."""
+    is_of_sending = any(isinstance(cause, TimeoutError) for cause in error.args)
+    return is_of_sending or isinstance(error, urllib3.exceptions.ReadTimeoutError)
 
 
 def _spelled(value: object) -> object:

@@ -3,18 +3,18 @@
 from __future__ import annotations
 
 import os
+import re
 import time as clock
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from contextlib import ExitStack, contextmanager
-from dataclasses import fields
+from dataclasses import fields, replace
 from typing import TYPE_CHECKING, Any, TypeVar
 
 from ._exports import Download, Export
-from ._transport import ATTEMPT_SECONDS, Call, Transport, json_bytes, log, new_key, segment
+from ._transport import ATTEMPT_SECONDS, Call, Role, Transport, json_bytes, log, new_key, segment
 from ._values import Id, Time, id_text, id_texts, millis
 from .errors import NoAnswer, Refused
 from .results import Account, Link, Lookup, Near, Neighbour, Retraction, TagChange, Window
-from .writer import Writer
+from .writer import OpenWriters, Writer
 
 if TYPE_CHECKING:
     import pandas as pd
@@ -50,13 +50,14 @@ class Client:
             raise ValueError("patience must be from 0 to 3,000 seconds, since the cluster keeps a key for an hour")
         if urls is None:
             urls = os.environ.get("WINDLASS_URL") or "http://127.0.0.1:7400"
+        self._writers = OpenWriters()
         self._transport = Transport(
             urls.split(",") if isinstance(urls, str) else urls,
             (os.environ.get("WINDLASS_TOKEN", "") if token is None else token).strip() or None,
             os.fspath(ca or os.environ.get("WINDLASS_CA", "")) or None,
             patience,
+            self._writers,
         )
-        self._writers: list[Writer] = []
 
     def close(self) -> None:
         """Closes the client's writers and connections."""
@@ -77,7 +78,7 @@ class Client:
         it. If the program dies or is cut off, windows wait for `timeout` seconds.
         """
         writer = Writer(self._transport, name, timeout)
-        self._writers = [other for other in self._writers if not other.closed] + [writer]
+        self._writers.add(writer)
         return writer
 
     def lookup(
@@ -88,10 +89,8 @@ class Client:
         It reads the latest window, or `window`, or the last that ends by the time `before`.
         """
         body = json_bytes({"accounts": id_texts(accounts)})
-        with self._holding_windows():
-            reply = self._transport.json_by_deadline(
-                Call("POST", "/v1/lookup", _choice(window, before), body), deadline
-            )
+        call = Call("POST", "/v1/lookup", _choice(window, before), body, role="scoring")
+        reply = self._transport.json_by_deadline(call, deadline)
         found = [
             Account(each["account"], each["label"], each["size"], each["tags"], each.get("full", False))
             for each in reply["results"]
@@ -114,7 +113,7 @@ class Client:
         """
         from . import _features
 
-        question = _features.rings(self.get("/v1/tags")["tags"])
+        question = _features.rings(self._tag_names())
         return _features.ask(self._transport, question, frame, accounts, time, prefixes or {}, time_unit)
 
     def near(
@@ -134,9 +133,8 @@ class Client:
         The search does not go on from an id with over `max_degree` neighbours. An unseen account is refused with a 404.
         """
         query = {"account": id_text(account), "hops": hops, "kind": _listed(kinds), "max_degree": max_degree}
-        call = Call("GET", "/v1/near", query | {"limit": limit} | _choice(window, before))
-        with self._holding_windows():
-            reply = self._transport.json_by_deadline(call, deadline)
+        call = Call("GET", "/v1/near", query | {"limit": limit} | _choice(window, before), role="scoring")
+        reply = self._transport.json_by_deadline(call, deadline)
         found = [
             Neighbour(
                 each["account"],
@@ -169,7 +167,7 @@ class Client:
         """
         from . import _features
 
-        question = _features.surroundings(self.get("/v1/tags")["tags"], hops, _listed(kinds), max_degree, limit)
+        question = _features.surroundings(self._tag_names(), hops, _listed(kinds), max_degree, limit)
         return _features.ask(self._transport, question, frame, accounts, time, prefixes or {}, time_unit)
 
     def tag(self, name: str, accounts: Iterable[Id], times: Iterable[Time] | None = None) -> TagChange:
@@ -217,9 +215,12 @@ class Client:
         """Describes a window, by default the latest. It waits up to `wait` seconds for it to be published."""
         path = f"/v1/windows/{'latest' if number is None else int(number)}"
         gives_up_at = clock.monotonic() + wait
+        role: Role = "wait for a window" if wait > 0 else "scoring"
         while True:
             seconds = min(max(0.0, gives_up_at - clock.monotonic()), LONGEST_WAIT_SECONDS)
-            call = Call("GET", path, {"wait": f"{round(seconds * 1_000)}ms"}, timeout=ATTEMPT_SECONDS + seconds)
+            call = Call(
+                "GET", path, {"wait": f"{round(seconds * 1_000)}ms"}, timeout=ATTEMPT_SECONDS + seconds, role=role
+            )
             try:
                 return _record(Window, self._transport.json(call))
             except Refused as refusal:
@@ -256,8 +257,7 @@ class Client:
         self, export: Export, window: int | None = None, *, splits_known: bool = False
     ) -> Iterator[dict[str, Any]]:
         """Yields an export's rows as they arrive, and needs no pandas. It raises if the export is cut short."""
-        silence = max(self._transport.patience, ATTEMPT_SECONDS)
-        return Download(export, self._number_of(window), _splits(splits_known), silence).rows(self._transport)
+        return Download(export, self._number_of(window), _splits(splits_known)).rows(self._transport)
 
     def status(self) -> dict[str, Any]:
         """Returns the reply of `GET /v1/status`."""
@@ -268,17 +268,15 @@ class Client:
         """Makes any other read, and returns its JSON. Put ids in the `query`, which is escaped."""
         if not path.startswith("/"):
             raise ValueError("A path starts with a slash, as in /v1/status")
-        return self._transport.json(Call("GET", path, query or {}))
+        call = Call("GET", path, query or {})
+        waits = re.search(r"[?&]wait=|/events", call.target())
+        return self._transport.json(replace(call, role="wait for a window") if waits else call)
 
     def _number_of(self, window: int | None) -> int:
         return self.window().window if window is None else int(window)
 
-    @contextmanager
-    def _holding_windows(self) -> Iterator[None]:
-        with ExitStack() as stack:
-            for writer in self._writers:
-                stack.enter_context(writer._waiting())
-            yield
+    def _tag_names(self) -> list[str]:
+        return list(self._transport.json(Call("GET", "/v1/tags", role="scoring"))["tags"])
 
     def _change_tag(self, path: str, accounts: Iterable[Id], times: Iterable[Time] | None) -> TagChange:
         columns: dict[str, Sequence[object]] = {"accounts": id_texts(accounts)}
@@ -288,15 +286,16 @@ class Client:
             columns["times"] = dates = _millis_of_all(times)
             if len(dates) != len(columns["accounts"]):
                 raise ValueError(f"There are {len(columns['accounts'])} accounts, but {len(dates)} times")
-            status = self._transport.status()
+            status = self._transport.status(role="scoring")
             # Otherwise the manual clock takes only the next few windows.
             query["until"] = status["time"] if status["clock"] == "manual" else None
         window, late, future = 0, [], []
         for start in range(0, max(1, len(columns["accounts"])), ACCOUNTS_IN_A_CHANGE):
             part = slice(start, start + ACCOUNTS_IN_A_CHANGE)
             body = json_bytes({name: column[part] for name, column in columns.items()})
-            with self._holding_windows():
-                reply = self._transport.json(Call("POST", path, query, body, {"Idempotency-Key": new_key()}))
+            reply = self._transport.json(
+                Call("POST", path, query, body, {"Idempotency-Key": new_key()}, role="scoring")
+            )
             window = reply["window"]
             late += [index for index, time in enumerate(dates[part], start) if time < window * status["window_ms"]]
             future += [start + index for index in reply.get("future", ())]

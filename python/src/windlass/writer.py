@@ -7,12 +7,14 @@ import threading
 import uuid
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping
-from contextlib import AbstractContextManager, nullcontext
+from contextlib import ExitStack
+from dataclasses import dataclass
+from itertools import chain, islice
 from typing import TYPE_CHECKING, Any
 
 from ._batches import Batch, LinkTuple, batches_of, rows_of, span_of
 from ._marks import Marks
-from ._transport import Call, Transport, json_bytes, log, new_key, read_json
+from ._transport import HOLDING_HEADER, Call, Transport, json_bytes, log, new_key, read_json
 from ._values import Time, millis
 from .errors import WindlassError
 from .results import Rejection, Verdict
@@ -23,6 +25,7 @@ if TYPE_CHECKING:
     from ._columns import TimeUnit
 
 BATCHES_AT_ONCE = 4
+WRITER_HEADER = "Windlass-Writer"
 
 
 class Writer:
@@ -34,7 +37,7 @@ class Writer:
         self._transport = transport
         self._process = os.getpid()
         self._thread = threading.local()
-        self._lacks_verdict = False
+        self._thread.writes = True
         self._marks = Marks(transport, self.name, timeout)
 
     def send(self, links: Iterable[LinkTuple], *, key: str | None = None, restamp: bool = False) -> Verdict:
@@ -44,11 +47,12 @@ class Writer:
         with the time of the first open window.
         """
         self._require_open()
-        rows = rows_of(links)
-        if not rows:
-            return Verdict()
-        with self._marks.progress.waiting(span_of(row[2] for row in rows)):
-            return self._send(batches_of(rows), key, restamp, advance=None)
+        with self._marks.sending() as note_links:
+            rows = rows_of(links)
+            if not rows:
+                return Verdict()
+            note_links(span_of(row[2] for row in rows))
+            return self._send(batches_of(rows), key, restamp)
 
     def send_frame(
         self,
@@ -71,37 +75,31 @@ class Writer:
         the rows are sent in the order of time and the windows before that link close. During a replay, it says so
         only for this writer.
         """
-        from ._frame_links import FrameLinks
-
         self._require_open()
-        table = FrameLinks(frame, links, time, prefixes or {}, time_unit, in_order)
-        if not len(table):
-            return Verdict(skipped=table.skipped)
-        move = self._mover() if in_order else None
-        present = self._marks.now()
+        with self._marks.sending() as note_links:
+            from ._frame_links import FrameLinks
 
-        def advance(batch: Batch) -> None:
-            # A stray link of the future is rejected, and must not close the windows before it.
-            if move and (reached := table.newest_until(min(batch.span.newest, present))):
-                move(reached)
-
-        with self._marks.progress.waiting(table.span()):
-            verdict = self._send(table.batches(), key, restamp, advance if move else None)
+            table = FrameLinks(frame, links, time, prefixes or {}, time_unit, in_order)
+            verdict = Verdict()
+            if len(table):
+                note_links(table.span())
+                order = self._order_of(table.newest_until) if in_order else None
+                verdict = self._send(table.batches(only_text=key is not None), key, restamp, order)
         verdict.skipped = table.skipped
         return verdict
 
     def replayed_until(self, time: Time) -> None:
         """Tells a restored cluster that this writer has sent all its links before a time. Other clusters ignore it."""
         self._require_open()
-        if self._marks.is_replaying:
-            self._marks.progress.note_sent_until(min(millis(time), self._marks.now()))
+        if self._marks.replay.is_replaying:
+            self._marks.replay.note_sent_until(min(millis(time), self._marks.now()))
             self._marks.tell()
 
     def caught_up(self) -> None:
         """Tells a restored cluster that this writer has no more old links. Other clusters ignore it."""
         self._require_open()
-        if self._marks.is_replaying:
-            self._marks.progress.note_behind(False)
+        if self._marks.replay.is_replaying:
+            self._marks.replay.note_caught_up()
             self._marks.tell()
 
     def close(self) -> None:
@@ -118,14 +116,10 @@ class Writer:
         if self.closed or self._process != os.getpid():
             return
         self.closed = True
-        owes_old_links = self._marks.progress.is_behind() and (has_failed or self._lacks_verdict)
+        owes_old_links = self._marks.replay.is_interrupted() or (has_failed and self._marks.replay.is_behind)
         if owes_old_links:
             log.warning("The writer %s has not finished its replay, so windows go on waiting for it", self.name)
         self._marks.stop(ends_writer=not owes_old_links)
-
-    def _waiting(self) -> AbstractContextManager[None]:
-        """Surrounds a call without links. If its thread is one that sends, links may queue up behind it."""
-        return self._marks.progress.waiting() if hasattr(self._thread, "sends") else nullcontext()
 
     def _require_open(self) -> None:
         if self.closed:
@@ -133,53 +127,104 @@ class Writer:
         if self._process != os.getpid():
             raise WindlassError("A writer belongs to the process that made it. Make one after the fork")
 
-    def _mover(self) -> Callable[[int], object] | None:
-        """Returns what closes the windows before a time, or None where the wall clock does that."""
-        if self._marks.is_replaying:
-            return self.replayed_until
+    def _order_of(self, newest_until: Callable[[int], int]) -> _Order | None:
+        """Returns None where the wall clock closes the windows."""
+        if self._marks.replay.is_replaying:
+            return _Order(newest_until, self._marks.now(), self.replayed_until)
         if self._transport.status()["clock"] == "manual":
-            return lambda time: self._transport.json(Call("POST", "/v1/watermark", body=json_bytes({"time": time})))
+            return _Order(newest_until, self._marks.now(), self._move_watermark)
         return None
 
-    def _send(
-        self, batches: Iterable[Batch], key: str | None, restamp: bool, advance: Callable[[Batch], None] | None
-    ) -> Verdict:
-        self._thread.sends = True
+    def _move_watermark(self, time: int) -> None:
+        self._transport.json(Call("POST", "/v1/watermark", body=json_bytes({"time": time})))
+
+    def _send(self, batches: Iterable[Batch], key: str | None, restamp: bool, order: _Order | None = None) -> Verdict:
+        self._thread.writes = True
         stem = new_key() if key is None else key
         if not (stem.isascii() and stem.isprintable() and stem == stem.strip() and 0 < len(stem) <= 100):
             raise ValueError("A key has 1 to 100 printable ASCII characters, with no space at either end")
-        under_way: deque[Batch] = deque()
+        verdict = Verdict()
+        unanswered: deque[Batch] = deque()
 
         def calls() -> Iterator[Call]:
             for number, batch in enumerate(batches):
-                under_way.append(batch)
-                yield self._call_for(batch, f"{stem}/{number}", restamp, holds_window=advance is not None)
+                unanswered.append(batch)
+                if order and len(unanswered) == 1:
+                    order.reach(batch.span.oldest)
+                yield self._call_for(batch, f"{stem}/{number}", restamp, order)
 
-        verdict = Verdict()
-        try:
-            for reply in self._transport.each(calls(), read_json, BATCHES_AT_ONCE):
-                batch = under_way.popleft()
-                _add(verdict, reply, batch)
-                if advance:
-                    advance(batch)
-        except BaseException:
-            self._lacks_verdict = True
-            raise
-        self._lacks_verdict = False
+        # The first batch goes alone. If the key was used for other links, the call is refused before any has counted.
+        rest = calls()
+        first = [self._transport.json(call) for call in islice(rest, key is not None)]
+        for reply in chain(first, self._transport.each(rest, read_json, BATCHES_AT_ONCE)):
+            batch = unanswered.popleft()
+            _add(verdict, reply, batch)
+            if order:
+                # Up to the next link, whose batch would otherwise wait for the room of a later window.
+                order.reach(unanswered[0].span.oldest if unanswered else batch.span.newest)
         if verdict.rejected:
             verdict.rejected.sort(key=lambda rejection: rejection.index)
             log.warning("Some links were rejected: %s. The first: %s", verdict, verdict.rejected[0])
         return verdict
 
-    def _call_for(self, batch: Batch, key: str, restamp: bool, holds_window: bool) -> Call:
-        headers = {"Content-Type": batch.content_type, "Idempotency-Key": key, "Windlass-Writer": self.name}
-        if holds_window:
-            headers["Windlass-Holding"] = str(min(max(0, batch.span.oldest), self._marks.now()))
+    def _call_for(self, batch: Batch, key: str, restamp: bool, order: _Order | None) -> Call:
+        headers = {"Content-Type": batch.content_type, "Idempotency-Key": key, WRITER_HEADER: self.name}
+        if order:
+            headers[HOLDING_HEADER] = str(order.reachable(batch.span.oldest))
         query: dict[str, object] = {"late": "restamp" if restamp else None}
-        if self._marks.began_on_manual_clock and not self._marks.is_replaying:
+        if self._marks.began_on_manual_clock and not self._marks.replay.is_replaying:
             # Otherwise that clock takes only the next few windows, and history would be rejected as `future`.
             query["until"] = self._marks.now()
         return Call("POST", "/v1/links", query, batch.body, headers)
+
+
+class OpenWriters:
+    """A client's writers, whose marks wait while the program waits for a call. It is the transport's `Watcher`."""
+
+    def __init__(self) -> None:
+        self._all: list[Writer] = []
+        self._lock = threading.Lock()
+
+    def add(self, writer: Writer) -> None:
+        with self._lock:
+            self._all = [*self, writer]
+
+    def __iter__(self) -> Iterator[Writer]:
+        return (writer for writer in self._all if not writer.closed and writer._process == os.getpid())
+
+    def waiting(self, call: Call) -> ExitStack:
+        """A slow export on a thread that only reads must not hold the whole cluster's windows."""
+        waits = ExitStack()
+        for writer in self:
+            counts = call.role == "scoring" or (call.role == "other" and hasattr(writer._thread, "writes"))
+            if counts and call.headers.get(WRITER_HEADER) != writer.name:
+                waits.enter_context(writer._marks.progress.waiting())
+        return waits
+
+    def held_time(self, call: Call) -> int | None:
+        # In a replay each writer goes at its own pace, so a batch does not take the room of another's window.
+        sender = call.headers.get(WRITER_HEADER)
+        holders = [each for each in self if sender in (None, each.name) or not each._marks.replay.is_behind]
+        return min((writer._marks.told for writer in holders), default=None)
+
+
+@dataclass
+class _Order:
+    """Closes the windows behind links that are sent in the order of time."""
+
+    newest_until: Callable[[int], int]
+    present: int
+    move: Callable[[int], None]
+    reached: int = 0
+
+    def reachable(self, time: int) -> int:
+        # A stray link of the future is rejected, and must not close the windows before it.
+        return self.newest_until(min(time, self.present))
+
+    def reach(self, time: int) -> None:
+        if (time := self.reachable(time)) > self.reached:
+            self.move(time)
+            self.reached = time
 
 
 def _add(verdict: Verdict, reply: dict[str, Any], batch: Batch) -> None:

@@ -3,6 +3,7 @@ package dev.windlass.client;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -49,7 +50,7 @@ final class AutomaticWriter implements AutoCloseable, Transport.Watcher {
     private final Runnable learnNodes;
     private final long idleMillis;
     private final Progress progress;
-    private final ReplayProgress replay = new ReplayProgress(AutomaticWriter::millis);
+    private final ReplayProgress replay;
 
     /** Whether a thread has started writing, or handed over a link. */
     @SuppressWarnings("ThreadLocalUsage") // A thread may write through one client, and only read through another.
@@ -66,6 +67,10 @@ final class AutomaticWriter implements AutoCloseable, Transport.Watcher {
         this.transport = transport;
         this.options = options;
         progress = new Progress(AutomaticWriter::millis, QUEUE_PATIENCE);
+        replay = new ReplayProgress(
+                AutomaticWriter::millis,
+                () -> tellProgram(
+                        "This restored cluster's windows wait for this client until the program calls caughtUp()"));
         transport.reportTo(this);
     }
 
@@ -90,10 +95,8 @@ final class AutomaticWriter implements AutoCloseable, Transport.Watcher {
 
     /** Tells a restored cluster that the program has no more old links. */
     void noteCaughtUp() {
-        replayingWriter().ifPresent(writer -> {
-            replay.noteCaughtUp();
-            transport.json(writer.callFor(mark()), Object.class);
-        });
+        replay.noteCaughtUp();
+        replayingWriter().ifPresent(writer -> transport.json(writer.callFor(mark()), Object.class));
     }
 
     private Optional<Registration> replayingWriter() {
@@ -152,6 +155,15 @@ final class AutomaticWriter implements AutoCloseable, Transport.Watcher {
                 && !call.headers().containsKey(Call.WRITER)
                 && (call.isForScoring() || call.changesTags() || (writes.get() && !call.waitsForWindow()));
         return mayHoldUpLinks ? progress.beginOtherCall() : () -> {};
+    }
+
+    /** Makes windows wait for a lookup that does not go through the transport, as {@link #begin(Call)} does for those that do. */
+    <T> CompletableFuture<T> waitingFor(CompletableFuture<T> lookup) {
+        if (registration != null) {
+            Runnable end = progress.beginOtherCall();
+            var _ = lookup.whenComplete((_, _) -> end.run());
+        }
+        return lookup;
     }
 
     /**
@@ -222,6 +234,11 @@ final class AutomaticWriter implements AutoCloseable, Transport.Watcher {
         return writer.equals(registration);
     }
 
+    private void tellProgram(String warning) {
+        // On its own thread, so that marks keep being sent whatever the listener does.
+        Thread.startVirtualThread(() -> options.onWriterFailure().accept(warning));
+    }
+
     private static long millis() {
         return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
     }
@@ -281,6 +298,7 @@ final class AutomaticWriter implements AutoCloseable, Transport.Watcher {
                     replied.countDown();
                     awaitNews();
                 } while (goesOn(this));
+                progress.expectNoLook();
                 // A program that stops in the middle of a replay leaves its writer registered, so that windows wait for
                 // its next run. An admin ends it then.
                 if (isAheadOfCluster || !replay.isInterrupted()) {
@@ -297,6 +315,7 @@ final class AutomaticWriter implements AutoCloseable, Transport.Watcher {
          */
         private void tell() {
             Runnable endCall = lastReceipt == null ? () -> {} : progress.beginOtherCall();
+            progress.expectNoLook();
             try {
                 Writers.Receipt receipt = transport.json(this, Writers.Receipt.class);
                 noteReceipt(receipt);
@@ -313,6 +332,7 @@ final class AutomaticWriter implements AutoCloseable, Transport.Watcher {
                 warnOfFailure(String.valueOf(e.getMessage()));
                 needsNoRepeat = true;
             } finally {
+                progress.expectLook(millis());
                 endCall.run();
             }
         }
@@ -338,10 +358,7 @@ final class AutomaticWriter implements AutoCloseable, Transport.Watcher {
         void noteOverload() {
             Writers.Receipt receipt = lastReceipt;
             if (receipt != null && receipt.awaitingSenders() && !hasNamedReplay.getAndSet(true)) {
-                Thread.startVirtualThread(
-                        () -> options.onWriterFailure()
-                                .accept(
-                                        "This restored cluster has no room for more links until an admin runs 'windlass replay'"));
+                tellProgram("This restored cluster has no room for more links until an admin runs 'windlass replay'");
             }
         }
 
@@ -361,8 +378,7 @@ final class AutomaticWriter implements AutoCloseable, Transport.Watcher {
                 return;
             }
             hasWarned = true;
-            // On its own thread, so that marks keep being sent whatever the listener does.
-            Thread.startVirtualThread(() -> options.onWriterFailure().accept(warning));
+            tellProgram(warning);
         }
 
         @Override
@@ -397,11 +413,9 @@ final class AutomaticWriter implements AutoCloseable, Transport.Watcher {
                         ? repeatAt
                         : toldMark + timing.windowMs() + timing.slack() - timing.offset();
                 long wakeAt = Math.min(repeatAt, Math.max(dueAt, now + LOOK_MILLIS));
+                progress.expectLook(wakeAt);
                 if (stopped.await(wakeAt - now, TimeUnit.MILLISECONDS)) {
                     return;
-                }
-                if (millis() - wakeAt > Progress.LEAST_SLACK_MILLIS / 2) {
-                    progress.noteStall(now);
                 }
             }
         }

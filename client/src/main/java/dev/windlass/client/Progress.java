@@ -30,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>For example, with 5 s of grace a batch is handed over at 0:58 and answered at 1:20. The mark stays at 0:53. The next batch has links of
  * 0:59, and takes it to 0:54, and so on until the program sends fresh links again. A program that was 30 s behind anyway moves no clock, and its links are late.
+ *
+ * <p>The Python package has the same rules, and both are tested with the file {@code writer-timelines.txt}.
  */
 final class Progress {
     /**
@@ -130,6 +132,11 @@ final class Progress {
     /** How far the program's backlog was behind the present when it last shrank. */
     private long behindMillis;
 
+    /** When the thread that sends the marks last ran, and when it is to run next. */
+    private long lookedAt;
+
+    private long nextLookAt = NOT_YET;
+
     /**
      * Creates a tracker of a program's progress.
      *
@@ -153,7 +160,7 @@ final class Progress {
 
     /** Notes that the program has handed over the first link of a batch. */
     synchronized Entry begin() {
-        long now = millis.getAsLong();
+        long now = now();
         for (Entry other : entries) {
             // Restart the clocks only of this thread's answered batches, since each thread may have a backlog of its
             // own. A thread that has ended was working for another, so its batches count too.
@@ -172,7 +179,7 @@ final class Progress {
 
     /** Notes that the program may be waiting for a call without links, until the result is run. */
     synchronized Runnable beginOtherCall() {
-        long now = millis.getAsLong();
+        long now = now();
         OtherCalls.Wait wait = otherCalls.begin(now, earliestOfBatches(now));
         return () -> endOtherCall(wait);
     }
@@ -222,7 +229,28 @@ final class Progress {
                 now + Math.min(entry.isUnanswered ? Long.MAX_VALUE : now - entry.clockAt, LONGEST_STANDSTILL_MILLIS);
     }
 
-    /** Notes that the whole program has stood still since a moment, as for a collection of garbage. */
+    /** Notes when the thread that sends the marks runs next. If it is overdue, the whole program has stood still. */
+    synchronized void expectLook(long at) {
+        lookedAt = now();
+        nextLookAt = at;
+    }
+
+    /** Like {@link #expectLook}, for a thread that is about to wait for a call. */
+    void expectNoLook() {
+        expectLook(NOT_YET);
+    }
+
+    /** Returns the time. Whichever thread comes first after a pause of the process, as for a collection of garbage, notes that as a delay. */
+    private long now() {
+        long now = millis.getAsLong();
+        if (nextLookAt < now - LEAST_SLACK_MILLIS / 2) {
+            nextLookAt = NOT_YET;
+            noteStall(lookedAt);
+        }
+        return now;
+    }
+
+    /** Notes that the whole program has stood still since a moment. */
     synchronized void noteStall(long since) {
         Entry stall = new Entry(since, since, /* followsUnanswered= */ false);
         stall.times = LongStream::empty;
@@ -255,7 +283,7 @@ final class Progress {
      * so that their links can be read without the lock.
      */
     private synchronized long earliestClock(List<Entry> standing) {
-        long now = millis.getAsLong();
+        long now = now();
         long earliest = Math.min(earliestRunningClock(now), otherCalls.earliestClock(now));
         for (Entry entry : entries) {
             earliest = Math.min(earliest, entry.times == null ? entry.othersAt : entry.clockAt);

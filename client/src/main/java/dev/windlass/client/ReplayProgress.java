@@ -8,25 +8,20 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps an automatic writer's mark back while its program sends a restored cluster what the backup lacks. Those links may come in any
- * order and at any pace, so the clock says nothing about them. Safe for use by many threads.
+ * order and at any pace, so neither their times nor a silence tell whether more will follow. Safe for use by many threads.
  *
- * <p>The mark stays where the program has put it, until the program has <i>caught up</i>: it says so, or it has sent links of the present,
- * and for a few seconds since no older ones. From then on {@link Progress} has the mark, as on a live cluster.
+ * <p>The mark stays where the program has put it, until the program or an admin says that it has <i>caught up</i>. From then on
+ * {@link Progress} has the mark, as on a live cluster.
  */
 final class ReplayProgress {
-    /**
-     * A program counts as caught up once it has sent only current links for this long. That gives all its threads time to finish
-     * their old links.
-     */
-    static final long SETTLING_MILLIS = 5_000;
+    /** For this long after a batch of old links, the program is taken to be in the middle of them. */
+    static final long STILL_SENDING_MILLIS = 5_000;
 
     /**
      * A link counts as current if it is at most this old, even with a shorter grace, since a program may take that long to hand a
      * link over.
      */
     private static final long LEAST_FRESH_MILLIS = 1_000;
-
-    private static final long NEVER = Long.MAX_VALUE;
 
     private enum Stage {
         /** The cluster has not yet replied to a mark, so it is not known whether it is replaying. */
@@ -38,18 +33,24 @@ final class ReplayProgress {
     }
 
     private final LongSupplier millis;
+    private final Runnable onWaitingInThePresent;
     private volatile Stage stage = Stage.UNKNOWN;
     private long sentUntil;
+    private int batchesUnderWay;
     private int oldBatchesUnderWay;
     private long oldBatchEndedAt = Long.MIN_VALUE;
     private boolean lacksLastVerdict;
+    private boolean hasSentCurrentLinks;
 
-    /** Since when the program has sent only batches of current links, or {@link #NEVER} if its last batch was old. */
-    private long freshSince = NEVER;
-
-    /** {@code millis} is a monotonic clock. */
-    ReplayProgress(LongSupplier millis) {
+    /**
+     * Creates the progress of a program that has not yet heard whether its cluster is replaying.
+     *
+     * @param millis a monotonic clock
+     * @param onWaitingInThePresent is run once, when a program that is behind first sends links of the present
+     */
+    ReplayProgress(LongSupplier millis, Runnable onWaitingInThePresent) {
         this.millis = millis;
+        this.onWaitingInThePresent = onWaitingInThePresent;
     }
 
     /** Updates the stage from the cluster's reply to a mark, which says whether this writer is replaying. */
@@ -65,15 +66,12 @@ final class ReplayProgress {
         return stage == Stage.BEHIND || stage == Stage.CAUGHT_UP;
     }
 
-    synchronized boolean isBehind() {
-        if (stage == Stage.BEHIND && oldBatchesUnderWay == 0 && millis.getAsLong() - SETTLING_MILLIS >= freshSince) {
-            stage = Stage.CAUGHT_UP;
-        }
+    boolean isBehind() {
         return stage == Stage.BEHIND;
     }
 
     synchronized void noteCaughtUp() {
-        stage = stage == Stage.BEHIND ? Stage.CAUGHT_UP : stage;
+        stage = stage == Stage.NO_REPLAY ? stage : Stage.CAUGHT_UP;
     }
 
     /**
@@ -81,14 +79,14 @@ final class ReplayProgress {
      * admin was mistaken, and nothing changes.
      */
     synchronized void noteEnded() {
-        if (oldBatchesUnderWay == 0 && oldBatchEndedAt <= millis.getAsLong() - SETTLING_MILLIS) {
+        if (oldBatchesUnderWay == 0 && oldBatchEndedAt <= millis.getAsLong() - STILL_SENDING_MILLIS) {
             noteCaughtUp();
         }
     }
 
-    /** Tells whether the program is in the middle of sending old links, so that it would surely leave some unsent if it stopped now. */
+    /** Tells whether the program is in the middle of its replay, so that it would leave links unsent if it stopped now. */
     synchronized boolean isInterrupted() {
-        return stage == Stage.BEHIND && (oldBatchesUnderWay > 0 || lacksLastVerdict);
+        return stage == Stage.BEHIND && (batchesUnderWay > 0 || lacksLastVerdict);
     }
 
     synchronized void noteSentUntil(long time) {
@@ -110,20 +108,23 @@ final class ReplayProgress {
         boolean isFresh = timing != null
                 && isMostlyFrom(times, now + timing.offset() - Math.max(timing.slack(), LEAST_FRESH_MILLIS));
         synchronized (this) {
-            if (isFresh) {
-                freshSince = Math.min(freshSince, now);
-                return _ -> {};
+            batchesUnderWay++;
+            oldBatchesUnderWay += isFresh ? 0 : 1;
+            if (isFresh && isBehind() && !hasSentCurrentLinks) {
+                hasSentCurrentLinks = true;
+                onWaitingInThePresent.run();
             }
-            oldBatchesUnderWay++;
-            return this::endOldBatch;
         }
+        return hasVerdict -> endBatch(isFresh, hasVerdict);
     }
 
-    private synchronized void endOldBatch(boolean hasVerdict) {
+    private synchronized void endBatch(boolean isFresh, boolean hasVerdict) {
         lacksLastVerdict = !hasVerdict;
-        oldBatchEndedAt = millis.getAsLong();
-        oldBatchesUnderWay--;
-        freshSince = NEVER;
+        batchesUnderWay--;
+        if (!isFresh) {
+            oldBatchEndedAt = millis.getAsLong();
+            oldBatchesUnderWay--;
+        }
     }
 
     /**

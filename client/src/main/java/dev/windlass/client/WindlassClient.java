@@ -156,7 +156,7 @@ public final class WindlassClient implements AutoCloseable {
         if (!hasLookedUp.get() && hasLookedUp.compareAndSet(false, true)) {
             Thread.ofVirtual().start(Transport.inBackground(this::learnNodes));
         }
-        return lookups.lookUp(ids, deadline);
+        return automaticWriter.waitingFor(lookups.lookUp(ids, deadline));
     }
 
     private void learnNodes() {
@@ -235,10 +235,18 @@ public final class WindlassClient implements AutoCloseable {
 
     /**
      * Tells a restored cluster that this client has the verdicts of all its links before a time. Without this call, windows wait until the
-     * client is closed, or sends only links of the present. On any other cluster it does nothing.
+     * client is closed or has {@linkplain #caughtUp caught up}. On any other cluster it does nothing.
      */
     public void replayedUntil(long time) {
         automaticWriter.noteSentUntil(time);
+    }
+
+    /**
+     * Tells a restored cluster that this client has no more old links to send, so that windows wait only for those of the present. On
+     * any other cluster it does nothing.
+     */
+    public void caughtUp() {
+        automaticWriter.noteCaughtUp();
     }
 
     /**

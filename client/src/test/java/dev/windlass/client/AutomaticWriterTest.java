@@ -262,6 +262,21 @@ class AutomaticWriterTest {
     }
 
     @Test
+    void soDoesALookupThatReturnsAtOnce() throws InterruptedException {
+        ClientOptions options = ClientOptions.defaults();
+        try (var transport = new Transport(new Nodes(List.of(node.url())), options);
+                var writer = new AutomaticWriter(transport, options, () -> {}, Duration.ZERO)) {
+            writer.register(Duration.ofMinutes(1));
+            var lookup = writer.waitingFor(new CompletableFuture<String>());
+            long time = clusterTime();
+
+            assertThat(markOfASecondLater()).isLessThan(time);
+            lookup.complete("a ring");
+            awaitMarkPast(time);
+        }
+    }
+
+    @Test
     void aWaitForAWindowDoesNotKeepTheMarkBack() throws InterruptedException {
         BlockingQueue<Long> askedAt = new LinkedBlockingQueue<>();
         node.serve("/v1/windows", exchange -> {

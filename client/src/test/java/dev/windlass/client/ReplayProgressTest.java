@@ -1,6 +1,5 @@
 package dev.windlass.client;
 
-import static dev.windlass.client.ReplayProgress.SETTLING_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.function.Consumer;
@@ -14,7 +13,8 @@ class ReplayProgressTest {
     private static final long HOUR = 3_600_000;
 
     private long now = 2 * HOUR;
-    private final ReplayProgress progress = new ReplayProgress(() -> now);
+    private int warnings;
+    private final ReplayProgress progress = new ReplayProgress(() -> now, () -> warnings++);
 
     @BeforeEach
     void hearOfTheReplay() {
@@ -31,17 +31,24 @@ class ReplayProgressTest {
     }
 
     @Test
-    void itHasCaughtUpOnceItHasSentOnlyLinksOfThePresentForAWhile() {
-        begin(now).accept(true);
-        now += SETTLING_MILLIS - 1;
+    void aProgramThatSendsLinksOfThePresentIsToldOnceThatWindowsWait() {
         begin(now - HOUR, now - HOUR, now).accept(true);
-        now += SETTLING_MILLIS;
-        assertThat(progress.isBehind()).isTrue();
+        assertThat(warnings).isZero();
 
         begin(now - HOUR, now, now).accept(true);
+        begin(now).accept(true);
+        now += HOUR;
+        assertThat(warnings).isOne();
         assertThat(progress.isBehind()).isTrue();
-        now += SETTLING_MILLIS;
-        assertThat(progress.isBehind()).isFalse();
+    }
+
+    @Test
+    void aProgramMayCatchUpBeforeItHasHeardOfTheReplay() {
+        var early = new ReplayProgress(() -> now, () -> {});
+        early.noteCaughtUp();
+        early.learn(/* isReplaying= */ true);
+
+        assertThat(early.isBehind()).isFalse();
     }
 
     @Test

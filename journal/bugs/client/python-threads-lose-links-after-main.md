@@ -1,0 +1,13 @@
+# Python threads lost their links once the main thread had returned
+
+**Found by** a tester of the libraries (a model), with `python-threads-lose-links-after-main.py`.
+
+**How it showed.** A consumer thread delivered 0 of 20 links, and the program's own pool 1 of 20. Both programs exited with 0.
+
+**Cause.** Every send and lookup went to a `ThreadPoolExecutor`. CPython closes all such pools when the main thread returns, and only then waits for the other threads.
+
+**Fix.** Calls run on plain threads (`_threads.py`), or on the caller's if none can start. The package still imports `concurrent.futures.thread`: pyarrow imports it when it first reads a frame, and that import fails too once the main thread has returned.
+
+**Test.** `test_writer.py`, `test_threads_go_on_after_the_main_thread_has_returned`.
+
+**Cost.** Each attempt of a lookup starts a thread.
