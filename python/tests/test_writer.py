@@ -198,7 +198,9 @@ def test_history_closes_the_windows_before_a_batch_that_needs_their_room(
         assert client.writer().send_frame(frame, in_order=True, key=key).accepted == len(frame)
 
 
-def test_a_replaying_program_that_sends_fresh_links_is_told_to_say_so(node: StandIn, caplog: pytest.LogCaptureFixture) -> None:
+def test_a_replaying_program_that_sends_fresh_links_is_told_to_say_so(
+    node: StandIn, caplog: pytest.LogCaptureFixture
+) -> None:
     node.is_replaying = True
     with Client(node.url) as client, client.writer() as writer:
         for _ in range(2):
