@@ -102,7 +102,14 @@ final class AccountNames {
         return kind.matches(PARTIES + "|sender|receiver|payer|payee");
     }
 
-    static boolean isOfThings(String kind) {
+    /** Tells whether a kind names a party only by its part in the link, and so is no kind of its own. */
+    static boolean isOfARole(String kind) {
+        return kind.matches(
+                Role.SOURCES + "|dst|dest|destination|target|to|receiver|recipient|payee|beneficiary|creditor"
+                        + "|counterparty|friend|follower|followee|referrer|sponsor|inviter|invitee");
+    }
+
+    private static boolean isOfThings(String kind) {
         return kind.matches("(" + THINGS + "|terminal|session).*|ip(address)?");
     }
 

@@ -9,7 +9,7 @@ import picocli.CommandLine.TypeConversionException;
 /**
  * One {@code --where} condition.
  *
- * @param isQuoted whether the value stood in quotes, so that it is compared as text even if it looks like a number
+ * @param isQuoted whether the value stood in quotes, so that only the same text equals it, even if it looks like a number
  */
 record Condition(String column, String operator, String value, boolean isQuoted) {
     private static final Pattern FORM = Pattern.compile("(?s)\\s*(.+?)\\s*(==|!=|<>|<=|>=|=|<|>)\\s*(.*?)\\s*");
@@ -60,6 +60,11 @@ record Condition(String column, String operator, String value, boolean isQuoted)
             case ">" -> order > 0;
             default -> order >= 0;
         };
+    }
+
+    /** Tells whether the condition is one of less and greater, and not of equal and unequal. */
+    boolean isAboutOrder() {
+        return !operator.equals("=") && !operator.equals("!=");
     }
 
     boolean isMetByWhatCannotBeCompared() {

@@ -136,9 +136,8 @@ final class IdKinds {
                 .filter(other ->
                         other != column && other != Columns.NONE && Role.areOneKind(name, columns.nameOf(other)))
                 .findFirst();
-        // As with --src and --dst, columns that the user has named count as one kind, unless their names say otherwise.
         String named = AccountNames.kindUnder(name, twin.isPresent());
-        Kind kind = new Kind(prefix.orElse(""), prefix.isEmpty() && AccountNames.isOfThings(named) ? named : "");
+        Kind kind = new Kind(prefix.orElse(""), prefix.isPresent() || AccountNames.isOfARole(named) ? "" : named);
         Found known = found.computeIfAbsent(kind, _ -> new Found(kind, columns.describe(column), new SeenIds()));
         return new End(
                 column,

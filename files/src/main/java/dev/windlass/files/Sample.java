@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -116,10 +117,11 @@ record Sample(
 
     /** Returns a column's values, other than the empty ones and placeholders. */
     List<String> values(int column) {
-        return rows.stream()
-                .map(row -> Row.isExtra(column) ? extras.get(Row.extra(column)) : row.cell(column))
-                .filter(value -> !Placeholders.include(value))
-                .toList();
+        return cells(column).filter(value -> !Placeholders.include(value)).toList();
+    }
+
+    Stream<String> cells(int column) {
+        return rows.stream().map(row -> Row.isExtra(column) ? extras.get(Row.extra(column)) : row.cell(column));
     }
 
     /** Tells whether over half of a column's values pass a test. */

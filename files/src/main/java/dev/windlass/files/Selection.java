@@ -14,23 +14,74 @@ import org.jspecify.annotations.Nullable;
  * a mistyped column or value would otherwise lose links in silence. Any thread may use it.
  */
 final class Selection {
-    /** What one {@code --where} condition has seen: whether any row met it, and sample values for the error message if none did. */
+    /** What one {@code --where} condition has seen of the rows, from which a mistake in it can be told. */
     static final class Misses {
+        private final Condition condition;
         private final LongAdder incomparable = new LongAdder();
         private volatile @Nullable String oddValue;
         private volatile @Nullable String anyValue;
-        private volatile boolean wasMet;
 
-        void note(Row row, int column, boolean isMet, boolean isIncomparable) {
+        /** A value that differs from the limit only in its letters' case, or in spaces around it. */
+        private volatile @Nullable String nearValue;
+
+        private volatile boolean wasMet;
+        private volatile boolean wasEqual;
+
+        private Misses(Condition condition) {
+            this.condition = condition;
+        }
+
+        void note(Row row, int column, boolean isMet, int order) {
             if (isMet && !wasMet) {
                 wasMet = true;
             }
-            if (row.length(column) > 0 && anyValue == null) {
+            if (order == 0 && !wasEqual) {
+                wasEqual = true;
+            }
+            if (row.length(column) == 0) {
+                return;
+            }
+            if (anyValue == null) {
                 anyValue = row.text(column);
             }
-            if (row.length(column) > 0 && isIncomparable) {
+            if (order == Comparisons.INCOMPARABLE) {
                 incomparable.increment();
                 oddValue = row.text(column);
+            } else if (order != 0 && nearValue == null && isNear(row, column)) {
+                nearValue = row.text(column);
+            }
+        }
+
+        private boolean isNear(Row row, int column) {
+            return !condition.isAboutOrder()
+                    && !condition.isQuoted()
+                    && row.length(column) >= condition.value().length()
+                    && row.text(column).strip().equalsIgnoreCase(condition.value());
+        }
+
+        private void report(Tally tally) {
+            String near = nearValue;
+            String odd = oddValue;
+            String any = anyValue;
+            if (near != null) {
+                String fault = "%s does not match %s, since capitals and spaces count"
+                        .formatted(condition.describe(), Excerpts.quote(near));
+                if (!wasEqual) {
+                    throw new CommandFailure(fault + ". Spell it as the file does, or put it in quotes if it is meant");
+                }
+                tally.say(fault + ".");
+            }
+            if (odd != null) {
+                tally.say("%s cannot be compared with %d values, such as %s. Their rows were %s."
+                        .formatted(
+                                condition.describe(),
+                                incomparable.sum(),
+                                Excerpts.quote(odd),
+                                condition.isMetByWhatCannotBeCompared() ? "not skipped for that" : "skipped"));
+            } else if (!wasMet && any != null) {
+                tally.say("No row meets %s. One has %s.".formatted(condition.describe(), Excerpts.quote(any)));
+            } else if (!wasEqual && any != null && condition.isMetByWhatCannotBeCompared()) {
+                tally.say("%s leaves out no row. One has %s.".formatted(condition.describe(), Excerpts.quote(any)));
             }
         }
     }
@@ -44,12 +95,12 @@ final class Selection {
     private final Map<String, String> awaited = new ConcurrentHashMap<>();
 
     Selection(FileOptions options) {
-        options.conditions.forEach(condition -> misses.put(condition, new Misses()));
+        options.conditions.forEach(condition -> misses.put(condition, new Misses(condition)));
         awaited.putAll(options.optionalColumns());
     }
 
     Misses missesOf(Condition condition) {
-        return misses.computeIfAbsent(condition, _ -> new Misses());
+        return misses.computeIfAbsent(condition, Misses::new);
     }
 
     /** Selects the rows of one file. */
@@ -94,19 +145,6 @@ final class Selection {
                 throw new CommandFailure("%s %s is not a column of any row".formatted(option, Excerpts.quote(name)));
             }
         });
-        misses.forEach((condition, each) -> {
-            String odd = each.oddValue;
-            String any = each.anyValue;
-            if (odd != null) {
-                tally.say("%s cannot be compared with %d values, such as %s. Their rows were %s."
-                        .formatted(
-                                condition.describe(),
-                                each.incomparable.sum(),
-                                Excerpts.quote(odd),
-                                condition.isMetByWhatCannotBeCompared() ? "not skipped for that" : "skipped"));
-            } else if (!each.wasMet && any != null) {
-                tally.say("No row meets %s. One has %s.".formatted(condition.describe(), Excerpts.quote(any)));
-            }
-        });
+        misses.values().forEach(each -> each.report(tally));
     }
 }

@@ -52,18 +52,28 @@ final class TimeColumn {
 
     /** @param sameUntil the time before which all times give the command the same result */
     TimeColumn(Columns columns, Layout layout, Timing timing, Duration sameUntil) {
+        this(columns.of(Role.TIME), columns, layout, timing, sameUntil);
+    }
+
+    /** Reads any column of times. {@code --time-unit} and {@code --time-of-day} are only for that of the row's own time. */
+    static TimeColumn toCompare(int column, Columns columns, Layout layout) {
+        return new TimeColumn(column, columns, layout, Timing.REQUIRED, Duration.ZERO);
+    }
+
+    private TimeColumn(int column, Columns columns, Layout layout, Timing timing, Duration sameUntil) {
         harmlessBelow = Math.clamp(sameUntil.toMillis() / 1000.0, Double.MIN_VALUE, NumericTimes.EXCEL_1970_DAYS);
         FileOptions options = layout.options();
-        column = columns.of(Role.TIME);
-        timeOfDay = columns.of(Role.TIME_OF_DAY);
+        this.column = column;
+        boolean isRowsTime = column == columns.of(Role.TIME);
+        timeOfDay = isRowsTime ? columns.of(Role.TIME_OF_DAY) : Columns.NONE;
         important = timing.isImportant();
         numberedIds = Stream.of(columns.of(Role.SRC), columns.of(Role.DST))
                 .filter(id -> layout.body().mostly(id, Sample::hasDigit))
                 .toList();
         List<String> values = layout.body().values(column);
         mayBeEmpty = values.isEmpty() && timing != Timing.REQUIRED;
-        Optional<TimeScale> stated =
-                Optional.ofNullable(options.timeScale).or(() -> TimeScale.ofName(columns.nameOf(Role.TIME)));
+        Optional<TimeScale> stated = Optional.ofNullable(isRowsTime ? options.timeScale : null)
+                .or(() -> TimeScale.ofName(columns.nameOf(column)));
         // Zeros stand for no time as often as for the first, and are the same in every unit.
         List<String> telling =
                 values.stream().filter(value -> !value.matches("0+")).toList();
@@ -72,7 +82,7 @@ final class TimeColumn {
                 (onlyZeros ? values : telling).stream().filter(Sample::isNumber).toList();
         boolean exported =
                 columns.nameOf(Role.KIND).equals("kind") && sampled.stream().allMatch(TimeScale::couldBeExported);
-        boolean own = columns.haveOwnNames() && (exported || TimeScale.areSmallAndWhole(sampled));
+        boolean own = isRowsTime && columns.haveOwnNames() && (exported || TimeScale.areSmallAndWhole(sampled));
         Optional<TimeScale> scale = stated.or(() -> own ? Optional.of(TimeScale.MS) : TimeScale.ofSizes(sampled));
         // Only a replay that counts from 0 has times of any size. Elsewhere, one of another size is a mistake.
         boolean replay = own && sampled.stream().anyMatch(time -> !TimeScale.MS.isRecent(TimeScale.magnitude(time)));
@@ -162,6 +172,11 @@ final class TimeColumn {
             }
             return 0;
         }
+    }
+
+    /** Like {@link #read}, for a time that is only compared, such as a date of birth. */
+    long readAlsoBefore1970(Row row) {
+        return parse(row);
     }
 
     /**

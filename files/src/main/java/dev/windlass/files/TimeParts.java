@@ -39,12 +39,14 @@ final class TimeParts {
     private static final int DAY_SECONDS = 86_400;
 
     private final Columns columns;
+    private final Layout layout;
     private final Sample body;
     private final FileOptions options;
     private final int time;
 
     TimeParts(Columns columns, Layout layout) {
         this.columns = columns;
+        this.layout = layout;
         body = layout.body();
         options = layout.options();
         time = columns.of(Role.TIME);
@@ -267,7 +269,8 @@ final class TimeParts {
     private void refuseOtherTimes() {
         boolean onlyDays = body.mostly(time, Dates::looksLikeWholeDay) && columns.of(Role.TIME_OF_DAY) == Columns.NONE;
         boolean noDays = body.mostly(time, TimeParts::lacksItsDay);
-        List<Integer> fuller = free(column -> (noDays && holdsDays(column)) || (onlyDays && holdsMoments(column)));
+        List<Integer> fuller = free(column ->
+                (noDays && holdsDays(column)) || (onlyDays && (holdsMoments(column) || fallsOnTheDays(column))));
         if (!fuller.isEmpty()) {
             throw new CommandFailure("the time could be in %s or %s. Choose one with --time%s"
                     .formatted(
@@ -288,6 +291,29 @@ final class TimeParts {
         boolean unix = columns.holdsUnixTimes(column)
                 && (name.isEmpty() || NAME_OF_A_TIME.matcher(name).matches());
         return (unix || holdsDays(column)) && !body.mostly(column, Dates::looksLikeWholeDay);
+    }
+
+    /** Tells whether a column of any name holds Unix times that lie on their rows' days, in some zone. */
+    private boolean fallsOnTheDays(int column) {
+        if (Row.isExtra(column) || !columns.holdsUnixTimes(column) || body.mostly(column, Dates::looksLikeWholeDay)) {
+            return false;
+        }
+        TimeColumn days = TimeColumn.toCompare(time, columns, layout);
+        return body.where(line -> TimeScale.looksLikeUnixTime(line.cell(column)))
+                .mostRows(line -> {
+                    Row row = Row.of(line);
+                    layout.addFolderColumns(row);
+                    try {
+                        String moment = line.cell(column);
+                        long millis = TimeScale.ofSizes(List.of(moment))
+                                .orElse(TimeScale.MS)
+                                .toMillis(moment);
+                        long seconds = (millis - days.read(row)) / 1_000;
+                        return seconds > -DAY_SECONDS && seconds < 2 * DAY_SECONDS;
+                    } catch (IllegalArgumentException _) {
+                        return false;
+                    }
+                });
     }
 
     private boolean holdsZonedTimes(int column) {

@@ -78,6 +78,23 @@ class FolderTest {
                 .isEqualTo("ann-m:7");
     }
 
+    @ParameterizedTest
+    @CsvSource({"paid_at, 1709283617", "event_ms, 1709283617000", "x, 1709283617.5"})
+    void aDayDoesNotHideUnixTimesThatFallOnIt(String name, String time) throws IOException {
+        write("dt=2024-03-01/a.csv", "src,dst,%s\nann,c1,%s\n".formatted(name, time));
+        assertStops("or '" + name + "'. Choose one with --time");
+
+        assertThatThrownBy(() -> Reading.timed("src,dst,date,%s\nann,c1,2024-03-01,%s\n".formatted(name, time)))
+                .hasMessageContaining("Choose one with --time");
+    }
+
+    @Test
+    void aNumberThatIsNoTimeOfTheDayIsLeftAlone() throws IOException {
+        write("dt=2024-03-01/a.csv", "src,dst,reference\nann,c1,1609283617\n");
+
+        assertThat(read().links()).containsExactly("ann|c1|1709251200000|");
+    }
+
     @Test
     void aFilesOwnColumnWins() throws IOException {
         write("kind=any/a.csv", "src,dst,time,kind\n1,2,5,card\n");

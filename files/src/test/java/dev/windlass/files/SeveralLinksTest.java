@@ -7,6 +7,7 @@ import java.io.IOException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code --link} makes all links of a table of payments. */
 class SeveralLinksTest {
@@ -18,6 +19,18 @@ class SeveralLinksTest {
         "--id-prefix=device=d:"
     };
     private static final String HEADER = "id,payer,payee,card,device,type,time\n";
+
+    @ParameterizedTest
+    @ValueSource(strings = {"address_id", "browser", "fingerprint_no", "shop_id", "account_id"})
+    void columnsThatAreNotPlainlyOneKindMustNotOverlap(String column) throws IOException {
+        String text = "customer_id,%s\n1,2\n2,3\n".formatted(column);
+        String link = "--link=customer_id," + column;
+
+        assertThatThrownBy(() -> Reading.of(text, link)).hasMessageContaining("may be two kinds of id");
+        assertThat(Reading.of(text, link, "--id-prefix=customer_id=", "--id-prefix=" + column + "=")
+                        .pairs())
+                .isEqualTo("1-2 2-3");
+    }
 
     @Test
     void aRowGivesEachLinkOfWhichItHasBothEnds() throws IOException {

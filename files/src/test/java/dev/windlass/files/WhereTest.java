@@ -84,6 +84,65 @@ class WhereTest {
                 .isEqualTo("1-2");
     }
 
+    /** Each case has the values of three rows. The rows that pass are named by their first ids. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            v < 2024-04-01        | 27/03/2024           | 13/04/2024                | 30/01/2024          | 1 5
+            v < '2024-04-01'      | 27/03/2024           | 13/04/2024                | 30/01/2024          | 1 5
+            v < 01/04/2024        | 27/03/2024           | 13/04/2024                | 30/01/2024          | 1 5
+            v < 20240401          | Mar 27, 2024         | Apr 13, 2024              | Jan 30, 2024        | 1 5
+            v <= 2024-04-01 12:00 | 2024-04-01T11:00:00Z | 2024-04-01T11:00:00-02:00 | 2024-04-01T12:00:00 | 1 5
+            v < 1980-01-01        | 1961-05-17           | 1990-01-01                | 1979-12-31          | 1 5
+            v < 2024-04-01        | 1711929599           | 1711929600                | 1700000000          | 1 5
+            v < 2024-04-01        | 20240331             | 20240401                  | 20231231            | 1 5
+            v > ""                | 2024-03-31           | ``                        | 2023-12-31          | 1 5
+            v > 50,5              | 100,25               | 9,25                      | 50,75               | 1 5
+            v > '50'              | 100                  | 9                         | 51                  | 1 5
+            v != true             | f                    | t                         | F                   | 1 5
+            v != true             | 0                    | 1                         | 0.0                 | 1 5
+            v = 1                 | True                 | false                     | true                | 1 5
+            v = yes               | Y                    | N                         | y                   | 1 5
+            v != unknown          | 17                   | unknown                   | 18                  | 1 5
+            v < 10:00             | 09:30                | 10:15                     | 00:01               | 1 5
+            """)
+    void aLimitIsReadAsWhatItsColumnHolds(String condition, String first, String second, String third, String passing)
+            throws IOException {
+        assertThat(Reading.of(tableWith(first, second, third), "--where", condition)
+                        .pairs()
+                        .replaceAll("-[0-9]", ""))
+                .isEqualTo(passing);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            v > 10,000     | 9          | 20000      | 3          | holds numbers
+            v > high       | 9          | 20000      | 3          | holds numbers
+            v > 100        | $9.00      | $200.00    | $3.00      | cannot be compared
+            v < last week  | 2024-03-01 | 2024-03-02 | 2024-03-03 | about the time
+            v < 2024-04-01 | 01/03/2024 | 02/03/2024 | 03/03/2024 | --date-order
+            v < 2024-04-01 | March      | April      | May        | cannot be compared
+            v < 10:00      | 9:30       | 10:15      | 0:01       | in quotes
+            v != true      | live       | test       | live       | cannot be compared
+            v != declined  | PAID       | DECLINED   | PAID       | 'DECLINED'
+            """)
+    void aLimitThatDoesNotFitItsColumnStops(String condition, String first, String second, String third, String cause) {
+        assertThatThrownBy(() -> Reading.of(tableWith(first, second, third), "--where", condition))
+                .isInstanceOf(CommandFailure.class)
+                .hasMessageContainingAll("--where", cause);
+    }
+
+    @Test
+    void aValueThatNoRowHasOrThatSomeSpellOtherwiseIsReported() throws IOException {
+        assertThat(Reading.of(TABLE, "--where=state != declined").told())
+                .contains("--where 'state != declined' leaves out no row");
+        assertThat(Reading.of(TABLE, "--where=state != ok").told()).contains("'OK'");
+    }
+
+    private static String tableWith(String first, String second, String third) {
+        return "src;dst;time;v\n1;2;2024-01-05T09:00:00Z;%s\n3;4;2024-01-05T09:00:00Z;%s\n5;6;2024-01-05T09:00:00Z;%s\n"
+                .formatted(first, second, third);
+    }
+
     @Test
     void aConditionThatMayBeAMistakeIsReported() throws IOException {
         assertThat(Reading.of(TABLE, "--where=amount > 0").told())

@@ -1,0 +1,195 @@
+package dev.windlass.files;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.windlass.text.CommandFailure;
+import dev.windlass.text.Excerpts;
+import dev.windlass.text.Placeholders;
+import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses how one file's values are compared with the limit of one {@code --where}: as times, truths, numbers or texts. That goes by
+ * what the column's first rows hold, and by the limit if they are empty. A limit that does not fit them stops the command.
+ */
+final class Comparisons {
+    /** What a comparison returns if the two values cannot be compared, such as a text and a number. */
+    static final int INCOMPARABLE = Integer.MIN_VALUE;
+
+    private static final Pattern NUMBER =
+            Pattern.compile("[-+]?([0-9]{1,100}\\.?[0-9]{0,100}|\\.[0-9]{1,100})([eE][-+]?[0-9]{1,4})?");
+
+    /** Matches a number with a decimal comma. It excludes forms such as 1,234, where the comma may separate thousands. */
+    private static final Pattern WITH_DECIMAL_COMMA =
+            Pattern.compile("[-+]?(?![1-9][0-9]{0,2},[0-9]{3}$)[0-9]{1,100},[0-9]{1,100}");
+
+    private final Layout layout;
+    private final Columns columns;
+    private final Condition condition;
+    private final int column;
+    private final String limit;
+    private final List<String> firstValues;
+
+    private Comparisons(Layout layout, Columns columns, Condition condition, int column) {
+        this.layout = layout;
+        this.columns = columns;
+        this.condition = condition;
+        this.column = column;
+        limit = condition.value();
+        firstValues = layout.body()
+                .cells(column)
+                .filter(value -> truthIn(value) != null || !Placeholders.include(value))
+                .toList();
+    }
+
+    /** Returns a function that tells how a row's value compares with the limit: negative, zero, positive or {@link #INCOMPARABLE}. */
+    static ToIntFunction<Row> choose(Layout layout, Columns columns, Condition condition, int column) {
+        return new Comparisons(layout, columns, condition, column).choose();
+    }
+
+    private ToIntFunction<Row> choose() {
+        if (column == Columns.NONE || limit.isEmpty()) {
+            return asTexts();
+        }
+        if (areTimes()) {
+            return asTimes();
+        }
+        // Quotes ask for the very text, as for the id 007. No text comes before or after a number by its letters.
+        if (condition.isQuoted() && !(condition.isAboutOrder() && holdsNumbers())) {
+            return asTexts();
+        }
+        Boolean truth = truthIn(limit);
+        if (truth != null && areTruths()) {
+            return asTruths(truth);
+        }
+        BigDecimal number = numberIn(limit);
+        if (number != null) {
+            return asNumbers(number);
+        }
+        if (condition.isAboutOrder()) {
+            requireOrderOfLetters();
+        }
+        return asTexts();
+    }
+
+    private boolean areTimes() {
+        if (column == columns.of(Role.TIME)) {
+            return true;
+        }
+        if (columns.holdsDates(column)) {
+            return condition.isAboutOrder() || Sample.hasDigit(limit);
+        }
+        return Dates.looksLikeDate(limit) && (condition.isAboutOrder() || firstValues.isEmpty() || holdsNumbers());
+    }
+
+    private boolean areTruths() {
+        return limit.matches("(?i)true|false")
+                || (!condition.isAboutOrder()
+                        && !firstValues.isEmpty()
+                        && firstValues.stream().allMatch(value -> truthIn(value) != null)
+                        && !(holdsNumbers() && Sample.isNumber(limit)));
+    }
+
+    private boolean holdsNumbers() {
+        return layout.body().mostly(column, value -> numberIn(value) != null);
+    }
+
+    /** The times must be readable here, even for a command that would otherwise ignore them. */
+    private ToIntFunction<Row> asTimes() {
+        if (column != columns.of(Role.TIME) && !columns.holdsUnixTimes(column)) {
+            requireAny(Dates::looksLikeAnyDate);
+        }
+        TimeColumn times = aboutTheTime(() -> TimeColumn.toCompare(column, columns, layout));
+        long moment = aboutTheTime(() -> times.parseLimit(limit));
+        return row -> aboutTheTime(() -> {
+            try {
+                return Long.compare(times.readAlsoBefore1970(row), moment);
+            } catch (IllegalArgumentException _) {
+                return INCOMPARABLE;
+            }
+        });
+    }
+
+    private <T> T aboutTheTime(Supplier<T> step) {
+        try {
+            return step.get();
+        } catch (IllegalArgumentException | CommandFailure e) {
+            throw new CommandFailure(condition.describe() + " is about the time, but " + e.getMessage(), e);
+        }
+    }
+
+    private ToIntFunction<Row> asTruths(boolean truth) {
+        requireAny(value -> truthIn(value) != null);
+        return row -> {
+            Boolean own = truthIn(row.text(column).strip());
+            return own == null ? INCOMPARABLE : Boolean.compare(own, truth);
+        };
+    }
+
+    private ToIntFunction<Row> asNumbers(BigDecimal number) {
+        if (condition.isAboutOrder()) {
+            requireAny(value -> numberIn(value) != null);
+        }
+        return row -> {
+            BigDecimal own = numberIn(row.text(column).strip());
+            return own == null ? INCOMPARABLE : own.compareTo(number);
+        };
+    }
+
+    private ToIntFunction<Row> asTexts() {
+        byte[] text = limit.getBytes(UTF_8);
+        return row -> Arrays.compareUnsigned(
+                row.bytes(), row.offset(column), row.offset(column) + row.length(column), text, 0, text.length);
+    }
+
+    /** Letters put digits in their right order only if each stands at the same place in every value, as in 09:30 and 10:00. */
+    private void requireOrderOfLetters() {
+        if (holdsNumbers()) {
+            throw new CommandFailure("%s: %s holds numbers, and %s is none. Write it as 10000 or 50.5"
+                    .formatted(condition.describe(), columns.describe(column), Excerpts.quote(limit)));
+        }
+        String shape = shapeOf(limit);
+        if (Sample.hasDigit(limit)
+                && !firstValues.stream().allMatch(value -> shapeOf(value).startsWith(shape))) {
+            throw new CommandFailure(condition.describe()
+                    + " would compare letters, by which 9 comes after 10. If that is meant, put the value in quotes");
+        }
+    }
+
+    private static String shapeOf(String value) {
+        return value.replaceAll("[0-9]", "0").replaceAll("\\p{L}", "a");
+    }
+
+    private void requireAny(Predicate<String> fits) {
+        if (!firstValues.isEmpty() && firstValues.stream().noneMatch(fits)) {
+            throw new CommandFailure("%s cannot be compared with the values in %s, such as %s"
+                    .formatted(condition.describe(), columns.describe(column), Excerpts.quote(firstValues.getFirst())));
+        }
+    }
+
+    private @Nullable BigDecimal numberIn(String text) {
+        if (NUMBER.matcher(text).matches()) {
+            return new BigDecimal(text);
+        }
+        boolean mayHaveComma = layout.separator() != null && layout.separator() != Separator.COMMA;
+        return mayHaveComma && WITH_DECIMAL_COMMA.matcher(text).matches()
+                ? new BigDecimal(text.replace(',', '.'))
+                : null;
+    }
+
+    /** Reads a truth as databases, data frames and spreadsheets write it. Returns null for any other text. */
+    static @Nullable Boolean truthIn(String text) {
+        return switch (text.toLowerCase(Locale.ROOT)) {
+            case "true", "t", "yes", "y", "1", "1.0" -> true;
+            case "false", "f", "no", "n", "0", "0.0" -> false;
+            default -> null;
+        };
+    }
+}
