@@ -12,6 +12,7 @@ package dev.windlass.api;
  * @param isClosed whether the wall clock has closed this window, so that any further superstep delays it
  * @param isBehind whether the wall clock has closed a later window, which waits for this pass
  * @param partitionsPerThread how many partitions of its node take turns on one thread, so that their times add up
+ * @param retry whether an earlier attempt at this window has failed. All partitions have the same.
  */
 public record Headroom(
         long memoryBytes,
@@ -22,4 +23,5 @@ public record Headroom(
         int spareSupersteps,
         boolean isClosed,
         boolean isBehind,
-        int partitionsPerThread) {}
+        int partitionsPerThread,
+        Retry retry) {}

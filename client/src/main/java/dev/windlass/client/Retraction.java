@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param window the first that shows it, once that is published
  * @param stage while it is pending: {@code waiting}, {@code removing} or {@code relabelling}
  * @param percent a guess at how much of the stage is done
- * @param blockedBy what the cluster lacks for it, if anything
+ * @param blockedBy what holds it up, if anything
  * @param expiry whether the cluster made it
  * @param forgetsUnlinked whether it is an expiry after which the accounts that it leaves without a link are unseen
  */

@@ -6,17 +6,18 @@ import dev.windlass.api.LoopContext;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
 import dev.windlass.components.contraction.split.ExpiryRoom;
+import dev.windlass.components.contraction.split.Setbacks;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
-/** One pass of the job: the {@link ContractionLoop} alone until the first retraction, and from then on a {@link RetractingPass}. */
+/** One pass of the job: the {@link ContractionLoop} alone until the first retraction, and from then on a {@link RetractingPass}, or a {@link RestingPass} after that has failed. */
 final class ComponentsPass implements Loop {
     private final LoopContext context;
     private final Strategy strategy;
     private final boolean expires;
     private final BiFunction<LoopContext, @Nullable Rows, ContractionLoop> contraction;
 
-    /** A flag, set by adding a row: the pass's first superstep has chosen to run as a {@link RetractingPass}. */
+    /** Has a row if the pass's first superstep has found work for removals. Its field is 1 if that work rests. */
     private final Rows staged;
 
     private @Nullable Loop loop;
@@ -36,7 +37,7 @@ final class ComponentsPass implements Loop {
     @Override
     public void entry(Superstep step) {
         if (RetractingPass.isNeeded(step, context)) {
-            staged.add();
+            staged.add(Setbacks.review(step, context) ? 1 : 0);
         }
         loop().entry(step);
     }
@@ -49,6 +50,7 @@ final class ComponentsPass implements Loop {
     @Override
     public void finish(Finish finish) {
         loop().finish(finish);
+        Setbacks.publish(finish, context);
         if (expires) {
             ExpiryRoom.reserve(finish, context.window());
         }
@@ -57,6 +59,7 @@ final class ComponentsPass implements Loop {
     @Override
     public void finishLater(LoopContext later, Finish finish) {
         loop().finishLater(later, finish);
+        Setbacks.publish(finish, later);
         if (expires) {
             ExpiryRoom.reserve(finish, later.window());
         }
@@ -64,10 +67,14 @@ final class ComponentsPass implements Loop {
 
     private Loop loop() {
         if (loop == null) {
-            loop = staged.isEmpty()
-                    ? contraction.apply(context, null)
-                    : new RetractingPass(context, strategy, contraction);
+            loop = staged.isEmpty() ? contraction.apply(context, null) : loopBesideRemovals();
         }
         return loop;
+    }
+
+    private Loop loopBesideRemovals() {
+        return staged.get(0, 0) == 0
+                ? new RetractingPass(context, strategy, contraction)
+                : new RestingPass(context, new PassPlan(context, strategy, contraction));
     }
 }

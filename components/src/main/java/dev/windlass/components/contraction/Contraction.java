@@ -17,6 +17,7 @@ import dev.windlass.components.contraction.removal.Expiry;
 import dev.windlass.components.contraction.removal.Retractions;
 import dev.windlass.components.contraction.split.Effort;
 import dev.windlass.components.contraction.split.ExpiryRoom;
+import dev.windlass.components.contraction.split.Setbacks;
 import dev.windlass.components.contraction.store.Binding;
 import dev.windlass.components.contraction.store.Corrections;
 import dev.windlass.components.contraction.store.Forest;
@@ -121,7 +122,7 @@ public final class Contraction implements Job {
         if (keepsLinks) {
             LinkKeeper.declareIn(flow);
             RetractingPass.declareIn(flow);
-            flow.declare(Rejoining.LINKS, Finish.WAKE);
+            flow.declare(Rejoining.LINKS, Finish.WAKE, Setbacks.COUNT);
             Retractions.declareIn(flow);
             ExpiryRoom.declareIn(flow);
             Returns.declareIn(flow);

@@ -11,6 +11,7 @@ import dev.windlass.components.contraction.removal.LinksLeft;
 import dev.windlass.components.contraction.split.Arrears;
 import dev.windlass.components.contraction.split.Move;
 import dev.windlass.components.contraction.split.Rebuild;
+import dev.windlass.components.contraction.split.Setbacks;
 import dev.windlass.components.contraction.stages.Stages;
 import dev.windlass.components.contraction.store.ForestPhase;
 import java.util.List;
@@ -87,6 +88,7 @@ final class PassPlan implements Stages.Plan<PassPlan.Stage> {
                     yield Stage.LIST_PIECES;
                 }
                 rebuild.endSwitch(step);
+                Setbacks.noteSwitch(step);
                 yield Stage.LINKS;
             }
             case MOVE -> {

@@ -3,6 +3,7 @@ package dev.windlass.components.contraction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.api.JobPlan;
+import dev.windlass.api.Retry;
 import dev.windlass.api.Rows;
 import dev.windlass.components.contraction.removal.RetractionReader;
 import dev.windlass.components.contraction.removal.RetractionRows;
@@ -101,7 +102,8 @@ class LateWindowsTest {
                 _ -> 100,
                 /* isClosed= */ true,
                 /* isBehind= */ false,
-                1));
+                1,
+                Retry.NONE));
         WindowRun closed = run(List.of());
 
         assertThat(closed.supersteps()).isLessThanOrEqualTo(USUAL_SUPERSTEPS);

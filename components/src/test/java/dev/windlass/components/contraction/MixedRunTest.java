@@ -4,6 +4,7 @@ import static dev.windlass.components.contraction.RetractingRun.WINDOW_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.api.Keys;
+import dev.windlass.api.Retry;
 import dev.windlass.components.contraction.split.Effort;
 import dev.windlass.components.link.AccountId;
 import dev.windlass.components.link.Link;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.IntToLongFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -41,6 +43,23 @@ class MixedRunTest {
     @MethodSource("seeds")
     void theSameHoldsWhileTheRoomForARebuildComesAndGoes(int seed) {
         assertExact(seed, window -> window % 40 < 35 ? 0 : Long.MAX_VALUE);
+    }
+
+    /** Any window may be one that the engine runs again after a failure. Odd seeds have caps. */
+    @ParameterizedTest
+    @MethodSource("retrySeeds")
+    void theSameHoldsWhileWorkRestsAfterFailures(int seed) {
+        Random random = new Random(Keys.mix(seed));
+        Mix mix = new Mix(
+                new Random(random.nextLong()),
+                seed % 2 == 0 ? new BindingOracle(List.of(), Map.of(), WINDOW_MILLIS) : rulesFrom(random));
+        int rarity = 2 + random.nextInt(8);
+        mix.retries = () -> random.nextInt(rarity) == 0 ? Retry.values()[1 + random.nextInt(2)] : Retry.NONE;
+        assertExact(mix, _ -> Long.MAX_VALUE);
+    }
+
+    static IntStream retrySeeds() {
+        return IntStream.range(0, Integer.getInteger("retry.seeds", 12));
     }
 
     /**
@@ -105,6 +124,7 @@ class MixedRunTest {
         final Random random;
         final RetractingRun run;
         final int windows;
+        Supplier<Retry> retries = () -> Retry.NONE;
         private final List<AccountId> ids = new ArrayList<>();
         private final int partitions;
         private final Shape shape;
@@ -160,11 +180,12 @@ class MixedRunTest {
                 default -> 1_000;
             };
             run.runner.setSpare(new PassHeadroom(
-                    memoryBytes,
-                    Long.MAX_VALUE,
-                    Long.MAX_VALUE,
-                    done -> Math.max(0, spare - done),
-                    /* isBehind= */ random.nextInt(5) > 0));
+                            memoryBytes,
+                            Long.MAX_VALUE,
+                            Long.MAX_VALUE,
+                            done -> Math.max(0, spare - done),
+                            /* isBehind= */ random.nextInt(5) > 0)
+                    .with(retries.get()));
             if (random.nextInt(10) < backlogsInTen) {
                 for (int left = 1 + random.nextInt(oneOf(2, 3, 7)); left > 0; left--) {
                     addInput();

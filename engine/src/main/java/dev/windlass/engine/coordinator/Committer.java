@@ -57,6 +57,9 @@ final class Committer {
 
     private @Nullable Batch batch;
 
+    /** Whether the job had asked for a pass over a window of the last batch that was started. */
+    private boolean hasOwnWork;
+
     /**
      * The most windows in the next batch. It starts at one, so that after a failure the window at fault runs alone, and
      * its loop can be saved part-way.
@@ -86,8 +89,8 @@ final class Committer {
      * its first batch, since a window may be at fault.
      */
     Committer successor(Report.@Nullable Failure failure) {
-        if (failure != null && failure.lacksHeap()) {
-            scale.noteLackOfHeap();
+        if (failure != null) {
+            scale.noteFailure(failure, hasOwnWork);
         }
         Committer next = new Committer(node, roster, budget, scale);
         if (catalog.job().sharesLoops() && failure == null && (batch == null || batches > 1)) {
@@ -274,6 +277,7 @@ final class Committer {
             SpareTime spareTime,
             long clusterTime) {
         early.noteStart(control.passes().count(), reports);
+        hasOwnWork = control.results().wake() <= windows[windows.length - 1];
         batch = new Batch(
                 ++batches,
                 windows,
@@ -286,6 +290,8 @@ final class Committer {
                         : 0,
                 Overtime.orElse(spareTime, node.settings(), control, windows, clusterTime),
                 scale.halvings(),
+                scale.spareHalvings(),
+                scale.retry(),
                 control.results().wantsPassBeforeInput(windows[0]));
     }
 

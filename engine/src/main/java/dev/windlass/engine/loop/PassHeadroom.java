@@ -1,5 +1,6 @@
 package dev.windlass.engine.loop;
 
+import dev.windlass.api.Retry;
 import java.util.function.IntUnaryOperator;
 
 /**
@@ -13,13 +14,19 @@ public record PassHeadroom(
         IntUnaryOperator superstepsAfter,
         boolean isClosed,
         boolean isBehind,
-        int partitionsPerThread) {
+        int partitionsPerThread,
+        Retry retry) {
     public static final PassHeadroom UNLIMITED = new PassHeadroom(
             Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE, _ -> Integer.MAX_VALUE, /* isBehind= */ false);
 
     /** Creates one with a single partition for each thread, for callers where that is so or where time does not matter. */
     public PassHeadroom(
             long memoryBytes, long diskBytes, long heapBytes, IntUnaryOperator superstepsAfter, boolean isBehind) {
-        this(memoryBytes, diskBytes, heapBytes, superstepsAfter, /* isClosed= */ isBehind, isBehind, 1);
+        this(memoryBytes, diskBytes, heapBytes, superstepsAfter, /* isClosed= */ isBehind, isBehind, 1, Retry.NONE);
+    }
+
+    public PassHeadroom with(Retry next) {
+        return new PassHeadroom(
+                memoryBytes, diskBytes, heapBytes, superstepsAfter, isClosed, isBehind, partitionsPerThread, next);
     }
 }

@@ -230,7 +230,8 @@ public final class WindowLoop {
                 limits.spare().superstepsAfter().applyAsInt(position.superstep()),
                 limits.spare().isClosed(),
                 limits.spare().isBehind(),
-                limits.spare().partitionsPerThread());
+                limits.spare().partitionsPerThread(),
+                limits.spare().retry());
     }
 
     private StateUse stateUse(int stage) {

@@ -1,6 +1,7 @@
 package dev.windlass.engine.protocol;
 
 import dev.windlass.api.LoopContext;
+import dev.windlass.api.Retry;
 
 /**
  * Windows that have input, to be run in order and synced together. Of the last one, an incremental job takes as much as
@@ -15,6 +16,8 @@ import dev.windlass.api.LoopContext;
  * @param spareTime the time for the job's own work in the first window and in the last. The others have none,
  *     unless it is overtime.
  * @param halvings how often to halve the size of a pass, since larger ones have lately outgrown a heap
+ * @param spareHalvings how often to halve the heap for the job's own work, for the same reason
+ * @param retry whether the job has failed in an earlier attempt at the first window
  * @param beforeInput whether this is a pass over one window that takes no input, as the job has asked
  */
 public record Batch(
@@ -27,6 +30,8 @@ public record Batch(
         long lastDue,
         SpareTime spareTime,
         int halvings,
+        int spareHalvings,
+        Retry retry,
         boolean beforeInput) {
     /**
      * The most passes that a window may have while it is open. The remaining eighth of the limit is kept for the input that is

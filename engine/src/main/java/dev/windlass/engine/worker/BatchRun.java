@@ -49,12 +49,6 @@ final class BatchRun {
 
     private static final int HEAP_PER_SPARE_BYTE = 4;
 
-    /**
-     * How often the heap for the job's own work may be halved after a lack of memory. With less heap than that leaves,
-     * a job would hardly make progress.
-     */
-    private static final int MOST_HALVINGS_OF_SPARE = 3;
-
     private static final int USUAL_SUPERSTEPS = 5;
 
     private final NodeContext node;
@@ -284,7 +278,8 @@ final class BatchRun {
                         spareSupersteps(index),
                         batch.lastDue() > 0 && batch.windows()[index] <= batch.lastDue(),
                         batch.windows()[index] < batch.lastDue(),
-                        partitionsPerThread),
+                        partitionsPerThread,
+                        batch.retry()),
                 node.fibers()::now);
         WindowLoop loop = new WindowLoop(
                 node.catalog(), limits, batch.windows()[index], List.copyOf(shares.keySet()), firstInbox, index);
@@ -296,7 +291,7 @@ final class BatchRun {
 
     private long spareHeapBytes() {
         long ofNode = node.settings().memoryBytes() / HEAP_PER_SPARE_BYTE;
-        return (ofNode >> Math.min(MOST_HALVINGS_OF_SPARE, batch.halvings())) / Math.max(1, partitions.size());
+        return (ofNode >> batch.spareHalvings()) / Math.max(1, partitions.size());
     }
 
     /**

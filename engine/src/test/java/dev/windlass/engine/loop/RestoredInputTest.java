@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.windlass.api.Headroom;
 import dev.windlass.api.JobPlan;
 import dev.windlass.api.Loop;
+import dev.windlass.api.Retry;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Schema;
 import dev.windlass.api.Superstep;
@@ -73,7 +74,7 @@ class RestoredInputTest {
                         catalog,
                         limits(),
                         new Mailbox(mail(), 0),
-                        new Headroom(0, 0, 0, 0, 1, 0, /* isClosed= */ false, /* isBehind= */ false, 1)));
+                        new Headroom(0, 0, 0, 0, 1, 0, /* isClosed= */ false, /* isBehind= */ false, 1, Retry.NONE)));
     }
 
     private static Position position(int superstep) {

@@ -19,6 +19,7 @@ import dev.windlass.components.contraction.removal.RetractionRows;
 import dev.windlass.components.contraction.removal.Seen;
 import dev.windlass.components.contraction.removal.Summary;
 import dev.windlass.components.contraction.split.Rebuild;
+import dev.windlass.components.contraction.split.Setbacks;
 import dev.windlass.components.link.AccountId;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.Submission;
@@ -330,14 +331,17 @@ final class Retracting implements DenyThenRetract.Maker {
                 Summary.decode(ByteBuffer.wrap(verdict.note())));
     }
 
-    /** Tells what the latest window lacked for retractions, if anything. */
+    /** Tells what held retractions up in the latest window, if anything. */
     private @Nullable String shortage() {
         PublishedWindow window = latest().map(RetractionReader::window).orElse(null);
         if (window != null && window.total(Rebuild.LACKING_MEMORY) > 0) {
             return "The cluster lacks the memory to relabel. Raise --memory, or add nodes";
         }
-        return window != null && window.total(Rebuild.LACKING_DISK) + window.total(Marking.LACKING_DISK) > 0
-                ? "The cluster lacks the disk to go on. Free some, or add nodes"
+        if (window != null && window.total(Rebuild.LACKING_DISK) + window.total(Marking.LACKING_DISK) > 0) {
+            return "The cluster lacks the disk to go on. Free some, or add nodes";
+        }
+        return window != null && window.total(Setbacks.COUNT) > 0
+                ? "The work for it has failed, and goes on in smaller steps or by a rebuild. The nodes' logs say why"
                 : null;
     }
 

@@ -17,6 +17,7 @@ import dev.windlass.api.unstable.BackedUpInput;
 import dev.windlass.components.common.RowOrder;
 import dev.windlass.components.contraction.backlog.Deferred;
 import dev.windlass.components.contraction.store.LinkStore;
+import dev.windlass.components.contraction.store.Register;
 import dev.windlass.components.link.LinkRows;
 import dev.windlass.components.link.RowType;
 import java.util.Arrays;
@@ -220,10 +221,11 @@ public final class RetractionIntake {
         if (lacksDisk) {
             finish.publish(Marking.LACKING_DISK, 1);
         }
+        boolean waits = lacksDisk || context.window() < Register.RESTS_UNTIL.get(finish);
         for (Lane lane : Lane.values()) {
             finish.sets(LinkStore.LINKS)
                     .firstFence(lane.number)
-                    .ifPresent(until -> finish.wakeAt((lacksDisk ? end : until) / context.windowMillis()));
+                    .ifPresent(until -> finish.wakeAt((waits ? end : until) / context.windowMillis()));
         }
     }
 

@@ -188,7 +188,12 @@ public enum Register {
      * Large removals are guaranteed some supersteps in each window. This is how many of those are used up or have
      * lapsed, counted from window 0.
      */
-    PREPARATION_SERVED;
+    PREPARATION_SERVED,
+
+    /** How many {@code Setbacks} there have lately been, the window of the last, and the first window in which work may go on. */
+    SETBACKS,
+    SETBACK_WINDOW,
+    RESTS_UNTIL;
 
     /** The table of all registers. A row has a register's ordinal, which is also its slot, and its value. */
     static final TableSpec TABLE = new TableSpec("forest-registers", 2).startingEmpty();
