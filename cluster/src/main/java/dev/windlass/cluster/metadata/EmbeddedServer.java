@@ -22,7 +22,6 @@ import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.Election;
 import org.apache.zookeeper.server.quorum.Follower;
 import org.apache.zookeeper.server.quorum.Leader;
-import org.apache.zookeeper.server.quorum.LeaderZooKeeperServer;
 import org.apache.zookeeper.server.quorum.LearnerHandler;
 import org.apache.zookeeper.server.quorum.QuorumCnxManager;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
@@ -249,7 +248,7 @@ final class EmbeddedServer extends QuorumPeer {
     protected Leader makeLeader(FileTxnSnapLog files) throws IOException {
         // Sit out the next election only with three or more voters. With fewer, none can end without this one.
         abstaining = getView().size() >= 3;
-        return new Leader(this, new LeaderZooKeeperServer(files, this, database)) {
+        return new Leader(this, new LeadingServer(files, this, database)) {
             @Override
             public long getEpochToPropose(long voter, long promised) throws InterruptedException, IOException {
                 long epoch = super.getEpochToPropose(voter, promised);
@@ -326,10 +325,9 @@ final class EmbeddedServer extends QuorumPeer {
                 .toList();
     }
 
-    /** Stops leading. The leader's main loop notices that its server has stopped, and returns to the election. */
     private void stepDown() {
-        if (getActiveServer() instanceof LeaderZooKeeperServer serving) {
-            serving.shutdown();
+        if (getActiveServer() instanceof LeadingServer leading) {
+            leading.stepDown();
         }
     }
 

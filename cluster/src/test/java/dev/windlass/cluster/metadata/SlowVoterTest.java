@@ -6,6 +6,9 @@ import dev.windlass.cluster.NodeConfig;
 import java.nio.file.Path;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.apache.zookeeper.CreateMode;
+import org.apache.zookeeper.ZooDefs;
+import org.apache.zookeeper.ZooKeeper;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -46,6 +49,26 @@ class SlowVoterTest {
             configs[leader].known().noteSlow(Set.of(leader));
 
             Voters.await("another leader", () -> voters.leader() != leader);
+        }
+    }
+
+    @Test
+    void soDoesOneWhoseDiskHangsAndItVotesAgainOnceThatIsOver() throws Exception {
+        try (Voters voters = new Voters(root, 3)) {
+            NodeConfig[] configs = {voters.config(0), voters.config(1), voters.config(2)};
+            voters.start(configs);
+            voters.awaitServing(voters.all());
+            int leader = voters.leader();
+            ZooKeeper follower = voters.session((leader + 1) % 3);
+
+            try (var _ = voters.hangDisk(leader)) {
+                follower.create("/hung", new byte[0], ZooDefs.Ids.OPEN_ACL_UNSAFE, CreateMode.PERSISTENT);
+                configs[leader].known().noteSlow(Set.of(leader));
+
+                Voters.await("another leader", () -> voters.leader() != leader);
+            }
+
+            voters.awaitServing(leader);
         }
     }
 

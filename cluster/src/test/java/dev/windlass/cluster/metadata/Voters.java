@@ -19,7 +19,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReadWriteLock;
 import java.util.stream.IntStream;
+import org.apache.commons.lang3.reflect.FieldUtils;
 import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.util.ZxidUtils;
@@ -144,6 +147,15 @@ final class Voters implements AutoCloseable {
                 .getActiveServer()
                 .getZKDatabase()
                 .getDataTree();
+    }
+
+    /** Has the writes of a voter in this process hang, until the calling thread closes the result. */
+    AutoCloseable hangDisk(int voter) throws Exception {
+        Voter running = (Voter) embedded.get(voter).running.get();
+        HistoryWriter writer = Objects.requireNonNull(running.server()).writer();
+        Lock everyWrite = ((ReadWriteLock) FieldUtils.readDeclaredField(writer, "open", true)).writeLock();
+        everyWrite.lock();
+        return everyWrite::unlock;
     }
 
     long pid(int voter) {
