@@ -65,6 +65,7 @@ final class Catalog implements AutoCloseable {
     private static final int ANY_VERSION = -1;
     private static final int DISMISSED_AT_ONCE = 500;
 
+    private final int self;
     private final KnownNodes known;
     private final CatalogSession session;
 
@@ -74,6 +75,10 @@ final class Catalog implements AutoCloseable {
     }
 
     record CheckRequest(long ledgerId, String path) {}
+
+    interface Transaction {
+        void run(List<Op> changes) throws KeeperException, InterruptedException, IOException;
+    }
 
     /** What a node's store should have. */
     record Holdings(long generation, Set<Long> ledgers) {}
@@ -94,6 +99,7 @@ final class Catalog implements AutoCloseable {
     }
 
     Catalog(NodeConfig config) {
+        self = config.id();
         known = config.known();
         session = new CatalogSession(new ZooKeeperClient(config));
     }
@@ -350,13 +356,14 @@ final class Catalog implements AutoCloseable {
     }
 
     CompletableFuture<Void> dismiss(List<CheckRequest> requests) {
-        return session.run(zooKeeper -> dismiss(zooKeeper, requests));
+        return session.run(zooKeeper -> dismiss(requests, deletions -> writeAsMember(zooKeeper, deletions)));
     }
 
-    static void dismiss(ZooKeeper zooKeeper, List<CheckRequest> requests) throws KeeperException, InterruptedException {
+    static void dismiss(List<CheckRequest> requests, Transaction transaction)
+            throws KeeperException, InterruptedException, IOException {
         try {
             for (List<CheckRequest> some : Lists.partition(requests, DISMISSED_AT_ONCE)) {
-                zooKeeper.multi(some.stream()
+                transaction.run(some.stream()
                         .map(request -> Op.delete(request.path(), ANY_VERSION))
                         .toList());
             }
@@ -392,16 +399,40 @@ final class Catalog implements AutoCloseable {
             if (!barred.isEmpty()) {
                 throw new BKException.BKNotEnoughBookiesException();
             }
-            try {
-                zooKeeper.multi(Stream.concat(Stream.of(Op.check(NODES, list.version())), changes.stream())
-                        .toList());
+            if (writeUnder(list, zooKeeper, changes)) {
                 return;
-            } catch (KeeperException.BadVersionException e) {
-                NodeRegister.refresh(zooKeeper, known);
-                if (known.list().version() == list.version()) {
-                    throw e;
-                }
             }
+        }
+    }
+
+    /**
+     * Makes changes in the name of this node's store, but only while this process is that node. One that was replaced during a pause
+     * would otherwise speak for its successor.
+     */
+    private void writeAsMember(ZooKeeper zooKeeper, List<Op> changes)
+            throws KeeperException, InterruptedException, IOException {
+        NodeList list;
+        do {
+            list = known.list();
+            if (!known.isListed(list)) {
+                throw new IOException("This process has left the cluster, and is no longer node " + self);
+            }
+        } while (!writeUnder(list, zooKeeper, changes));
+    }
+
+    /** Makes changes if a list of nodes is the latest. Otherwise it learns the latest, and returns false. */
+    private boolean writeUnder(NodeList list, ZooKeeper zooKeeper, List<Op> changes)
+            throws KeeperException, InterruptedException {
+        try {
+            zooKeeper.multi(Stream.concat(Stream.of(Op.check(NODES, list.version())), changes.stream())
+                    .toList());
+            return true;
+        } catch (KeeperException.BadVersionException e) {
+            NodeRegister.refresh(zooKeeper, known);
+            if (known.list().version() == list.version()) {
+                throw e;
+            }
+            return false;
         }
     }
 
@@ -414,9 +445,8 @@ final class Catalog implements AutoCloseable {
      * Replaces a node's generation if it is {@code current}. A voter that lags can only show a lower number, so only
      * then is it read again after a transaction.
      */
-    private static long replaceGeneration(
-            ZooKeeper zooKeeper, int node, long current, Generation next, Runnable beforeWrite)
-            throws KeeperException, InterruptedException {
+    private long replaceGeneration(ZooKeeper zooKeeper, int node, long current, Generation next, Runnable beforeWrite)
+            throws KeeperException, InterruptedException, IOException {
         while (true) {
             Stat stat = new Stat();
             long found = generation(zooKeeper, node, stat).number();
@@ -429,10 +459,13 @@ final class Catalog implements AutoCloseable {
             }
             beforeWrite.run();
             try {
-                zooKeeper.setData(indexPath(node), next.encode(), stat.getVersion());
+                writeAsMember(zooKeeper, List.of(Op.setData(indexPath(node), next.encode(), stat.getVersion())));
                 return next.number();
-            } catch (KeeperException.BadVersionException _) {
-                // Another attempt was first.
+            } catch (KeeperException.BadVersionException e) {
+                // Try again only if another attempt was first, and not if the voters have an older list of nodes.
+                if (zooKeeper.exists(indexPath(node), false).getVersion() == stat.getVersion()) {
+                    throw e;
+                }
             }
         }
     }

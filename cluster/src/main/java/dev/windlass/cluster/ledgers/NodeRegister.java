@@ -120,7 +120,7 @@ public final class NodeRegister {
             }
         }
         // Drop the node's requests to check copies, which would stay for good once it is gone.
-        Futures.await(session.run(zooKeeper -> Catalog.dismiss(zooKeeper, index.requests())));
+        Futures.await(session.run(zooKeeper -> Catalog.dismiss(index.requests(), zooKeeper::multi)));
         return true;
     }
 

@@ -5,11 +5,14 @@ import static dev.windlass.cluster.ledgers.Samples.write;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.windlass.cluster.KnownNodes;
+import dev.windlass.cluster.NodeAddress;
 import dev.windlass.cluster.NodeConfig;
 import dev.windlass.cluster.NodeList;
 import dev.windlass.cluster.metadata.ZooKeeperClient;
 import dev.windlass.engine.platform.Ledgers;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -77,6 +80,37 @@ class RetirementTest {
             }
             cluster.stopAllBut(1);
             assertHolds(cluster.node(1).seal(ledgerId).join(), 30);
+        }
+    }
+
+    /** The old process has been paused, so it knows nothing of the new list. */
+    @Test
+    void aReplacedNodeChangesNothingInItsSuccessorsName(@TempDir Path root) throws Exception {
+        try (TestCluster cluster = new TestCluster(root, 6);
+                Catalog ofReplaced = new Catalog(cluster.config(5));
+                Catalog alsoOfReplaced = new Catalog(cluster.config(5));
+                ZooKeeperClient voters = new ZooKeeperClient(cluster.config(0))) {
+            cluster.start(0, 1, 2);
+            cluster.announceDown(3, 4, 5);
+            var record = cluster.catalog().read(cluster.writeAndClose(1)).join();
+            cluster.catalog()
+                    .update(record.getValue(), record.getVersion(), Set.of(5))
+                    .join();
+            List<Catalog.CheckRequest> requests =
+                    ofReplaced.currentIndex(5).join().requests();
+            assertThat(ofReplaced.raiseGeneration(5, 0, () -> {}).join()).isOne();
+            KnownNodes known = cluster.config(0).known();
+            NodeList list = known.list();
+            List<NodeList.Entry> entries = new ArrayList<>(list.entries());
+            entries.set(5, new NodeList.Entry(new NodeAddress("127.0.0.2", 1_000), NodeList.State.MEMBER));
+            new NodeRegister(known, voters)
+                    .replace(list, new NodeList(list.cluster(), 1, 0, entries, NodeList.Step.NONE, List.of()));
+
+            assertThatThrownBy(ofReplaced.raiseGeneration(5, 1, () -> {})::join).hasMessageContaining("has left");
+            assertThatThrownBy(alsoOfReplaced.dismiss(requests)::join).hasMessageContaining("has left");
+
+            assertThat(cluster.catalog().generationOf(5).join()).isOne();
+            assertThat(cluster.catalog().currentIndex(5).join().requests()).hasSize(1);
         }
     }
 
