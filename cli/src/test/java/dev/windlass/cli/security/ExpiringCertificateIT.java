@@ -47,6 +47,29 @@ class ExpiringCertificateIT {
         }
     }
 
+    /** None can take over another's partitions. While they waited for that, they would close windows that no client can reach. */
+    @Test
+    void nodesWhoseCertificatesEndTogetherDoNotWaitForEachOther(@TempDir Path directory) throws Exception {
+        Credentials credentials = new Credentials(directory.resolve("data/credentials"));
+        credentials.issue(List.of("127.0.0.1"), List.of(), Duration.ofSeconds(45));
+        Instant end = Instant.now().plusSeconds(45);
+        int port = FreePorts.forNodes(2);
+        String nodes = "--nodes=127.0.0.1:%d,127.0.0.1:%d".formatted(port, port + 10);
+        String secured = "--credentials=" + credentials.folderOf("127.0.0.1");
+
+        try (Launch first = Launch.start(directory, "node", "--id=0", nodes, "--data=first", secured);
+                Launch second = Launch.start(directory, "node", "--id=1", nodes, "--data=second", secured)) {
+            for (Launch node : List.of(first, second)) {
+                assertThat(node.process().waitFor(Duration.ofMinutes(3))).isTrue();
+                assertThat(node.process().exitValue()).isEqualTo(Departure.START_AGAIN);
+            }
+        }
+
+        assertThat(Instant.now())
+                .as("the end, where a handover is awaited for a minute")
+                .isBefore(end.plusSeconds(40));
+    }
+
     @Test
     void theStatusTheLogAndAMetricTellOfItInTime(@TempDir Path directory) throws IOException {
         Credentials credentials = new Credentials(directory.resolve("data/credentials"));

@@ -8,7 +8,7 @@ import java.util.concurrent.TimeUnit;
 /** Runs the last steps of a node that has been told to leave. */
 final class Farewell implements Executor {
     /** The delay before the last steps, which lets the node answer the call that told it to leave. */
-    private static final Duration DELAY = Duration.ofMillis(500);
+    static final Duration DELAY = Duration.ofMillis(500);
 
     /**
      * Runs the steps on a thread of their own. They wait for a handover, so they must not take the one thread that

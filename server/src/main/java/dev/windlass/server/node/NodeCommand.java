@@ -79,6 +79,8 @@ public final class NodeCommand implements Callable<Integer> {
      */
     private static final Duration LONGEST_HANDOVER = Duration.ofMinutes(1);
 
+    private static final Departure EXPIRED = new Departure(Departure.START_AGAIN, "its certificate has expired");
+
     /** The engine's control code runs on virtual threads, which must not all wait for one carrier on a small machine. */
     private static final int MIN_CARRIERS = 4;
 
@@ -287,8 +289,8 @@ public final class NodeCommand implements Callable<Integer> {
      * reach. A new start loads a renewed certificate.
      */
     private static void departOnExpiry(NodeConfig config, NodeSecurity security) {
-        Departure expired = new Departure(Departure.START_AGAIN, "its certificate has expired");
-        CertificateExpiry.of(security.tls()).whenPast(() -> config.known().depart(expired));
+        CertificateExpiry.of(security.tls())
+                .justBefore(Farewell.DELAY, () -> config.known().depart(EXPIRED));
     }
 
     /**
@@ -309,7 +311,8 @@ public final class NodeCommand implements Callable<Integer> {
                                 console.println("windlass: " + message);
                             }
                             Node running = engine;
-                            if (running != null && restarts) {
+                            // A node that no client can reach must end at once, so that windows wait for its clients.
+                            if (running != null && restarts && !departure.equals(EXPIRED)) {
                                 running.handOver(LONGEST_HANDOVER);
                             }
                             Runtime.getRuntime().halt(departure.exitStatus());

@@ -15,10 +15,10 @@ public record CertificateExpiry(Instant time) {
         return new CertificateExpiry(tls.certificate().getNotAfter().toInstant());
     }
 
-    /** Runs an action once the end has come by the wall clock, which may be set in the meantime. */
-    public void whenPast(Runnable action) {
+    /** Runs an action once the end is only {@code lead} away by the wall clock, which may be set in the meantime. */
+    public void justBefore(Duration lead, Runnable action) {
         Thread.ofPlatform().name("certificate").daemon().start(() -> {
-            while (!Instant.now().isAfter(time)) {
+            while (!Instant.now().plus(lead).plus(LOOKS_APART).isAfter(time)) {
                 LockSupport.parkNanos(LOOKS_APART.toNanos());
             }
             action.run();
