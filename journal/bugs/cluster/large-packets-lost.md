@@ -16,4 +16,4 @@ On real nodes it was excluded within 8 s. It then swings between `excluded` and 
 
 **Cost.** About 13 KB a second in each direction for each node. A node of 0.3.0 answers in the bulk lane, so during an upgrade a busy one looks slower than it is.
 
-**What is left.** A line with jumbo frames that loses only packets of well over 1,600 bytes is not found this way.
+**What is left.** A line with jumbo frames that loses only packets of well over 1,600 bytes is not found this way. That was [mended later](jumbo-frames-lost.md).

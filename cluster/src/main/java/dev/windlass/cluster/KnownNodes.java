@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
@@ -21,6 +22,7 @@ import org.slf4j.LoggerFactory;
 public final class KnownNodes {
     private static final Logger LOG = LoggerFactory.getLogger(KnownNodes.class);
     private static final long WAIT_MILLIS = 1_000;
+    private static final long LISTENERS_MILLIS = 3_000;
 
     private final ClusterIdentity identity = new ClusterIdentity();
     private final long process = new SecureRandom().nextLong() | 1;
@@ -139,21 +141,28 @@ public final class KnownNodes {
         }
         list = heard;
         lineup = heard.lineup().withZones(lineup.zones());
+        Optional<Departure> leftOut = whyLeftOut(heard).map(reason -> new Departure(Departure.STAY_DOWN, reason));
+        // Let the listeners save the list first, but do not wait long for a disk that hangs.
+        leftOut.ifPresent(why -> departure.completeOnTimeout(why, LISTENERS_MILLIS, TimeUnit.MILLISECONDS));
         listeners.forEach(listener -> listener.accept(before, heard));
-        if (heard.is(id, NodeList.State.RETIRED)) {
-            depart(new Departure(Departure.STAY_DOWN, "it has been retired. Its data is no longer needed"));
-        } else if (served && isExpected()) {
-            depart(new Departure(
-                    Departure.STAY_DOWN,
-                    "it is to join the cluster, and its data directory has been in use. Start it on an empty one"));
-        } else if (served && id < heard.size() && !isListed(heard)) {
-            depart(
-                    new Departure(
-                            Departure.STAY_DOWN,
-                            "it has been replaced by the node at " + heard.addressOf(id)
-                                    + ". Disable its service. Its data is no longer needed, and must be removed before this machine joins again"));
-        }
+        leftOut.ifPresent(this::depart);
         notifyAll();
+    }
+
+    private Optional<String> whyLeftOut(NodeList heard) {
+        if (heard.is(id, NodeList.State.RETIRED)) {
+            return Optional.of("it has been retired. Its data is no longer needed");
+        }
+        if (served && isExpected()) {
+            return Optional.of(
+                    "it is to join the cluster, and its data directory has been in use. Start it on an empty one");
+        }
+        if (served && id < heard.size() && !isListed(heard)) {
+            return Optional.of(
+                    "it has been replaced by the node at " + heard.addressOf(id)
+                            + ". Disable its service. Its data is no longer needed, and must be removed before this machine joins again");
+        }
+        return Optional.empty();
     }
 
     /** Like {@link #adopt}, for a list that running voters are known to have stored. */

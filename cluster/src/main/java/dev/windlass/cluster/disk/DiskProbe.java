@@ -71,7 +71,7 @@ final class DiskProbe {
 
     private void write(int bytes) {
         long startNanos = System.nanoTime();
-        try {
+        try (var _ = DiskCalls.OF_PROCESS.begin()) {
             if (channel == null) {
                 channel = FileChannel.open(
                         file, StandardOpenOption.CREATE, StandardOpenOption.WRITE, StandardOpenOption.DELETE_ON_CLOSE);

@@ -18,7 +18,8 @@ public final class DurableFiles {
 
     /** Syncs one file, or the list of names in one directory. */
     public static void sync(Path path) throws IOException {
-        try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
+        try (var _ = DiskCalls.OF_PROCESS.begin();
+                FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
             channel.force(true);
         }
     }
@@ -41,7 +42,9 @@ public final class DurableFiles {
     /** Gives a file new contents. A crash leaves either the old contents or the new. */
     public static void replace(Path file, byte[] contents) throws IOException {
         Path draft = draftOf(file);
-        Files.write(draft, contents);
+        try (var _ = DiskCalls.OF_PROCESS.begin()) {
+            Files.write(draft, contents);
+        }
         sync(draft);
         rename(draft, file);
     }

@@ -96,6 +96,11 @@ public final class LocalDisk implements Disk {
         return probe.sync(bytes);
     }
 
+    @Override
+    public boolean hasHungCall() {
+        return DiskCalls.OF_PROCESS.isAnyHung();
+    }
+
     /** Tells whether the last {@link #probe} has failed, as on a disk that has turned read-only. */
     public boolean isRefusingWrites() {
         return probe.isRefused();

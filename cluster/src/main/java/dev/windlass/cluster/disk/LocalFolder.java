@@ -49,12 +49,10 @@ public final class LocalFolder implements Folder {
 
     @Override
     public List<String> names() {
-        return Files.notExists(directory)
-                ? List.of()
-                : call(() -> DurableFiles.list(directory)).stream()
-                        .map(file -> file.getFileName().toString())
-                        .sorted()
-                        .toList();
+        return call(() -> Files.notExists(directory) ? List.<Path>of() : DurableFiles.list(directory)).stream()
+                .map(file -> file.getFileName().toString())
+                .sorted()
+                .toList();
     }
 
     @Override
@@ -87,7 +85,7 @@ public final class LocalFolder implements Folder {
     }
 
     private static <T> T call(Call<T> call) {
-        try {
+        try (var _ = DiskCalls.OF_PROCESS.begin()) {
             return call.call();
         } catch (IOException e) {
             throw new UncheckedIOException(e.getMessage(), e);
@@ -134,9 +132,14 @@ public final class LocalFolder implements Folder {
             });
         }
 
+        /** This is no watched {@linkplain DiskCalls call}, since a large file may take long. The {@link DiskProbe} syncs beside it. */
         @Override
         public void sync() {
-            run(() -> channel.force(false));
+            try {
+                channel.force(false);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e.getMessage(), e);
+            }
         }
 
         @Override

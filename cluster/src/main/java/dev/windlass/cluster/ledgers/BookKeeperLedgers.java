@@ -2,6 +2,7 @@ package dev.windlass.cluster.ledgers;
 
 import dev.windlass.cluster.NodeConfig;
 import dev.windlass.cluster.disk.DataDirectory;
+import dev.windlass.cluster.disk.DiskCalls;
 import dev.windlass.engine.platform.Ledgers;
 import dev.windlass.engine.protocol.TimeLimits;
 import java.io.IOException;
@@ -161,7 +162,8 @@ public final class BookKeeperLedgers implements Ledgers, AutoCloseable {
             return Copies.REPAIRING;
         }
         Copies copies = diskRefusesWrites.getAsBoolean() ? Copies.DISK_FULL : supervisor.copies();
-        return copies == Copies.COMPLETE && !catalogIsSound.getAsBoolean() ? Copies.REPAIRING : copies;
+        boolean isSound = catalogIsSound.getAsBoolean() && !DiskCalls.OF_PROCESS.isAnyHung();
+        return copies == Copies.COMPLETE && !isSound ? Copies.REPAIRING : copies;
     }
 
     @Override

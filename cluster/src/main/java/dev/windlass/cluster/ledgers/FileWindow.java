@@ -1,5 +1,6 @@
 package dev.windlass.cluster.ledgers;
 
+import dev.windlass.cluster.disk.DiskCalls;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.util.ByteProcessor;
@@ -19,7 +20,9 @@ final class FileWindow implements Closeable {
     private long start;
 
     FileWindow(Path path) throws IOException {
-        file = FileChannel.open(path);
+        try (var _ = DiskCalls.OF_PROCESS.begin()) {
+            file = FileChannel.open(path);
+        }
         try {
             // Take the size from the open file. By now the name may be another file's, and too small a size would hide
             // entries.
@@ -32,12 +35,14 @@ final class FileWindow implements Closeable {
 
     /** Adds bytes of a file to a buffer, and throws an {@link EOFException} if the file ends before them. */
     static void read(FileChannel file, long position, int length, ByteBuf into) throws IOException {
-        for (int done = 0; done < length; ) {
-            int count = into.writeBytes(file, position + done, length - done);
-            if (count < 0) {
-                throw new EOFException();
+        try (var _ = DiskCalls.OF_PROCESS.begin()) {
+            for (int done = 0; done < length; ) {
+                int count = into.writeBytes(file, position + done, length - done);
+                if (count < 0) {
+                    throw new EOFException();
+                }
+                done += count;
             }
-            done += count;
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.windlass.cluster.ledgers;
 
+import dev.windlass.cluster.disk.DiskCalls;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -116,17 +117,21 @@ final class RecordFile {
     void delete() throws IOException {
         deleted = true;
         close();
-        Files.deleteIfExists(path);
+        try (var _ = DiskCalls.OF_PROCESS.begin()) {
+            Files.deleteIfExists(path);
+        }
     }
 
     /** Returns the file's channel, and opens it again if need be, since an interrupt of any thread that uses a channel closes it. */
     private FileChannel open(boolean create) throws IOException {
         if (channel == null || !channel.isOpen()) {
-            if (create && Files.notExists(path)) {
-                nameIsSynced = false;
-                Files.createFile(path);
+            try (var _ = DiskCalls.OF_PROCESS.begin()) {
+                if (create && Files.notExists(path)) {
+                    nameIsSynced = false;
+                    Files.createFile(path);
+                }
+                channel = FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE);
             }
-            channel = FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE);
             channelPosition = 0;
         }
         return channel;

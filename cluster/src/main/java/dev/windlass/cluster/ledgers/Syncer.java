@@ -1,5 +1,6 @@
 package dev.windlass.cluster.ledgers;
 
+import dev.windlass.cluster.disk.DiskCalls;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
@@ -57,7 +58,7 @@ final class Syncer implements AutoCloseable {
     /** Runs a write, unless an earlier one has failed. */
     void guard(Write write) throws IOException {
         requireHealthy();
-        try {
+        try (var _ = DiskCalls.OF_PROCESS.begin()) {
             write.run();
         } catch (IOException e) {
             failure.compareAndSet(null, e);

@@ -1,5 +1,6 @@
 package dev.windlass.cluster.metadata;
 
+import dev.windlass.cluster.disk.DiskCalls;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -157,7 +158,7 @@ final class HistoryWriter extends FileTxnSnapLog {
     /** Runs a step on the disk, unless an earlier one has failed. */
     void guarded(Step step) throws IOException {
         open.readLock().lock();
-        try {
+        try (var _ = DiskCalls.OF_PROCESS.begin()) {
             checkWorking();
             step.run();
         } catch (IOException | RuntimeException e) {

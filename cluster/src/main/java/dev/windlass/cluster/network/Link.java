@@ -5,6 +5,7 @@ import dev.windlass.cluster.HostNames;
 import dev.windlass.cluster.NodeAddress;
 import dev.windlass.cluster.NodeConfig;
 import dev.windlass.cluster.Port;
+import dev.windlass.engine.platform.Network;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -55,6 +56,7 @@ final class Link {
     private boolean mayConnect = true;
     private boolean wasConnected;
     private int checksLeft;
+    private volatile int packetBytes = Network.ETHERNET_PACKET_BYTES;
 
     Link(NodeConfig config, int peer, Sockets sockets, EventLoop thread, FrameQueue queue, Runnable onCrash) {
         this.onCrash = onCrash;
@@ -73,6 +75,11 @@ final class Link {
     void sendLightly(byte[] frame) {
         queue.offer(frame, /* isLight= */ true);
         schedulePump();
+    }
+
+    /** Returns the most bytes in one packet of the latest connection. Any thread may call this. */
+    int packetBytes() {
+        return packetBytes;
     }
 
     private void schedulePump() {
@@ -142,6 +149,7 @@ final class Link {
 
     private void onConnected(Channel open) {
         channel = open;
+        packetBytes = Sockets.packetBytesOf(open);
         config.tls().ifPresent(tls -> open.pipeline().addFirst(new SslHandler(tls.connectingEngine())));
         wasConnected = true;
         long connectedAt = System.nanoTime();

@@ -104,6 +104,11 @@ public final class NettyNetwork implements Network, AutoCloseable {
     }
 
     @Override
+    public int packetBytes(int node) {
+        return control.to(node).packetBytes();
+    }
+
+    @Override
     public void runAmongFrames(long delayNanos, Runnable task) {
         try {
             if (delayNanos == 0) {

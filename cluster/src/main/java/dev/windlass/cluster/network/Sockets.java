@@ -1,6 +1,7 @@
 package dev.windlass.cluster.network;
 
 import dev.windlass.cluster.DirectBuffers;
+import dev.windlass.engine.platform.Network;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -71,6 +72,13 @@ final class Sockets implements AutoCloseable {
     static boolean isRefusal(Throwable failure) {
         return failure instanceof ConnectException
                 && REFUSALS.stream().anyMatch(String.valueOf(failure.getMessage())::contains);
+    }
+
+    /** Returns the most bytes that a connection puts into one packet. Without epoll the system does not say. */
+    static int packetBytesOf(Channel connection) {
+        return connection instanceof EpollSocketChannel socket && socket.isOpen()
+                ? Math.toIntExact(socket.tcpInfo().sndMss())
+                : Network.ETHERNET_PACKET_BYTES;
     }
 
     /** Registers a channel, so that it is closed when the network is. */

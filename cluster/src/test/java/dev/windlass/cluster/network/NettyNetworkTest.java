@@ -11,6 +11,8 @@ import dev.windlass.engine.memory.MemoryAccount;
 import dev.windlass.engine.platform.Network;
 import dev.windlass.ports.FreePorts;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.NetworkInterface;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
@@ -30,6 +32,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -67,6 +71,21 @@ class NettyNetworkTest {
             assertThat(arrival.sender).isEqualTo(2);
             assertThat(Arrays.mismatch(arrival.frame, frame)).isEqualTo(-1);
         }
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void aConnectionShowsHowLargeItsPacketsAre() throws Exception {
+        start(0);
+        Network sender = start(1);
+        assertThat(sender.packetBytes(0)).isEqualTo(Network.ETHERNET_PACKET_BYTES);
+
+        sender.send(0, CONTROL, FRAME);
+        arrivals.take();
+
+        int mtu = NetworkInterface.getByInetAddress(InetAddress.getLoopbackAddress())
+                .getMTU();
+        assertThat(sender.packetBytes(0)).isBetween(mtu / 4, mtu);
     }
 
     /** Each frame takes the receiver a millisecond, and the receiver starts only once all have been sent. */

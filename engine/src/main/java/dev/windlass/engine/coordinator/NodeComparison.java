@@ -74,6 +74,8 @@ final class NodeComparison {
                         .toList(),
                 node -> roster.live(node).orElseThrow().epoch() == plan.epoch()
                         && roster.live(node).orElseThrow().loop().ready()));
+        // Loading may make a disk slow, but a load whose call hangs would never end.
+        excused.removeAll(matching(live, (_, report) -> report.timings().diskHangs()));
         Map<Lack, Set<Integer>> blamed = new EnumMap<>(Lack.class);
         for (Lack lack : Lack.values()) {
             blamed.put(

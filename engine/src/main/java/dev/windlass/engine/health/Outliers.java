@@ -18,6 +18,8 @@ import java.util.TreeMap;
  *
  * <p>A delay needs a wide margin, since it includes waiting, and a processor that is ten times slower hides in that
  * margin. So the CPU time of the fixed computation is compared too, to which no wait adds.
+ *
+ * <p>A node on which a call to the disk hangs stands out whatever its probes show.
  */
 public final class Outliers {
     private static final int FACTOR = 5;
@@ -90,7 +92,9 @@ public final class Outliers {
         timings.forEach((node, own) -> {
             int millis = seenMillis.getOrDefault(node, 0);
             int lingering = lastOutliers.contains(node) ? MARGIN_MILLIS / 2 : 0;
-            if (isFarSlower(millis + own.processorMillis() + lingering, usualMillis)) {
+            if (own.diskHangs()) {
+                outliers.put(node, Bottleneck.DISK);
+            } else if (isFarSlower(millis + own.processorMillis() + lingering, usualMillis)) {
                 outliers.put(node, own.explain(millis));
             } else if (own.leastCpuMicros() > mostCpuMicros) {
                 outliers.put(node, Bottleneck.PROCESSOR);

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param highDiskMillis a time that its own disk has needed more than once to sync a small write
  * @param lastStall the last time that its process stood still, if it has
  * @param leastCpuMicros the least CPU time that the computation has used, or 0 if that is unknown
+ * @param diskHangs whether some call to its disk has not returned for seconds
  */
 public record Timings(
         List<Peer> peers,
@@ -19,7 +20,8 @@ public record Timings(
         int highProcessorMillis,
         int highDiskMillis,
         @Nullable Stall lastStall,
-        int leastCpuMicros) {
+        int leastCpuMicros,
+        boolean diskHangs) {
     /** The mean time that a node has taken to sync a small write for this one, with the way there and back. */
     public record Peer(int node, int millis) {}
 

@@ -23,6 +23,9 @@ public interface Disk {
      */
     CompletableFuture<Void> probe(int bytes);
 
+    /** Tells whether some call to the disk, by any part of the node, has not returned for seconds. It does not block. */
+    boolean hasHungCall();
+
     /**
      * The room on the whole disk, which the copies share with the ledgers.
      *

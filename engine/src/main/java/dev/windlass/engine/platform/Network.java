@@ -12,6 +12,9 @@ public interface Network {
     /** The largest frame that the engine sends. */
     int MAX_FRAME_BYTES = 96 << 20;
 
+    /** The size of a packet on an ordinary line. */
+    int ETHERNET_PACKET_BYTES = 1_500;
+
     /** Sends a frame to another node. The caller never changes {@code frame} afterwards. */
     void send(int node, Lane lane, byte[] frame);
 
@@ -39,6 +42,11 @@ public interface Network {
      */
     default long quietMillis(int sender) {
         return 0;
+    }
+
+    /** Returns the most bytes that one packet to a node carries, as far as is known. */
+    default int packetBytes(int node) {
+        return ETHERNET_PACKET_BYTES;
     }
 
     /**

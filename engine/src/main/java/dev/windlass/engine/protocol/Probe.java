@@ -14,10 +14,15 @@ public record Probe(byte[] padding) implements Request<Probe.Answer> {
     public static final int LIMIT_MILLIS = 1_000;
 
     /**
-     * The size of a small probe. It is more than fits in an Ethernet packet, so that a network which passes only small
-     * packets, as after a wrong MTU, fails the probe.
+     * A small probe is this much more than fits in one packet. So a line that passes only smaller packets, as after a
+     * wrong MTU, fails it.
      */
-    public static final int SMALL_BYTES = 1_600;
+    private static final int BYTES_BEYOND_A_PACKET = 100;
+
+    /** The largest packets of real lines. Those within one machine are larger still, but no switch drops them. */
+    private static final int JUMBO_PACKET_BYTES = 9_216;
+
+    private static final int ORDINARY_BYTES = Network.ETHERNET_PACKET_BYTES + BYTES_BEYOND_A_PACKET;
 
     /** The same bytes. */
     public record Answer(byte[] padding) {}
@@ -29,8 +34,14 @@ public record Probe(byte[] padding) implements Request<Probe.Answer> {
                         Probe.class,
                         probe -> node.platform()
                                 .disk()
-                                .probe(probe.padding.length)
+                                .probe(probe.isSmall() ? ORDINARY_BYTES : probe.padding.length)
                                 .thenApply(_ -> new Answer(probe.padding)));
+    }
+
+    /** Returns the size of a small probe for another node. */
+    public static int smallBytes(NodeContext node, int other) {
+        int packetBytes = node.platform().network().packetBytes(other);
+        return Math.clamp(packetBytes, Network.ETHERNET_PACKET_BYTES, JUMBO_PACKET_BYTES) + BYTES_BEYOND_A_PACKET;
     }
 
     /** Returns how long another node takes to answer a probe of that size. */
@@ -46,6 +57,10 @@ public record Probe(byte[] padding) implements Request<Probe.Answer> {
 
     @Override
     public Network.Lane lane() {
-        return padding.length <= SMALL_BYTES ? Network.Lane.CONTROL : Network.Lane.BULK;
+        return isSmall() ? Network.Lane.CONTROL : Network.Lane.BULK;
+    }
+
+    private boolean isSmall() {
+        return padding.length <= JUMBO_PACKET_BYTES + BYTES_BEYOND_A_PACKET;
     }
 }

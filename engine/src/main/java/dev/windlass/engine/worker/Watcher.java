@@ -84,7 +84,8 @@ final class Watcher {
                 stall.number() == 0
                         ? null
                         : new Timings.Stall(stall.number(), stall.millis(), fibers.now() - stall.endedAt()),
-                cpuMicros.least());
+                cpuMicros.least(),
+                node.platform().disk().hasHungCall());
     }
 
     private void probePeers() {
@@ -146,7 +147,7 @@ final class Watcher {
     private void probe(int peer, Samples samples) {
         CompletableFuture<Void> ended = new CompletableFuture<>();
         samples.add(stopwatch(fibers.now(), ended));
-        Probe.time(node, peer, Probe.SMALL_BYTES);
+        Probe.time(node, peer, Probe.smallBytes(node, peer));
         ended.complete(null);
     }
 

@@ -65,9 +65,9 @@ class OutliersTest {
 
     @Test
     void aProcessorThatAnswersAtOnceButComputesSlowlyStandsOut() {
-        Timings fast = new Timings(List.of(), 4, 5, 1, null, 0);
+        Timings fast = new Timings(List.of(), 4, 5, 1, null, 0, false);
 
-        assertThat(outliers.review(Map.of(0, fast, 1, new Timings(List.of(), 80, 90, 1, null, 0), 2, fast)))
+        assertThat(outliers.review(Map.of(0, fast, 1, new Timings(List.of(), 80, 90, 1, null, 0, false), 2, fast)))
                 .containsExactly(entry(1, Bottleneck.PROCESSOR));
     }
 
@@ -85,16 +85,20 @@ class OutliersTest {
 
     @Test
     void whatANodeSeesOfItselfNamesTheBottleneck() {
-        assertThat(new Timings(List.of(), 5, 20, 3, null, 0).explain(300)).isEqualTo(Bottleneck.NETWORK);
-        assertThat(new Timings(List.of(), 5, 20, 250, null, 0).explain(300)).isEqualTo(Bottleneck.DISK);
-        assertThat(new Timings(List.of(), 90, 600, 3, null, 0).explain(300)).isEqualTo(Bottleneck.PROCESSOR);
+        assertThat(new Timings(List.of(), 5, 20, 3, null, 0, false).explain(300))
+                .isEqualTo(Bottleneck.NETWORK);
+        assertThat(new Timings(List.of(), 5, 20, 250, null, 0, false).explain(300))
+                .isEqualTo(Bottleneck.DISK);
+        assertThat(new Timings(List.of(), 90, 600, 3, null, 0, false).explain(300))
+                .isEqualTo(Bottleneck.PROCESSOR);
     }
 
     private Map<Integer, Bottleneck> reviewCpuMicros(int... micros) {
         return outliers.review(IntStream.range(0, micros.length)
                 .boxed()
                 .collect(Collectors.toMap(
-                        node -> node, node -> new Timings(List.of(), micros[node] / 1_000, 0, 0, null, micros[node]))));
+                        node -> node,
+                        node -> new Timings(List.of(), micros[node] / 1_000, 0, 0, null, micros[node], false))));
     }
 
     /** Has every node watch all others, and see the delay that the function gives for a watcher and a node. */
@@ -112,6 +116,7 @@ class OutliersTest {
                                 0,
                                 0,
                                 null,
-                                0))));
+                                0,
+                                false))));
     }
 }

@@ -1,5 +1,6 @@
 package dev.windlass.server.security;
 
+import dev.windlass.cluster.disk.DiskCalls;
 import dev.windlass.cluster.disk.DurableFiles;
 import java.io.File;
 import java.io.FileOutputStream;
@@ -57,7 +58,7 @@ final class AuditFiles {
 
     /** Returns once the line would survive a crash of the node or, if it is {@code synced}, a power cut. */
     synchronized void append(byte[] line, boolean synced) throws IOException {
-        try {
+        try (var _ = DiskCalls.OF_PROCESS.begin()) {
             // Check first that the file has not been moved. One that was moved to another disk is deleted here, with
             // all that is still written to it.
             look();

@@ -44,6 +44,7 @@ public final class SimDisk {
     private final Map<Integer, Map<String, Contents>> folders = new TreeMap<>();
     private final Map<Integer, Map<String, Contents>> earlier = new TreeMap<>();
     private long bytesRead;
+    private boolean hasHungCall;
 
     private static final class Contents {
         byte[] bytes = {};
@@ -78,6 +79,11 @@ public final class SimDisk {
 
     public long bytesRead() {
         return bytesRead;
+    }
+
+    /** Has the node's watcher of disk calls report one that hangs. The probes still pass. */
+    public void setHungCall(boolean hung) {
+        hasHungCall = hung;
     }
 
     /** Notes the files as they are, for a later {@link Harm#STALE}. */
@@ -138,6 +144,11 @@ public final class SimDisk {
                 CompletableFuture<Void> synced = new CompletableFuture<>();
                 process.after(machine.disk().take(bytes), () -> synced.complete(null));
                 return synced;
+            }
+
+            @Override
+            public boolean hasHungCall() {
+                return hasHungCall;
             }
 
             @Override

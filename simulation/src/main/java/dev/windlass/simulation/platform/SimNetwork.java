@@ -28,6 +28,11 @@ record SimNetwork(Site site, NodeProcess process) implements Network {
     }
 
     @Override
+    public int packetBytes(int node) {
+        return site.topology().packetBytes();
+    }
+
+    @Override
     public void listen(Receiver receiver) {
         site.wires().plugIn(process, receiver);
     }

@@ -11,7 +11,6 @@ import java.util.stream.IntStream;
 /** The machines, and which of the one-way links between them are cut. Cuts may overlap: each is mended once. */
 public final class Topology {
     private static final long NEVER = Long.MAX_VALUE;
-    private static final int PACKET_BYTES = 1_460;
 
     /** What a firewall can cut by itself. */
     public enum Port {
@@ -30,6 +29,7 @@ public final class Topology {
     private final Set<PortCut> portCuts = new HashSet<>();
     private final Set<Integer> losingLargeFrames = new HashSet<>();
     private final long[] inMinoritySinceMillis;
+    private int packetBytes = 1_460;
 
     public Topology(World world, int nodes) {
         this.world = world;
@@ -91,13 +91,21 @@ public final class Topology {
         bulkCuts.add(List.of(from, to));
     }
 
+    public int packetBytes() {
+        return packetBytes;
+    }
+
+    public void setPacketBytes(int bytes) {
+        packetBytes = bytes;
+    }
+
     /** Loses for good all frames from a node that do not fit in one packet. */
     public void loseLargeFrames(int from) {
         losingLargeFrames.add(from);
     }
 
     public boolean losesFrame(int from, int bytes) {
-        return bytes > PACKET_BYTES && losingLargeFrames.contains(from);
+        return bytes > packetBytes && losingLargeFrames.contains(from);
     }
 
     public boolean isBulkCut(int from, int to) {

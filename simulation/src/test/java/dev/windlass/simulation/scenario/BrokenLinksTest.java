@@ -8,6 +8,7 @@ import dev.windlass.simulation.world.Topology;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -114,6 +115,21 @@ class BrokenLinksTest {
 
             s.clients.verify(1);
             s.world.sleep(60_000);
+
+            assertThat(s.clients.status().nodes().get(victim).partitions()).isZero();
+            assertThat(s.clients.status().nodes().get(victim).slow()).isEqualTo(Bottleneck.NETWORK);
+        });
+    }
+
+    @Test
+    void soDoesOneThatLosesOnlyFullJumboFrames() {
+        Scenario s = new Scenario(1);
+        s.run(() -> {
+            int victim = (s.clients.status().coordinator() + 1) % s.nodes;
+            s.cluster.site().topology().setPacketBytes(8_960);
+            s.cluster.site().topology().loseLargeFrames(victim);
+
+            s.world.sleep(20_000);
 
             assertThat(s.clients.status().nodes().get(victim).partitions()).isZero();
             assertThat(s.clients.status().nodes().get(victim).slow()).isEqualTo(Bottleneck.NETWORK);

@@ -6,6 +6,7 @@ import dev.windlass.engine.calls.ClusterStatus;
 import dev.windlass.engine.health.Bottleneck;
 import dev.windlass.simulation.workload.Sums;
 import dev.windlass.simulation.world.Machine;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -37,6 +38,34 @@ class SlowNodeTest {
 
             machine(node).setSlowdown(1);
             s.clients.awaitHealth();
+            s.clients.verify(WINDOWS);
+        });
+    }
+
+    /** Their probes pass, and windows would wait for them as soon as a superstep needed such a call. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void nodesWithHungCallsToTheirDisksAreNamedAndStayOutUntilTheCallsReturn(int count) {
+        s.run(() -> {
+            int coordinator = s.clients.status().coordinator();
+            int[] hung = IntStream.range(coordinator, coordinator + count)
+                    .map(node -> node % s.nodes)
+                    .toArray();
+            IntStream.of(hung).forEach(node -> s.cluster.site().disk(node).setHungCall(true));
+
+            for (long millis : new long[] {20_000, 120_000}) {
+                s.world.sleep(millis);
+                ClusterStatus status = s.clients.status();
+                assertThat(status.coordinator()).isNotEqualTo(coordinator);
+                for (int node : hung) {
+                    assertThat(status.nodes().get(node).partitions()).isZero();
+                    assertThat(status.nodes().get(node).slow()).isEqualTo(Bottleneck.DISK);
+                }
+            }
+
+            IntStream.of(hung).forEach(node -> s.cluster.site().disk(node).setHungCall(false));
+            s.clients.awaitHealth();
+            publishWindows();
             s.clients.verify(WINDOWS);
         });
     }
