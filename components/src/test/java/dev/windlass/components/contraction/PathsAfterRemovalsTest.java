@@ -203,6 +203,52 @@ class PathsAfterRemovalsTest {
         }
     }
 
+    /** A reader fetches only the first 10,000 hooks of a long path, and each of these chains loses another one. */
+    @Test
+    void aPathIsNotTooLongIfItsLostLinkLiesBeyondThoseThatWereFetched() {
+        int length = 4 * RingReader.MAX_PATH_LINKS;
+        long[] firsts = {1_000_000, 2_000_000, 3_000_000};
+        try (RetractingRun run = new RetractingRun(JOB, OPTIONS)) {
+            for (long first : firsts) {
+                run.link(LongStream.range(first, first + length)
+                        .mapToObj(account -> new Link(AccountId.of(account), AccountId.of(account + 1), 0, ""))
+                        .toList());
+            }
+            run.close(1);
+            for (long first : firsts) {
+                long cut = first + length / 2 + first / 1_000_000;
+                for (long account = first; account <= first + length; account += 20) {
+                    run.link(account, first + (account <= cut ? 500_000 : 500_001));
+                }
+                run.retractPair(AccountId.of(cut), AccountId.of(cut + 1), null);
+                run.link(first, first + length);
+            }
+            apply(run);
+
+            SplitChecks checks = checksOf(run, latest(run));
+            for (long first : firsts) {
+                assertThat(checks.reader()
+                                .path(AccountId.of(first), AccountId.of(first + length))
+                                .links())
+                        .hasSize(1);
+            }
+        }
+    }
+
+    @Test
+    void aLongChainIsStillCalledTooLongAfterARemovalElsewhere() {
+        int length = 3 * RingReader.MAX_PATH_LINKS / 2;
+        try (RetractingRun run = new RetractingRun(new Contraction(), OPTIONS.withPartitions(1))) {
+            LongStream.range(0, length).forEach(account -> run.link(account, account + 1));
+            run.link(-1, -2);
+            run.retractPair(AccountId.of(-1), AccountId.of(-2), null);
+            apply(run);
+
+            assertThat(Contraction.reader(latest(run)).path(AccountId.of(0), AccountId.of(length)))
+                    .isEqualTo(new Path(true, null, true));
+        }
+    }
+
     /** Release 0.6.0 stored a bypass around a removed link, and no heights. */
     @Test
     void aStoredBypassNeedsNoSearch() {

@@ -162,6 +162,14 @@ final class RetractingRun implements AutoCloseable {
         retractSeen(Seen.of(from, to, null), Summary.Origin.REQUEST);
     }
 
+    /** Retracts a range of time together with ids that have no link yet. */
+    void retractUnseenAndSeen(List<AccountId> unseen, long from, long to) {
+        RetractionRows rows = new RetractionRows();
+        unseen.forEach(rows::addAccount);
+        send(rows, rows.summary(Seen.of(0, 0, null), ""), Set.copyOf(unseen), () -> _ -> false);
+        retractSeen(from, to);
+    }
+
     /**
      * Adds the retraction that {@code --expire} would make in the open window. Call it after that window's other retractions, as the
      * oracle expects.

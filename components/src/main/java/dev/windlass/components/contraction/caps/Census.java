@@ -91,7 +91,7 @@ public final class Census {
     }
 
     public static void declareIn(Dataflow flow) {
-        flow.declare(Binding.FULL, NeighbourBounds.TABLE, SIGHTINGS, VERDICTS, QUESTIONS);
+        flow.declare(Binding.FULL, Binding.GONE_WHILE_FULL, NeighbourBounds.TABLE, SIGHTINGS, VERDICTS, QUESTIONS);
         flow.declare(MORE_TO_COME, Finish.AWAITING_CLOSE);
     }
 
@@ -149,9 +149,7 @@ public final class Census {
                 continue;
             }
             int added = own.countNew(bounds);
-            if (added == 0) {
-                continue;
-            }
+            // The bound may be beyond the cap even if nothing is added, since another id may have left it.
             int bound = bounds.get(own.slot);
             if (bound + added <= own.cap) {
                 bounds.raise(own.slot, bound + added);

@@ -10,6 +10,7 @@ import dev.windlass.api.TableView;
 import dev.windlass.components.contraction.backlog.Deferred;
 import dev.windlass.components.contraction.removal.Cut;
 import dev.windlass.components.contraction.removal.Retractions;
+import dev.windlass.components.contraction.split.Rebuild;
 import dev.windlass.components.contraction.store.Binding;
 import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.Nodes;
@@ -69,6 +70,10 @@ public final class FullAccounts {
             if (Nodes.of(finish.table(Forest.ACCOUNTS), slot) == KeyedRows.ABSENT) {
                 set(finish, slot, Binding.NEVER);
                 new NeighbourBounds(finish, rules).reset(slot, 0);
+                if (Rebuild.isFollowing(finish)) {
+                    Table dates = finish.table(Binding.GONE_WHILE_FULL);
+                    dates.set(dates.insert(slot), 1, (context.window() + 1) * context.windowMillis());
+                }
             }
         }
     }

@@ -14,6 +14,9 @@ import dev.windlass.components.contraction.store.Forest;
  *
  * <p>A bound must include every neighbour that {@link CountedNeighbours} remembers for its account, even those whose
  * links have been removed. So whenever a bound is lowered, those neighbours are forgotten.
+ *
+ * <p>Both belong to the slot, and not to the id. A new id may find those of a gone id, or of one that was expected in its slot by a
+ * window which then got a pass of its own. They are still an upper bound, but may be above the new id's cap.
  */
 final class NeighbourBounds {
     static final TableSpec TABLE =

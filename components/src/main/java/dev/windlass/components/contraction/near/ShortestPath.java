@@ -54,11 +54,19 @@ public final class ShortestPath {
         public static final Reach DEFAULT = new Reach(100_000, 4_000_000, 1_000);
     }
 
-    /** The outcome of a search. Both fields are null if it gave up. The steps are in order, and empty if the accounts are not connected. */
+    /** The outcome of a search. The first two fields are null if it gave up. The steps are in order, and empty if the accounts are not connected.
+     *
+     * @param isTooFar whether it gave up because no path has as few hops as the {@link Reach} allows
+     */
     public record Result(
-            @Nullable Boolean connected, @Nullable List<Step> steps) {
-        private static final Result UNKNOWN = new Result(null, null);
-        private static final Result APART = new Result(false, List.of());
+            @Nullable Boolean connected, @Nullable List<Step> steps, boolean isTooFar) {
+        private static final Result UNKNOWN = new Result(null, null, /* isTooFar= */ false);
+        private static final Result TOO_FAR = new Result(null, null, /* isTooFar= */ true);
+        private static final Result APART = new Result(false, List.of(), /* isTooFar= */ false);
+
+        private static Result of(List<Step> steps) {
+            return new Result(true, steps, /* isTooFar= */ false);
+        }
     }
 
     /**
@@ -158,7 +166,7 @@ public final class ShortestPath {
 
     private Result search(long from, long to) {
         if (from == to) {
-            return new Result(true, List.of());
+            return Result.of(List.of());
         }
         Side first = new Side(from);
         Side second = new Side(to);
@@ -166,19 +174,19 @@ public final class ShortestPath {
             Side side = first.cost() <= second.cost() ? first : second;
             Side other = side.equals(first) ? second : first;
             if (side.isStuck || linksRead > reach.links) {
-                break;
+                return Result.UNKNOWN;
             }
             OptionalLong meeting = hop(side, other);
             if (meeting.isPresent()) {
                 List<Step> steps = new ArrayList<>(first.stepsTo(meeting.getAsLong()));
                 second.stepsTo(meeting.getAsLong()).reversed().forEach(step -> steps.add(step.reversed()));
-                return new Result(true, steps);
+                return Result.of(steps);
             }
             if (side.cost() == 0 && linksRead <= reach.links) {
                 return Result.APART;
             }
         }
-        return Result.UNKNOWN;
+        return Result.TOO_FAR;
     }
 
     /** Takes a side one hop further if it can, and returns an account at which the two sides meet. */

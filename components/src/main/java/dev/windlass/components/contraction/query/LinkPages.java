@@ -14,6 +14,8 @@ import dev.windlass.api.Rows;
 import dev.windlass.api.SetsView;
 import dev.windlass.components.contraction.query.LinkScan.Entry;
 import dev.windlass.components.contraction.query.LinkScan.Place;
+import dev.windlass.components.contraction.removal.RetractedIds;
+import dev.windlass.components.contraction.split.Removed;
 import dev.windlass.components.contraction.store.Binding;
 import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.ForestView;
@@ -277,8 +279,10 @@ public final class LinkPages implements LinkReader {
                     LinkStore.isComplete(state.sets(LinkStore.LINKS)) ? 1 : 0,
                     binding.isRestricted() ? 1 : 0,
                     binding.fullSince(slot));
-        } else if (slot != KeyedRows.ABSENT && request.width() > 1) {
-            answer.add(Keys.address(state.partition(), slot), RETRACTED);
+        } else if (request.width() > 1
+                && (RetractedIds.has(state, AccountId.read(request, 0, 0))
+                        || (slot != KeyedRows.ABSENT && Removed.isRetracted(state, slot)))) {
+            answer.add(0, RETRACTED);
         }
         return answer;
     }

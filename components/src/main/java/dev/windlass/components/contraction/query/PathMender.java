@@ -79,6 +79,7 @@ final class PathMender implements AutoCloseable {
 
     private final Set<Long> descended = new HashSet<>();
     private long heldBytes;
+    private boolean isTooFar;
 
     PathMender(PublishedWindow window, long from, long to) {
         this.window = window;
@@ -113,6 +114,11 @@ final class PathMender implements AutoCloseable {
             path = links > graph.size() - accounts ? checkedPath() : null;
         }
         return path == null ? search() : path;
+    }
+
+    /** Tells whether {@link #mend} has failed because it found that the two ends are further apart than the longest path that is shown. */
+    boolean isTooFar() {
+        return isTooFar;
     }
 
     @Override
@@ -183,8 +189,9 @@ final class PathMender implements AutoCloseable {
                 .findFirst()
                 .orElseThrow();
         ShortestPath.Result found = ShortestPath.between(window, before, after, Follow.BINDING, REACH);
+        isTooFar = found.isTooFar() && before == from && after == to;
         if (!putSteps(found)) {
-            return searchGapByGap();
+            return isTooFar ? null : searchGapByGap();
         }
         return Objects.requireNonNull(checkedPath(), "No links that bind join two accounts of one component");
     }

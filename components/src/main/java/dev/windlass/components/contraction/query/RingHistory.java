@@ -41,7 +41,7 @@ final class RingHistory {
     static final Query ORIGIN = new Query("origin", Routing.BY_ADDRESS, RingHistory::origin);
 
     private static final int SIZE = 1;
-    private static final int HAS_LEFT = 2;
+    private static final int IS_UNDATED = 2;
     private static final int TAKEN_OVER = 3;
     private static final int FIRST_ERA = 4;
     private static final int MAY_HAVE_LOST = 5;
@@ -82,14 +82,14 @@ final class RingHistory {
      * Where a history has to leave a root: the latest window in which the root's own ring was not the largest that was
      * merged, or else the window in which the root was new.
      *
-     * @param hasLeft whether a retraction has taken the root's account out of its node
+     * @param isUndated whether the root's node does not tell when its account was new
      * @param own the root's own part in that window
      * @param takenOver the main part, unless all accounts were new
      */
     private record Origin(
             long root,
             long era,
-            boolean hasLeft,
+            boolean isUndated,
             Part own,
             @Nullable Part takenOver) {
         /**
@@ -98,7 +98,7 @@ final class RingHistory {
          */
         @Nullable
         Long formedWindow() {
-            return hasLeft || Era.isAnew(era) ? null : Era.windowOf(era);
+            return isUndated || Era.isAnew(era) ? null : Era.windowOf(era);
         }
     }
 
@@ -203,7 +203,7 @@ final class RingHistory {
                 answer.get(0, SIZE),
                 new Branch(Branch.Kind.NEWEST_GROUPS, root, 0),
                 groups);
-        return new Origin(root, era, answer.get(0, HAS_LEFT) != 0, own, main);
+        return new Origin(root, era, answer.get(0, IS_UNDATED) != 0, own, main);
     }
 
     /** Returns the {@link Era} in which a node got its account, or {@link Era#REBUILT} if that was before the last rebuild. */
@@ -220,6 +220,18 @@ final class RingHistory {
         return rebuiltIn > 0 && arrival >= rebuiltIn && !Nodes.isEmpty(accounts, node) ? Era.of(arrival) : Era.REBUILT;
     }
 
+    /**
+     * Tells whether a node's account has left it, or got it in a window for which no return is recorded. Releases up to 0.6.0 recorded
+     * none, and dated a node alike whether its account had been away or had gone and come back within that window.
+     */
+    private static boolean isUndated(PartitionView state, int node) {
+        TableView accounts = state.table(Forest.ACCOUNTS);
+        return Nodes.isEmpty(accounts, node)
+                || (Nodes.isExtra(node)
+                        && Era.of(Returns.arrivalsOf(state, new int[] {Nodes.slotOf(accounts, node)})[0])
+                                != Nodes.born(accounts, node));
+    }
+
     private static Rows origin(Rows request, PartitionView state) {
         int slot = Keys.addressIndex(request.get(0, 0));
         TableView takeovers = state.table(MainParts.TAKEOVERS);
@@ -234,7 +246,7 @@ final class RingHistory {
         answer.set(0, OWN_GROUPS, Keys.address(state.partition(), Forest.reference(ownState)));
         TableView accounts = state.table(Forest.ACCOUNTS);
         answer.set(0, LABEL_HAS_LEFT, Parts.hasLabelLeft(accounts, slot, ownState) ? 1 : 0);
-        answer.set(0, HAS_LEFT, Nodes.isEmpty(accounts, slot) ? 1 : 0);
+        answer.set(0, IS_UNDATED, isUndated(state, slot) ? 1 : 0);
         answer.set(0, FIRST_ERA, firstEraOf(state, slot));
         answer.set(0, MAY_HAVE_LOST, accounts instanceof Nodes ? 1 : 0);
         answer.set(0, TAKEN_OVER, hasTakenOver ? takeovers.get(takeover, MainParts.TAKEN_OVER) : NO_ADDRESS);

@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the path between two accounts of one ring. That is the path {@linkplain PathSearch along the hooks}, the links that joined
@@ -35,18 +34,20 @@ final class RingPath {
     Path read(AccountId from, AccountId to) {
         try (PathSearch search = new PathSearch(window, start.root().address())) {
             List<Hook> hooks = search.between(start.address(), end.address());
-            boolean isLongAndBroken = hooks == null && hasLostAny(search.fetched());
+            boolean mayBeBroken = hooks == null && mayHaveLostAny(search.fetched());
+            boolean isBroken = mayBeBroken && hasLostAny(search.fetched());
             // Apply the detours that earlier releases stored around removed links. Try that even if the path was too
             // long, since they may shorten it.
             if (hooks == null
-                    ? mayHaveLostAny(search.fetched())
+                    ? mayBeBroken
                     : !Detours.bypassedAmong(window, hooks).isEmpty()) {
                 hooks = Detours.between(window, search, start.root().address(), start.address(), end.address());
             }
             if (hooks == null) {
-                // The path along the hooks is too long. If it has lost a link, a path by the remaining links may be far
-                // shorter, so look for one.
-                return isLongAndBroken ? pathOf(mend(List.of(), List.of())) : TOO_LONG;
+                // The path along the hooks is too long. It may have lost a link beyond those that were fetched, and a
+                // path
+                // by the remaining links may be far shorter.
+                return mayBeBroken ? mend(List.of(), List.of(), isBroken) : TOO_LONG;
             }
             Path path = along(hooks);
             return path.links() != null && hooks.stream().anyMatch(Hook::isRebuilt)
@@ -70,31 +71,27 @@ final class RingPath {
             List<Optional<StoredLink>> left = PairLinks.leftOf(window, chain);
             if (hooks.stream().anyMatch(hook -> hook.standing() == Hook.Standing.MOVED)
                     || !left.equals(chain.stream().map(Optional::of).toList())) {
-                List<StoredLink> mended = mend(chain, left);
-                if (mended == null) {
-                    throw new RingReader.PathOutOfReachException(window.window());
-                }
-                return pathOf(mended);
+                return mend(chain, left, /* isBroken= */ true);
             }
         }
         return new Path(true, HookReads.links(window, hooks), Hook.areAllCurrent(hooks));
     }
 
-    private @Nullable List<StoredLink> mend(List<StoredLink> chain, List<Optional<StoredLink>> left) {
+    /** Finds a path by the remaining links. If the search gives up, the path along the hooks stands, unless it {@code isBroken}. */
+    private Path mend(List<StoredLink> chain, List<Optional<StoredLink>> left, boolean isBroken) {
         Map<Long, Long> accounts = HookReads.accountsOf(window, List.of(start.address(), end.address()));
         try (PathMender mender = new PathMender(
                 window,
                 Objects.requireNonNull(accounts.get(start.address())),
                 Objects.requireNonNull(accounts.get(end.address())))) {
-            return mender.mend(chain, left);
+            List<StoredLink> mended = mender.mend(chain, left);
+            if (mended == null && isBroken && !mender.isTooFar()) {
+                throw new RingReader.PathOutOfReachException(window.window());
+            }
+            return mended == null || mended.size() > RingReader.MAX_PATH_LINKS
+                    ? TOO_LONG
+                    : new Path(true, HookReads.spellOut(window, mended), false);
         }
-    }
-
-    private Path pathOf(@Nullable List<StoredLink> mended) {
-        if (mended == null || mended.size() > RingReader.MAX_PATH_LINKS) {
-            return TOO_LONG;
-        }
-        return new Path(true, HookReads.spellOut(window, mended), false);
     }
 
     /** Returns the hooks' links with accounts' addresses at both ends. A stored detour names nodes instead, so those are translated. */

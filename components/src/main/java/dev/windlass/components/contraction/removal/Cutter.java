@@ -118,6 +118,7 @@ final class Cutter {
 
     void noteRetracted(long own, long fence) {
         listener.retracted(step, lane, fence, own);
+        noteOvertaking(own);
     }
 
     /** Returns a view of the sightings before {@link #until} that the retractions in {@code cut} do not remove. */
@@ -160,6 +161,13 @@ final class Cutter {
     private void cutEnd(long own, long other, byte[] kind, long fence) {
         addTombstone(Keys.addressIndex(own), other, kind, fence);
         addTombstone(LinkStore.keyOf(other, partition), own, kind, fence);
+        noteOvertaking(own);
+    }
+
+    private void noteOvertaking(long own) {
+        if (lane == Lane.QUICK) {
+            expired.noteOvertaking(Keys.addressIndex(own));
+        }
     }
 
     private void addTombstone(long key, long neighbour, byte[] kind, long fence) {

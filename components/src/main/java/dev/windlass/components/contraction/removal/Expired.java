@@ -24,6 +24,12 @@ public final class Expired {
      */
     static final TableSpec TABLE = new TableSpec("expired-accounts", 1 + 2 * MASKS).startingEmpty();
 
+    /**
+     * For each {@code slot / 64}, the fence of the latest expiry whose scan may still find a link of one of those slots that a later
+     * retraction has removed.
+     */
+    static final TableSpec AWAITED = new TableSpec("awaited-expiries", 2).startingEmpty();
+
     // The two fields of Progress.FORGETTING: the fence of the latest expiry that forgets accounts, and the latest slow
     // fence that a repair or a rebuild has begun to apply.
     private static final int LAST_FENCE = 0;
@@ -33,10 +39,15 @@ public final class Expired {
     private final Table masks;
     private final long applied;
 
+    /** The fence of the latest expiry that forgets accounts, or 0 if its scan has ended. */
+    private final long unscanned;
+
     public Expired(LoopPhase phase) {
         this.phase = phase;
         masks = phase.table(TABLE);
         applied = Retractions.applied(phase).slow();
+        long last = Progress.FORGETTING.get(phase, LAST_FENCE);
+        unscanned = last > Retractions.marked(phase).slow() ? last : 0;
     }
 
     /** Tells whether an expiry that forgets unlinked accounts has been made and has yet to take effect. */
@@ -57,6 +68,25 @@ public final class Expired {
 
     static void noteFence(LoopPhase phase, long until) {
         Progress.FORGETTING.set(phase, LAST_FENCE, until);
+    }
+
+    /**
+     * Tells whether an expiry may yet find that a slot's account loses a link, even if the account is gone. The slot must not go to
+     * another id until then, which would be forgotten in its place.
+     */
+    public boolean mayStillGet(int slot) {
+        Table awaited = phase.table(AWAITED);
+        int row = awaited.find(slot / Long.SIZE);
+        return row != KeyedRows.ABSENT
+                && awaited.get(row, 1) > Retractions.marked(phase).slow();
+    }
+
+    /** Notes that an account loses links by a retraction that may take effect before the scans of earlier expiries have ended. */
+    void noteOvertaking(int slot) {
+        if (unscanned != 0) {
+            Table awaited = phase.table(AWAITED);
+            awaited.set(awaited.insert(slot / Long.SIZE), 1, unscanned);
+        }
     }
 
     /** Tells whether an account loses a link by an expiry that is part of {@code cut} and has not taken effect yet. */

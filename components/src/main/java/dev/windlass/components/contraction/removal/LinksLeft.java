@@ -25,11 +25,14 @@ public record LinksLeft(int partition) {
     private static final Cursor PLACE = Cursor.LINKS_LEFT;
 
     /**
-     * Returns the link store without the links that {@code cut} removes, whose tombstones must be written. Reads still list some of
-     * those, as {@link SetsView#REMOVED}.
+     * Returns the link store without the links that {@code cut} removes, whose tombstones must be written. Reads still list some of those, as {@link SetsView#REMOVED}.
+     *
+     * <p>It also leaves out the links of later retractions that have taken effect, as during a rebuild. The store may drop those at any
+     * time, and it is no longer known whether they bound.
      */
     public static SetsView view(LoopPhase phase, Cut cut) {
-        return phase.sets(LinkStore.LINKS).view(Long.MAX_VALUE, cut.quick(), cut.slow());
+        long quick = Math.max(cut.quick(), Retractions.applied(phase).quick());
+        return phase.sets(LinkStore.LINKS).view(Long.MAX_VALUE, quick, cut.slow());
     }
 
     public void restart(LoopPhase phase) {

@@ -62,8 +62,12 @@ record Names(Cutter cutter, Listings listings) {
             int slot = RetractionRows.find(accounts, names, row, RetractionRows.SRC);
             if (slot == KeyedRows.ABSENT) {
                 if (RowType.of(names, row) == RowType.RETRACTED_ACCOUNT) {
-                    RetractedIds.add(
-                            cutter.step, cutter.window, RetractionRows.account(names, row, RetractionRows.SRC));
+                    RetractedIds.addPending(
+                            cutter.step,
+                            cutter.window,
+                            RetractionRows.account(names, row, RetractionRows.SRC),
+                            cutter.lane,
+                            names.get(row, 0));
                 }
                 continue;
             }

@@ -25,8 +25,8 @@ public interface RemovalListener {
     default void retracted(Superstep step, Lane lane, long until, long own) {}
 
     /**
-     * Reports an account whose id was retracted before any link named it. That removed nothing, but the account now exists only
-     * while it has links.
+     * Reports an account whose id was retracted before any link named it. That removes nothing, but once the
+     * retraction has taken effect, the account exists only while it has links.
      */
-    default void retractedUnseen(Superstep step, long own) {}
+    default void retractedUnseen(Superstep step, Lane lane, long until, long own) {}
 }

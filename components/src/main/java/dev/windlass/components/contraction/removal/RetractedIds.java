@@ -7,6 +7,7 @@ import dev.windlass.api.Keys;
 import dev.windlass.api.LoopContext;
 import dev.windlass.api.LoopPhase;
 import dev.windlass.api.PartitionView;
+import dev.windlass.api.RowView;
 import dev.windlass.api.Rows;
 import dev.windlass.api.SetsSpec;
 import dev.windlass.api.SetsView;
@@ -16,21 +17,31 @@ import dev.windlass.api.TableView;
 import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.Returns;
 import dev.windlass.components.link.AccountId;
+import dev.windlass.components.link.AccountIds;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.Map;
-import java.util.Set;
+import java.util.Comparator;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
- * The retracted ids that have no slot, because they had none when they were retracted or have lost it since. Such an id exists only
- * while it has a link, so each new account is looked up here before any of its links can be removed. The ids are kept on disk, since
- * they are never forgotten.
+ * The retracted ids that have no slot, because they had none when they were retracted or have lost it since. Once its retraction has
+ * taken effect, such an id exists only while it has a link. So each new account is looked up here before any of its links can be
+ * removed. The ids are kept on disk, since they are never forgotten.
  */
 public final class RetractedIds {
-    /** The ids, each as its 64-bit key and, for a text, a second 64-bit hash. Two texts are confused only if they agree in all 128 bits. */
-    private static final SetsSpec IDS = new SetsSpec("retracted-ids-v1");
+    /**
+     * The ids of the quick lane, each as its 64-bit key and, for a text, a second 64-bit hash. Two texts are confused only if they agree
+     * in all 128 bits. An entry's bytes are its retraction's {@code until}, or none if that has taken effect. So an id's first entry is
+     * the one that counts first.
+     */
+    private static final SetsSpec QUICK = new SetsSpec("retracted-ids-v1");
+
+    /** Like {@link #QUICK}, for the ids that are named together with a range of time. */
+    private static final SetsSpec SLOW = new SetsSpec("retracted-ids-with-range");
 
     /** Releases up to 0.6.0 kept the ids here. */
     private static final TableSpec EARLIER = new TableSpec("retracted-unseen-v1", 1).startingEmpty();
@@ -38,19 +49,47 @@ public final class RetractedIds {
     /** How many ids are looked up in one read. Each may cost reading a block from the disk. */
     private static final int AT_ONCE = 8_192;
 
+    /** Stands for the {@code until} of a retraction that is known to have taken effect. */
+    private static final long IN_EFFECT = 1;
+
+    private interface Finds {
+        /** Receives the first retraction in one lane of the id in a row. */
+        void take(int row, Lane lane, long until);
+    }
+
+    private record Digest(long key, long secondHash) {
+        static final Comparator<Digest> ORDER =
+                Comparator.comparingLong(Digest::key).thenComparingLong(Digest::secondHash);
+
+        static Digest of(AccountId id) {
+            return new Digest(id.key(), id.isInteger() ? 0 : RetractedNames.ofAccount(id.toString()));
+        }
+    }
+
     private RetractedIds() {}
 
     static void declareIn(Dataflow flow) {
-        flow.declare(IDS, EARLIER);
+        flow.declare(QUICK, SLOW, EARLIER);
     }
 
+    /** Adds an id whose retraction has taken effect. */
     public static void add(LoopPhase phase, long window, AccountId id) {
-        phase.sets(IDS).add(id.key(), secondHashOf(id), window);
+        phase.sets(QUICK).add(id.key(), Digest.of(id).secondHash, window);
     }
 
-    /** Returns those of the given slots whose ids are among the retracted ids. */
+    static void addPending(LoopPhase phase, long window, AccountId id, Lane lane, long until) {
+        byte[] bytes = ByteBuffer.allocate(Long.BYTES).putLong(until).array();
+        phase.sets(specOf(lane)).add(id.key(), Digest.of(id).secondHash, window, window, bytes, 0, bytes.length);
+    }
+
+    /** Returns those of the given slots whose ids are here for a retraction that has taken effect. */
     public static IntStream among(PartitionView state, int[] slots) {
-        return among(state.table(Forest.ACCOUNTS), state.sets(IDS), state.table(EARLIER), slots);
+        return applied(state, state.table(Forest.ACCOUNTS), slots);
+    }
+
+    /** Tells whether an id is here for a retraction that has taken effect. */
+    public static boolean has(PartitionView state, AccountId id) {
+        return applied(state, AccountIds.of(id).rows(), new int[] {0}).findAny().isPresent();
     }
 
     /** Calls {@link #reportArrived} once many new accounts are unchecked, so that no later pass has to look up too many at once. */
@@ -67,7 +106,9 @@ public final class RetractedIds {
     static void reportArrived(Superstep step, LoopContext context, RemovalListener listener) {
         TableView accounts = step.table(Forest.ACCOUNTS);
         Archive returns = step.archive(Returns.UNCHECKED);
-        if (!step.sets(IDS).isEmpty() || step.table(EARLIER).size() > 0) {
+        if (!step.sets(QUICK).isEmpty()
+                || !step.sets(SLOW).isEmpty()
+                || step.table(EARLIER).size() > 0) {
             for (int from = (int) Progress.UNSEEN_CHECKED.get(step, 0); from < accounts.size(); from += AT_ONCE) {
                 report(step, context, IntStream.range(from, Math.min(accounts.size(), from + AT_ONCE)), listener);
             }
@@ -84,44 +125,75 @@ public final class RetractedIds {
 
     private static void report(Superstep step, LoopContext context, IntStream slots, RemovalListener listener) {
         TableView accounts = step.table(Forest.ACCOUNTS);
-        among(
-                        accounts,
-                        step.sets(IDS),
-                        step.table(EARLIER),
-                        slots.filter(slot -> !accounts.isVacant(slot)).toArray())
-                .forEach(slot -> listener.retractedUnseen(step, Keys.address(context.partition(), slot)));
+        find(
+                accounts,
+                slots.filter(slot -> !accounts.isVacant(slot)).toArray(),
+                step::sets,
+                step.table(EARLIER),
+                (slot, lane, until) ->
+                        listener.retractedUnseen(step, lane, until, Keys.address(context.partition(), slot)));
     }
 
-    private static IntStream among(TableView accounts, SetsView ids, TableView earlier, int[] slots) {
-        Map<Long, Set<Long>> secondHashes = new HashMap<>();
-        if (!ids.isEmpty() && slots.length > 0) {
-            Rows ranges = new Rows(SetsView.LIMIT + 1, slots.length);
-            Arrays.stream(slots)
-                    .mapToLong(slot -> accounts.get(slot, 0))
-                    .sorted()
-                    .distinct()
-                    .forEach(key -> ranges.add(key, Long.MIN_VALUE, Long.MAX_VALUE, Integer.MAX_VALUE));
-            Rows entries = ids.readEach(ranges);
-            for (int row = 0; row < entries.size(); row++) {
-                secondHashes
-                        .computeIfAbsent(entries.get(row, SetsView.KEY), _ -> new HashSet<>())
-                        .add(entries.get(row, SetsView.VALUE));
+    private static IntStream applied(PartitionView state, RowView ids, int[] rows) {
+        Cut applied = Retractions.applied(state);
+        IntStream.Builder found = IntStream.builder();
+        find(ids, rows, state::sets, state.table(EARLIER), (row, lane, until) -> {
+            if (until == IN_EFFECT || applied.includes(lane, until)) {
+                found.add(row);
+            }
+        });
+        return found.build().distinct();
+    }
+
+    private static void find(
+            RowView ids, int[] rows, Function<SetsSpec, ? extends SetsView> sets, TableView earlier, Finds finds) {
+        for (Lane lane : Lane.values()) {
+            find(ids, rows, sets.apply(specOf(lane)), lane, finds);
+        }
+        for (int row : earlier.size() == 0 ? new int[0] : rows) {
+            if (earlier.find(ids.get(row, 0), ids.copyBytes(row), 0, ids.bytesLength(row)) != KeyedRows.ABSENT) {
+                finds.take(row, Lane.QUICK, IN_EFFECT);
             }
         }
-        return Arrays.stream(slots).filter(slot -> {
-            Set<Long> ofKey = secondHashes.get(accounts.get(slot, 0));
-            return (ofKey != null && ofKey.contains(secondHashOf(AccountId.read(accounts, slot, 0))))
-                    || (earlier.size() > 0
-                            && earlier.find(
-                                            accounts.get(slot, 0),
-                                            accounts.copyBytes(slot),
-                                            0,
-                                            accounts.bytesLength(slot))
-                                    != KeyedRows.ABSENT);
-        });
     }
 
-    private static long secondHashOf(AccountId id) {
-        return id.isInteger() ? 0 : RetractedNames.ofAccount(id.toString());
+    /** Looks up the keys first, since the second hash is slow to compute, and few ids need it. */
+    private static void find(RowView ids, int[] rows, SetsView stored, Lane lane, Finds finds) {
+        if (stored.isEmpty() || rows.length == 0) {
+            return;
+        }
+        Rows ranges = new Rows(SetsView.LIMIT + 1, rows.length);
+        Arrays.stream(rows)
+                .mapToLong(row -> ids.get(row, 0))
+                .sorted()
+                .distinct()
+                .forEach(key -> ranges.add(key, Long.MIN_VALUE, Long.MAX_VALUE, 1));
+        Rows ofKeys = stored.readEach(ranges);
+        KeyedRows keys = new KeyedRows(1);
+        IntStream.range(0, ofKeys.size()).forEach(row -> keys.insert(ofKeys.get(row, SetsView.KEY)));
+
+        SortedMap<Digest, Integer> likely = new TreeMap<>(Digest.ORDER);
+        Arrays.stream(rows)
+                .filter(row -> keys.find(ids.get(row, 0)) != KeyedRows.ABSENT)
+                .forEach(row -> likely.put(Digest.of(AccountId.read(ids, row, 0)), row));
+        if (likely.isEmpty()) {
+            return;
+        }
+        ranges.clear();
+        likely.keySet().forEach(id -> ranges.add(id.key, id.secondHash, id.secondHash, 1));
+        Rows entries = stored.readEach(ranges);
+        for (int entry = 0; entry < entries.size(); entry++) {
+            finds.take(
+                    Objects.requireNonNull(likely.get(
+                            new Digest(entries.get(entry, SetsView.KEY), entries.get(entry, SetsView.VALUE)))),
+                    lane,
+                    entries.bytesLength(entry) == 0
+                            ? IN_EFFECT
+                            : ByteBuffer.wrap(entries.copyBytes(entry)).getLong());
+        }
+    }
+
+    private static SetsSpec specOf(Lane lane) {
+        return lane == Lane.QUICK ? QUICK : SLOW;
     }
 }

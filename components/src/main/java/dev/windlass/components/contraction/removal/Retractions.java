@@ -19,6 +19,7 @@ public final class Retractions {
                 Progress.TABLE,
                 Cursor.TABLE,
                 Expired.TABLE,
+                Expired.AWAITED,
                 Finish.WAKE,
                 RetractionCover.DECLARATION,
                 Marking.QUICK_STATE,

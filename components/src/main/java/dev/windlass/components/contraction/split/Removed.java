@@ -75,8 +75,13 @@ public final class Removed implements RemovalListener {
     }
 
     @Override
-    public void retractedUnseen(Superstep step, long own) {
-        flag(step, Lane.QUICK, 1, own);
+    public void retractedUnseen(Superstep step, Lane lane, long until, long own) {
+        if (lane == Lane.SLOW && !Retractions.applied(step).includes(lane, until)) {
+            // A later retraction may overtake this one and take the account's last link, so this one has to check it
+            // too.
+            unstored(lane).add(own, ITSELF, until);
+        }
+        flag(step, lane, until, own);
     }
 
     private static void flag(Superstep step, Lane lane, long until, long own) {
@@ -171,7 +176,9 @@ public final class Removed implements RemovalListener {
     static boolean isUndecided(LoopPhase phase, int slot) {
         TableView accounts = phase.table(ACCOUNTS);
         Cut all = new Cut(Long.MAX_VALUE, Long.MAX_VALUE);
-        return new Expired(phase).has(slot, all)
+        Expired expired = new Expired(phase);
+        return expired.has(slot, all)
+                || expired.mayStillGet(slot)
                 || (isRetracted(accounts, slot, all) && !isRetracted(accounts, slot, Retractions.applied(phase)));
     }
 

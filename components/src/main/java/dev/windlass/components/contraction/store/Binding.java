@@ -40,19 +40,27 @@ public final class Binding {
      */
     public static final int SINCE = 1;
 
+    /**
+     * The accounts that stopped being full while a rebuild ran: each one's slot, and the end of the last window in which it did. The
+     * rebuild may still hold earlier links of theirs, which are removed and may never have bound. Only a job with caps has this table.
+     */
+    public static final TableSpec GONE_WHILE_FULL = new TableSpec("gone-while-full", 2).startingEmpty();
+
     /** The key of each row of {@link #RULES} whose bytes name a kind of link that may bind. If there is no such row, all kinds may. */
     private static final long KIND = 0;
 
     /** The key of the row of {@link #RULES} that says that the cluster has caps. Its value is the length of a window in milliseconds. */
     private static final long CAPS = 1;
 
-    private static final Binding UNRESTRICTED = new Binding(new byte[0][], null, 0);
+    private static final Binding UNRESTRICTED = new Binding(new byte[0][], null, null, 0);
 
     private final byte[][] kinds;
     private final @Nullable TableView full;
+    private final @Nullable TableView goneWhileFull;
     private final long windowMillis;
 
-    private Binding(byte[][] kinds, @Nullable TableView full, long windowMillis) {
+    private Binding(byte[][] kinds, @Nullable TableView full, @Nullable TableView goneWhileFull, long windowMillis) {
+        this.goneWhileFull = goneWhileFull;
         this.kinds = kinds;
         this.full = full;
         this.windowMillis = windowMillis;
@@ -99,11 +107,19 @@ public final class Binding {
     }
 
     /**
-     * Tells whether an account of this partition was not yet full at {@code firstTime}, the earliest sighting of a link that has not
-     * been removed.
+     * Tells whether an account of this partition was not yet full at {@code firstTime}, the earliest sighting of a link that has not been removed. A negative time stands for no link, or for one that is known to bind, and is always
+     * admitted.
      */
     public boolean admits(int slot, long firstTime) {
-        return admitsBy(fullSince(slot), firstTime);
+        return admitsBy(fullSince(slot), firstTime) && (firstTime < 0 || firstTime >= goneUntil(slot));
+    }
+
+    private long goneUntil(int slot) {
+        if (goneWhileFull == null || goneWhileFull.size() == 0) {
+            return 0;
+        }
+        int row = goneWhileFull.find(slot);
+        return row == KeyedRows.ABSENT ? 0 : goneWhileFull.get(row, 1);
     }
 
     /** Like {@link #admits}, but for an account of any partition whose {@link #fullSince} the caller knows. */
@@ -148,6 +164,10 @@ public final class Binding {
                 windowMillis = rules.get(row, 1);
             }
         }
-        return new Binding(kinds.toArray(byte[][]::new), windowMillis == 0 ? null : tables.apply(FULL), windowMillis);
+        return new Binding(
+                kinds.toArray(byte[][]::new),
+                windowMillis == 0 ? null : tables.apply(FULL),
+                windowMillis == 0 ? null : tables.apply(GONE_WHILE_FULL),
+                windowMillis);
     }
 }
