@@ -68,6 +68,15 @@ class AwaitedRestoreIT {
     }
 
     @Test
+    void anIngestWhoseFileIsMissingLeavesNoWriterThoughItStartsBeforeTheRestore() throws IOException {
+        try (RunningCluster cluster = RunningCluster.create(directory, 1, "--for-backup", SAMPLE.toString())) {
+            assertThat(windlass(cluster, "ingest", directory.resolve("since.csv"), "--keep-open")
+                            .failure())
+                    .contains("since.csv: no such file");
+        }
+    }
+
+    @Test
     void anyOtherClusterRefusesARestoreOnceAKafkaSourceHasRunAgainstIt() throws IOException {
         String options = Launch.start(directory, List.of("verify-backup", SAMPLE))
                 .output()

@@ -118,16 +118,14 @@ public final class IngestCommand extends RemoteCommand {
         if (!cluster.isOnManualClock() && !cluster.restored()) {
             return Optional.empty();
         }
-        if (cluster.restored()) {
-            // Check the files first. The writer's name depends on them, so a mistyped path would leave a writer that no
-            // later run resumes.
-            Stream.concat(files.stream(), tags.files().stream())
-                    .filter(file -> !file.equals("-") && !new File(file).exists())
-                    .findFirst()
-                    .ifPresent(file -> {
-                        throw new CommandFailure(file + ": no such file or directory");
-                    });
-        }
+        // Check the files first. The writer's name depends on them, so a mistyped path would leave a writer that no
+        // later run resumes. Any cluster on the manual clock may be about to be restored.
+        Stream.concat(files.stream(), tags.files().stream())
+                .filter(file -> !file.equals("-") && !new File(file).exists())
+                .findFirst()
+                .ifPresent(file -> {
+                    throw new CommandFailure(file + ": no such file or directory");
+                });
         String name = IngestName.of(
                 Stream.concat(files.stream(), tags.files().stream()).toList(),
                 Stream.concat(optionsOfMixin("options").stream(), tags.names().stream())
