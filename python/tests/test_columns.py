@@ -11,6 +11,7 @@ import pandas as pd
 import pyarrow as pa
 import pytest
 
+from windlass import Client
 from windlass._batches import rows_of
 from windlass._frame_links import FrameLinks
 
@@ -113,3 +114,38 @@ def test_each_row_gives_the_links_whose_ids_it_has() -> None:
 def test_a_doubtful_tuple_is_refused(link: Any) -> None:
     with pytest.raises((TypeError, ValueError)):
         rows_of([link])
+
+
+@pytest.mark.parametrize("dtype", [object, "category"])
+def test_a_date_does_not_cut_the_timestamps_beside_it(dtype: Any) -> None:
+    times = pd.Series([date(1970, 1, 2), NOON], dtype=object).astype(dtype)
+    assert [link[2] for link in links_of(pd.DataFrame({"time": times, "src": 1, "dst": 2}))] == [
+        "86400000",
+        str(NOON_MS),
+    ]
+
+
+@pytest.mark.parametrize("number", [NOON_MS // 1_000, NOON_MS * 1_000, 20260301, 202603011200])
+@pytest.mark.parametrize("sequence", [list, tuple, iter, np.array, pd.Series, pd.Index])
+def test_no_call_takes_another_unit_for_milliseconds(
+    number: int, sequence: Any, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    client = Client()
+    monkeypatch.delattr(client._transport, "_pools")
+    for call in (
+        lambda: client.tag("fraud", ["ann"], sequence([number])),
+        lambda: client.lookup(["ann"], before=number),
+        lambda: client.retract(seen=(number, number + 1)),
+        lambda: rows_of(("ann", "bob", time) for time in sequence([number])),
+    ):
+        with pytest.raises(ValueError, match="not like milliseconds"):
+            call()
+
+
+def test_a_unit_holds_for_numbers_and_not_for_datetimes() -> None:
+    assert [row[2] for row in rows_of([(1, 2, NOON_MS // 1_000), (1, 2, NOON)], "s")] == [NOON_MS] * 2
+
+
+def test_a_frame_of_another_library_is_named() -> None:
+    with pytest.raises(TypeError, match="pyarrow.Table.*to_pandas"):
+        links_of(pa.table({"src": [1], "dst": [2], "time": [3]}))

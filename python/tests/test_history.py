@@ -39,6 +39,12 @@ def client(cluster: Cluster) -> Iterator[Client]:
         yield admin
 
 
+def test_before_the_first_window_no_row_has_features(client: Client) -> None:
+    frame = pd.DataFrame({"payer": ["z"], "time": [MINUTE]})
+    assert list(client.lookup_frame(frame, "payer")["status"]) == [404]
+    assert list(client.near_frame(frame, "payer")["status"]) == [404]
+
+
 def test_odd_ids_come_back_as_they_went_in(client: Client) -> None:
     ids = ["007", "7", "NA", ' x,"y" ', "Zoë/..", "a\nb", "a\r\n\nb", "=1+1", "1e", str(2**53 + 1), "src"]
     with client.writer() as writer:
@@ -139,6 +145,17 @@ def test_a_row_without_a_window_has_no_features(client: Client) -> None:
     assert list(features["window"].isna()) == [False, False, True]
     assert list(features["payer.size"].isna()) == [False, True, True]
     assert client.lookup_frame(frame[:0], "payer").dtypes.equals(features.dtypes)
+
+
+def test_a_frame_is_looked_up_with_the_checks_of_one_that_is_sent(client: Client) -> None:
+    frame = pd.DataFrame({"device": ["x1", "nan"], "time": MINUTE})
+    assert list(client.lookup_frame(frame, "device", prefixes={"device": "d_"})["device.size"].isna()) == [False, True]
+    with pytest.raises(ValueError, match="reformatted"):
+        client.lookup_frame(frame.assign(device="102.0"), "device")
+    with pytest.raises(ValueError, match="index repeats"):
+        client.lookup_frame(pd.concat([frame, frame]), "device")
+    with pytest.raises(ValueError, match="as a list"):
+        client.near_frame(frame, "device", kinds="card,device")
 
 
 def test_tags_caps_and_retractions(client: Client) -> None:

@@ -7,7 +7,8 @@ from dataclasses import dataclass
 from typing import TypeAlias
 
 from ._progress import Span
-from ._values import Id, Time, id_text, millis
+from ._units import TimeUnit
+from ._values import Id, Time, id_text, millis_of_all
 
 LinkTuple: TypeAlias = tuple[Id, Id, Time] | tuple[Id, Id, Time, str | None]
 
@@ -31,19 +32,21 @@ def span_of(times: Iterable[int]) -> Span:
     return Span(ordered[0], ordered[len(ordered) // 2], ordered[-1])
 
 
-def rows_of(links: Iterable[LinkTuple]) -> list[tuple[str, str, int, str]]:
+def rows_of(links: Iterable[LinkTuple], time_unit: TimeUnit | None = None) -> list[tuple[str, str, int, str]]:
     if hasattr(links, "columns"):
         raise TypeError("For a data frame, use send_frame")
-    return [_row_of(link) for link in links]
+    rows = [_row_of(link) for link in links]
+    times = millis_of_all([row[2] for row in rows], time_unit)
+    return [(src, dst, time, kind) for (src, dst, _, kind), time in zip(rows, times)]
 
 
-def _row_of(link: LinkTuple) -> tuple[str, str, int, str]:
+def _row_of(link: LinkTuple) -> tuple[str, str, Time, str]:
     if not isinstance(link, (tuple, list)) or len(link) not in (3, 4):
         raise TypeError(f"A link must be (src, dst, time) or (src, dst, time, kind), not {link!r}")
     kind = link[3] if len(link) == 4 else None
     if not isinstance(kind, str | None):
         raise TypeError(f"A kind must be a text, not {kind!r}")
-    return id_text(link[0]), id_text(link[1]), millis(link[2]), kind or ""
+    return id_text(link[0]), id_text(link[1]), link[2], kind or ""
 
 
 def batches_of(rows: Sequence[tuple[str, str, int, str]]) -> list[Batch]:

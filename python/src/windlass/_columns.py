@@ -1,6 +1,8 @@
 """Reads a data frame's columns as ids and times. What could be misread is refused, with the column's name."""
 
-from typing import Any, Literal, TypeAlias
+import re
+from datetime import date, datetime, timezone
+from typing import Any, TypeAlias
 
 import numpy as np
 import pandas as pd
@@ -8,38 +10,42 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
-from ._values import id_text, millis
+from . import _units
+from ._units import END_OF_MILLIS, FIRST_MILLIS, NANOSECONDS, ROWS_SAMPLED, TimeUnit
+from ._values import id_text, type_name, unchecked_millis
 
-TimeUnit: TypeAlias = Literal["s", "ms", "us", "ns"]
 Array: TypeAlias = Any
 """An array of pyarrow's, which has no types to check."""
 
-NANOSECONDS = {"s": 10**9, "ms": 10**6, "us": 10**3, "ns": 1}
-LOOKS_LIKE_SECONDS = range(10**9, 4 * 10**9)
-"""As seconds these are the years from 2001 to 2096, and as milliseconds some weeks of 1970."""
-YEAR_5000 = 95_617_584_000_000
+
+def plain(name: object) -> str:
+    """Returns a column's name in lower case, with only its letters and digits."""
+    return re.sub(r"[\W_]", "", str(name)).lower()
 
 
 def column_of(frame: pd.DataFrame, name: str) -> "pd.Series[Any]":
     if not isinstance(frame, pd.DataFrame):
-        raise TypeError(f"Give a pandas DataFrame, not a {type(frame).__name__}")
+        raise TypeError(f"Give a pandas DataFrame, not a {type_name(frame)}. Convert it, as with to_pandas()")
     if list(frame.columns).count(name) != 1:
         raise ValueError(f"The frame needs one column {name!r}. It has {list(frame.columns)}")
     return frame[name]
 
 
-def ids_in(column: "pd.Series[Any]", prefix: str = "") -> Array:
+def ids_in(column: "pd.Series[Any]") -> Array:
     """Returns 64-bit integers or texts. An id that is missing or empty is null."""
     ids = _array_of(column)
     if pa.types.is_floating(ids.type):
         ids = _whole_numbers(column, ids)
-    if pa.types.is_integer(ids.type) and ids.type != pa.uint64() and not prefix:
+    if pa.types.is_integer(ids.type) and ids.type != pa.uint64():
         return ids.cast(pa.int64())
     if not (pa.types.is_integer(ids.type) or _is_text(ids) or ids.null_count == len(ids)):
         raise TypeError(f"The column {column.name!r} must hold texts or integers as its ids, not {ids.type}")
     texts = as_text(ids)
-    texts = pc.if_else(pc.equal(texts, ""), None, texts)
-    return pc.binary_join_element_wise(_large(prefix), texts, _large("")) if prefix else texts
+    return pc.if_else(pc.equal(texts, ""), None, texts)
+
+
+def prefixed(ids: Array, prefix: str) -> Array:
+    return pc.binary_join_element_wise(_large(prefix), as_text(ids), _large("")) if prefix else ids
 
 
 def kinds_in(column: "pd.Series[Any]") -> Array:
@@ -52,17 +58,19 @@ def as_text(values: Array) -> Array:
 
 def times_in(column: "pd.Series[Any]", unit: TimeUnit | None) -> NDArray[np.int64]:
     """Returns milliseconds since 1970. A timestamp without a zone is in UTC, as in the files that the commands read."""
-    if unit is not None and unit not in NANOSECONDS:
-        raise ValueError(f"time_unit must be one of {list(NANOSECONDS)}")
+    unit = _units.checked(unit) or _units.unit_in(column.name)
     missing = column.isna().to_numpy()
     if missing.any():
         raise ValueError(f"The column {column.name!r} has no time at position {missing.argmax()}")
     if len(column) == 0:
         return np.empty(0, np.int64)
-    # Timestamps in several zones stay objects.
+    if isinstance(column.dtype, pd.CategoricalDtype):
+        column = column.astype(column.cat.categories.dtype)
+    # Timestamps stay objects if they have several zones, or are mixed with dates. Pyarrow would cut those to days.
     column = column.infer_objects()
-    is_mixed = column.dtype == object and pd.api.types.infer_dtype(column) == "datetime"
-    times = pa.array([millis(time) for time in column], pa.timestamp("ms")) if is_mixed else _array_of(column)
+    if column.dtype == object and all(isinstance(value, date) for value in column):
+        return np.array([unchecked_millis(_moment_of(value)) for value in column], np.int64)
+    times = _array_of(column)
     if pa.types.is_date(times.type):
         times = times.cast(pa.timestamp("ms"))
     if pa.types.is_timestamp(times.type):
@@ -73,12 +81,26 @@ def times_in(column: "pd.Series[Any]", unit: TimeUnit | None) -> NDArray[np.int6
     numbers = times.to_numpy()
     if not np.isfinite(numbers).all() or numbers.dtype in (np.float16, np.float32):
         raise ValueError(f"The column {column.name!r} has numbers that are too coarse or too large for times")
-    middle = int(np.median(numbers))
-    if unit is None and (middle in LOOKS_LIKE_SECONDS or middle > YEAR_5000):
-        raise ValueError(f"{middle} in the column {column.name!r} does not look like milliseconds. Give time_unit")
+    if unit is None:
+        _require_millis(numbers, f"in the column {column.name!r}")
     if np.abs(numbers.astype(np.float64)).max() * NANOSECONDS[unit or "ms"] / NANOSECONDS["ms"] >= 2**62:
         raise ValueError(f"The column {column.name!r} has numbers that are too large for times")
     return _scaled(numbers if numbers.dtype == np.float64 else numbers.astype(np.int64), unit or "ms")
+
+
+def _require_millis(numbers: NDArray[Any], where: str) -> None:
+    # The rows may be sorted, so that the first ones are unlike most.
+    first, spread = numbers[:ROWS_SAMPLED].tolist(), numbers[:: 1 + len(numbers) // ROWS_SAMPLED].tolist()
+    for sample in first, spread:
+        _units.require_millis(sample, where, "Give time_unit, or use pandas.to_datetime", is_column=True)
+    if _units.are_dated(spread):
+        for stray in numbers[(numbers != 0) & ((numbers < FIRST_MILLIS) | (numbers >= END_OF_MILLIS))][:1]:
+            raise ValueError(f"{stray} {where} has another unit than most times, which are milliseconds")
+
+
+def _moment_of(value: date) -> datetime:
+    moment = value if isinstance(value, datetime) else datetime(value.year, value.month, value.day)
+    return moment if moment.tzinfo else moment.replace(tzinfo=timezone.utc)
 
 
 def _scaled(numbers: NDArray[Any], unit: str) -> NDArray[np.int64]:
@@ -89,7 +111,7 @@ def _scaled(numbers: NDArray[Any], unit: str) -> NDArray[np.int64]:
 def _array_of(column: "pd.Series[Any]") -> Array:
     if isinstance(column.dtype, pd.CategoricalDtype) and column.cat.categories.dtype == object:
         column = column.astype(object)
-    if column.dtype == object and pd.api.types.infer_dtype(column) not in ("string", "date", "empty"):
+    if column.dtype == object and pd.api.types.infer_dtype(column) not in ("string", "empty"):
         return _array_of_objects(column)
     values = pa.array(column, from_pandas=True)
     values = values.combine_chunks() if isinstance(values, pa.ChunkedArray) else values

@@ -9,8 +9,10 @@ import numpy as np
 import pandas as pd
 from numpy.typing import NDArray
 
-from ._columns import TimeUnit, as_text, column_of, ids_in, times_in
+from ._columns import as_text, column_of, times_in
+from ._doubts import AllowedIds, IdColumn
 from ._transport import Call, Transport, json_bytes, log, read_json
+from ._units import TimeUnit
 
 CALL_SECONDS = 30.0
 CALLS_AT_ONCE = 6
@@ -76,6 +78,7 @@ def ask(
     time: str,
     prefixes: Mapping[str, str],
     time_unit: TimeUnit | None,
+    allow_ids: AllowedIds,
 ) -> pd.DataFrame:
     accounts = [columns_of_ids] if isinstance(columns_of_ids, str) else list(columns_of_ids)
     if not accounts or len(set(accounts)) < len(accounts):
@@ -83,9 +86,15 @@ def ask(
     if unused := prefixes.keys() - set(accounts):
         raise ValueError(f"prefixes names {sorted(unused)}, which accounts lacks")
     times = times_in(column_of(frame, time), time_unit)
+    if not frame.index.is_unique:
+        raise ValueError(
+            "The frame's index repeats, so a join would give rows the features of others. Use reset_index(drop=True)"
+        )
     ids = np.empty((len(frame), len(accounts)), object)
     for number, name in enumerate(accounts):
-        ids[:, number] = as_text(ids_in(column_of(frame, name), prefixes.get(name, ""))).to_pylist()
+        of_ids = IdColumn(frame, name, prefixes.get(name, ""), allow_ids)
+        ids[:, number] = as_text(of_ids.ids).to_pylist()
+        ids[of_ids.is_placeholder, number] = None
     has_id = pd.notna(ids)
     is_asked = has_id.copy()
     is_asked[:, 0] |= ~has_id.any(axis=1)

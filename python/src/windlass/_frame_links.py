@@ -11,8 +11,13 @@ import pyarrow.csv
 from numpy.typing import NDArray
 
 from ._batches import CSV_HEADER, LINKS_IN_A_BATCH, Batch
-from ._columns import Array, TimeUnit, as_text, column_of, ids_in, kinds_in, times_in
+from ._columns import Array, as_text, column_of, kinds_in, times_in
+from ._doubts import AllowedIds, IdColumn, refuse_sentinels
+from ._id_kinds import require_one_kind
 from ._progress import Span
+from ._row_marks import deletions, refuse_non_matches
+from ._units import TimeUnit
+from .results import Rejection
 
 INTEGER_LINKS_IN_A_BATCH = 50_000
 
@@ -28,10 +33,15 @@ class FrameLinks:
         prefixes: Mapping[str, str],
         time_unit: TimeUnit | None,
         in_order: bool,
+        allow_ids: AllowedIds = False,
     ) -> None:
         rules = _checked([("src", "dst")] if links is None else list(links), prefixes)
         row_times = times_in(column_of(frame, time), time_unit)
-        ids = {name: ids_in(column_of(frame, name), prefixes.get(name, "")) for rule in rules for name in rule[:2]}
+        names = dict.fromkeys(name for rule in rules for name in rule[:2])
+        columns = {name: IdColumn(frame, name, prefixes.get(name, ""), allow_ids) for name in names}
+        for of_one_kind in [list(columns.values())] if links is None else [[each] for each in columns.values()]:
+            refuse_sentinels(of_one_kind)
+        ids = {name: column.ids for name, column in columns.items()}
         if links is None and "kind" in frame.columns:
             kinds = [kinds_in(column_of(frame, "kind"))]
         else:
@@ -47,6 +57,12 @@ class FrameLinks:
         self._kinds = pa.concat_arrays(kinds)
         has_link = (_is_valid(self._src) & _is_valid(self._dst)).reshape(len(rules), len(frame)).T
         self.skipped = int((~has_link.any(axis=1)).sum())
+        self.rejected = _take_refused(
+            has_link, deletions(frame), [[columns[name] for name in rule[:2]] for rule in rules]
+        )
+        counts = has_link.any(axis=1)
+        refuse_non_matches(frame, names, time, counts)
+        require_one_kind(frame, list(columns.values()), prefixes, counts)
         rows, rule_numbers = np.nonzero(has_link)
         order = np.argsort(row_times[rows], kind="stable") if in_order else slice(None)
         self._rows = rows[order]
@@ -86,6 +102,20 @@ def _checked(rules: list[tuple[str, ...]], prefixes: Mapping[str, str]) -> list[
     if unused := prefixes.keys() - {name for rule in rules for name in rule[:2]}:
         raise ValueError(f"prefixes names {sorted(unused)}, which no link uses")
     return rules
+
+
+def _take_refused(
+    has_link: NDArray[np.bool_], refused_rows: Mapping[int, str], ends_of_rules: list[list[IdColumn]]
+) -> list[Rejection]:
+    """Clears the links that must not be sent in `has_link`, which has a column for each rule, and returns why."""
+    rejected = []
+    for number, ends in enumerate(ends_of_rules):
+        refusals = {row: end.refusal_at(row) for end in ends for row in np.flatnonzero(end.is_placeholder).tolist()}
+        for row, refusal in {**refusals, **refused_rows}.items():
+            if has_link[row, number]:
+                has_link[row, number] = False
+                rejected.append(Rejection(row, "invalid", refusal))
+    return rejected
 
 
 def _is_valid(values: Array) -> NDArray[np.bool_]:

@@ -11,7 +11,8 @@ from typing import TYPE_CHECKING, Any, TypeVar
 
 from ._exports import Download, Export
 from ._transport import ATTEMPT_SECONDS, Call, Role, Transport, json_bytes, log, new_key, segment
-from ._values import Id, Time, id_text, id_texts, millis
+from ._units import TimeUnit
+from ._values import Id, Time, id_text, id_texts, millis, millis_of_all
 from .errors import NoAnswer, Refused
 from .results import Account, Link, Lookup, Near, Neighbour, Retraction, TagChange, Window
 from .writer import OpenWriters, Writer
@@ -19,7 +20,7 @@ from .writer import OpenWriters, Writer
 if TYPE_CHECKING:
     import pandas as pd
 
-    from ._columns import TimeUnit
+    from ._doubts import AllowedIds
 
 Record = TypeVar("Record", Window, Retraction)
 
@@ -105,6 +106,7 @@ class Client:
         time: str = "time",
         prefixes: Mapping[str, str] | None = None,
         time_unit: TimeUnit | None = None,
+        allow_ids: AllowedIds = False,
     ) -> pd.DataFrame:
         """Returns what was known before each row's time about the ids in the columns `accounts`, with the frame's index.
 
@@ -114,7 +116,7 @@ class Client:
         from . import _features
 
         question = _features.rings(self._tag_names())
-        return _features.ask(self._transport, question, frame, accounts, time, prefixes or {}, time_unit)
+        return _features.ask(self._transport, question, frame, accounts, time, prefixes or {}, time_unit, allow_ids)
 
     def near(
         self,
@@ -160,6 +162,7 @@ class Client:
         time: str = "time",
         prefixes: Mapping[str, str] | None = None,
         time_unit: TimeUnit | None = None,
+        allow_ids: AllowedIds = False,
     ) -> pd.DataFrame:
         """Like `lookup_frame`, but counts what `near` would have found before each row's time.
 
@@ -168,15 +171,29 @@ class Client:
         from . import _features
 
         question = _features.surroundings(self._tag_names(), hops, _listed(kinds), max_degree, limit)
-        return _features.ask(self._transport, question, frame, accounts, time, prefixes or {}, time_unit)
+        return _features.ask(self._transport, question, frame, accounts, time, prefixes or {}, time_unit, allow_ids)
 
-    def tag(self, name: str, accounts: Iterable[Id], times: Iterable[Time] | None = None) -> TagChange:
+    def tag(
+        self,
+        name: str,
+        accounts: Iterable[Id],
+        times: Iterable[Time] | None = None,
+        *,
+        time_unit: TimeUnit | None = None,
+    ) -> TagChange:
         """Gives accounts a tag. With `times`, each has it from the window of its own time on, as history needs."""
-        return self._change_tag(f"/v1/tags/{segment(name)}/add", accounts, times)
+        return self._change_tag(f"/v1/tags/{segment(name)}/add", accounts, times, time_unit)
 
-    def untag(self, name: str, accounts: Iterable[Id], times: Iterable[Time] | None = None) -> TagChange:
+    def untag(
+        self,
+        name: str,
+        accounts: Iterable[Id],
+        times: Iterable[Time] | None = None,
+        *,
+        time_unit: TimeUnit | None = None,
+    ) -> TagChange:
         """Takes a tag away from accounts, in the same way."""
-        return self._change_tag(f"/v1/tags/{segment(name)}/remove", accounts, times)
+        return self._change_tag(f"/v1/tags/{segment(name)}/remove", accounts, times, time_unit)
 
     def retract(
         self,
@@ -276,14 +293,22 @@ class Client:
         return self.window().window if window is None else int(window)
 
     def _tag_names(self) -> list[str]:
-        return list(self._transport.json(Call("GET", "/v1/tags", role="scoring"))["tags"])
+        try:
+            return list(self._transport.json(Call("GET", "/v1/tags", role="scoring"))["tags"])
+        except Refused as refusal:
+            if refusal.status != NOT_FOUND:
+                raise
+            # No window is published yet.
+            return []
 
-    def _change_tag(self, path: str, accounts: Iterable[Id], times: Iterable[Time] | None) -> TagChange:
+    def _change_tag(
+        self, path: str, accounts: Iterable[Id], times: Iterable[Time] | None, unit: TimeUnit | None
+    ) -> TagChange:
         columns: dict[str, Sequence[object]] = {"accounts": id_texts(accounts)}
         query: dict[str, object] = {}
         dates: list[int] = []
         if times is not None:
-            columns["times"] = dates = _millis_of_all(times)
+            columns["times"] = dates = _millis_of_column(times, unit)
             if len(dates) != len(columns["accounts"]):
                 raise ValueError(f"There are {len(columns['accounts'])} accounts, but {len(dates)} times")
             status = self._transport.status(role="scoring")
@@ -304,16 +329,20 @@ class Client:
         return TagChange(window, late, future)
 
 
-def _millis_of_all(times: Iterable[Time]) -> list[int]:
+def _millis_of_column(times: Iterable[Time], unit: TimeUnit | None) -> list[int]:
     """A data frame's column is read as `send_frame` would read it."""
     if hasattr(times, "iloc"):
         from ._columns import times_in
 
-        return list(times_in(times, None).tolist())  # type: ignore[arg-type]
-    return [millis(time) for time in times]
+        return list(times_in(times, unit).tolist())  # type: ignore[arg-type]
+    return millis_of_all(list(times), unit, is_column=True)
 
 
 def _listed(kinds: str | Iterable[str]) -> list[str]:
+    if isinstance(kinds, str) and "," in kinds:
+        raise ValueError(
+            f"Give several kinds as a list, such as {kinds.split(',')}. Put a kind with a comma in a list too"
+        )
     return [kinds] if isinstance(kinds, str) else list(kinds)
 
 

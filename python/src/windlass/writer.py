@@ -15,6 +15,7 @@ from typing import TYPE_CHECKING, Any
 from ._batches import Batch, LinkTuple, batches_of, rows_of, span_of
 from ._marks import Marks
 from ._transport import HOLDING_HEADER, Call, Transport, json_bytes, log, new_key, read_json
+from ._units import TimeUnit
 from ._values import Time, millis
 from .errors import WindlassError
 from .results import Rejection, Verdict
@@ -22,7 +23,7 @@ from .results import Rejection, Verdict
 if TYPE_CHECKING:
     import pandas as pd
 
-    from ._columns import TimeUnit
+    from ._doubts import AllowedIds
 
 BATCHES_AT_ONCE = 4
 WRITER_HEADER = "Windlass-Writer"
@@ -40,7 +41,14 @@ class Writer:
         self._thread.writes = True
         self._marks = Marks(transport, self.name, timeout)
 
-    def send(self, links: Iterable[LinkTuple], *, key: str | None = None, restamp: bool = False) -> Verdict:
+    def send(
+        self,
+        links: Iterable[LinkTuple],
+        *,
+        time_unit: TimeUnit | None = None,
+        key: str | None = None,
+        restamp: bool = False,
+    ) -> Verdict:
         """Sends any number of links, and returns once each has its verdict.
 
         The same links under the same `key` count only once, for an hour. With `restamp`, a late link is accepted
@@ -48,11 +56,11 @@ class Writer:
         """
         self._require_open()
         with self._marks.sending() as note_links:
-            rows = rows_of(links)
+            rows = rows_of(links, time_unit)
             if not rows:
                 return Verdict()
             note_links(span_of(row[2] for row in rows))
-            return self._send(batches_of(rows), key, restamp)
+            return _reported(self._send(batches_of(rows), key, restamp))
 
     def send_frame(
         self,
@@ -62,6 +70,7 @@ class Writer:
         time: str = "time",
         prefixes: Mapping[str, str] | None = None,
         time_unit: TimeUnit | None = None,
+        allow_ids: AllowedIds = False,
         in_order: bool = False,
         key: str | None = None,
         restamp: bool = False,
@@ -70,6 +79,7 @@ class Writer:
 
         Each of `links` names two columns of ids, and may add a kind. By default they are `src` and `dst`, with the
         kind from the column `kind` if there is one. `prefixes` go before the ids of their columns.
+        `allow_ids` lists ids that are accounts although they look like accidents, or is True for all.
 
         `in_order` is for history. It says that nobody will send anything older than this frame's newest link, so
         the rows are sent in the order of time and the windows before that link close. During a replay, it says so
@@ -79,21 +89,21 @@ class Writer:
         with self._marks.sending() as note_links:
             from ._frame_links import FrameLinks
 
-            table = FrameLinks(frame, links, time, prefixes or {}, time_unit, in_order)
+            table = FrameLinks(frame, links, time, prefixes or {}, time_unit, in_order, allow_ids)
             verdict = Verdict()
             if len(table):
                 note_links(table.span())
                 order = self._order_of(table.newest_until) if in_order else None
                 verdict = self._send(table.batches(only_text=key is not None), key, restamp, order)
         verdict.skipped = table.skipped
-        return verdict
+        verdict.rejected += table.rejected
+        return _reported(verdict)
 
     def replayed_until(self, time: Time) -> None:
         """Tells a restored cluster that this writer has sent all its links before a time. Other clusters ignore it."""
         self._require_open()
         if self._marks.replay.is_replaying:
-            self._marks.replay.note_sent_until(min(millis(time), self._marks.now()))
-            self._marks.tell()
+            self._move_mark(millis(time))
 
     def caught_up(self) -> None:
         """Tells a restored cluster that this writer has no more old links. Other clusters ignore it."""
@@ -130,10 +140,14 @@ class Writer:
     def _order_of(self, newest_until: Callable[[int], int]) -> _Order | None:
         """Returns None where the wall clock closes the windows."""
         if self._marks.replay.is_replaying:
-            return _Order(newest_until, self._marks.now(), self.replayed_until)
+            return _Order(newest_until, self._marks.now(), self._move_mark)
         if self._transport.status()["clock"] == "manual":
             return _Order(newest_until, self._marks.now(), self._move_watermark)
         return None
+
+    def _move_mark(self, time: int) -> None:
+        self._marks.replay.note_sent_until(min(time, self._marks.now()))
+        self._marks.tell()
 
     def _move_watermark(self, time: int) -> None:
         self._transport.json(Call("POST", "/v1/watermark", body=json_bytes({"time": time})))
@@ -162,9 +176,6 @@ class Writer:
             if order:
                 # Up to the next link, whose batch would otherwise wait for the room of a later window.
                 order.reach(unanswered[0].span.oldest if unanswered else batch.span.newest)
-        if verdict.rejected:
-            verdict.rejected.sort(key=lambda rejection: rejection.index)
-            log.warning("Some links were rejected: %s. The first: %s", verdict, verdict.rejected[0])
         return verdict
 
     def _call_for(self, batch: Batch, key: str, restamp: bool, order: _Order | None) -> Call:
@@ -225,6 +236,13 @@ class _Order:
         if (time := self.reachable(time)) > self.reached:
             self.move(time)
             self.reached = time
+
+
+def _reported(verdict: Verdict) -> Verdict:
+    if verdict.rejected:
+        verdict.rejected.sort(key=lambda rejection: rejection.index)
+        log.warning("Some links were rejected: %s. The first: %s", verdict, verdict.rejected[0])
+    return verdict
 
 
 def _add(verdict: Verdict, reply: dict[str, Any], batch: Batch) -> None:
