@@ -1,6 +1,7 @@
 package dev.windlass.client;
 
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +48,17 @@ public final class DenyList {
     /** Like {@link #remove}. Returns the prefixes that are left. */
     public List<String> removePrefixes(Collection<String> prefixes) {
         return changePrefixes("/remove", prefixes);
+    }
+
+    /**
+     * Makes a denial again that came after a backup, which goes only with a replay. Links that are dated before {@code from} pass, as they
+     * did in the cluster that was backed up.
+     */
+    public void addFrom(long from, Collection<String> accounts, Collection<String> prefixes) {
+        Call call = Call.postJson(
+                PATH + "/add?from=" + Instant.ofEpochMilli(from),
+                Map.of("accounts", List.copyOf(accounts), "prefixes", List.copyOf(prefixes)));
+        var _ = transport.json(call.taking(CHANGE_TIME), Listed.class);
     }
 
     /** Returns the entries that have denied any links since they were added. The counts may be some seconds old. */

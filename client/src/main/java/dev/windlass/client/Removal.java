@@ -63,6 +63,14 @@ public final class Removal {
         return with("reason", reason);
     }
 
+    /**
+     * Returns this removal with the {@code until} that it had in the cluster that was backed up. That makes a retraction again which came
+     * after the backup, and goes only with a replay.
+     */
+    public Removal until(long time) {
+        return with("until", time);
+    }
+
     Map<String, Object> fields() {
         return fields;
     }

@@ -38,6 +38,8 @@ class BackupFolderTest {
             5_000,
             new Shape(2, 60_000, 3, List.of("log[1]")),
             new Commit(9, 9, 1, 1, List.of(), 0, 0, 0, 0, 5_000L),
+            /* live= */ false,
+            List.of(),
             List.of(),
             List.of(),
             List.of(),
@@ -98,8 +100,8 @@ class BackupFolderTest {
 
     @Test
     void aNewerFormatIsRefusedWhateverElseItHolds() throws IOException {
-        Files.writeString(folder.root().resolve("backup.json"), "{\"format\": 8, \"other\": true}");
-        assertThat(verify().err()).contains("has format 8, and this release of Windlass reads format 7");
+        Files.writeString(folder.root().resolve("backup.json"), "{\"format\": 9, \"other\": true}");
+        assertThat(verify().err()).contains("has format 9, and this release of Windlass reads format 8");
     }
 
     @Test

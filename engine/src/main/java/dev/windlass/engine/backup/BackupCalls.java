@@ -44,5 +44,5 @@ public final class BackupCalls {
     public record Wanted(long position) {}
 
     /** Tells the coordinator that every partition has stored its pages. */
-    public record PublishRestored(long backup, Commit commit) implements Request<Request.Done> {}
+    public record PublishRestored(long backup, Commit commit, boolean wasLive) implements Request<Request.Done> {}
 }

@@ -2,6 +2,7 @@ package dev.windlass.engine.backup;
 
 import dev.windlass.api.LoopContext;
 import dev.windlass.api.unstable.BackedUpInput;
+import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.Kept;
 import dev.windlass.engine.protocol.Commit;
@@ -58,7 +59,8 @@ public final class Backups {
                         commit.closedAt(),
                         commit.publishedAt(),
                         commit.retryWaitMillis(),
-                        commit.graceMillis()));
+                        commit.graceMillis()),
+                node.fibers().enter(() -> node.view().progress()).clock() == ClockMode.WALL);
     }
 
     /** Reads one page of a backup: the one at {@link Page#FIRST}, or at a position that another page of that window and partition names. */
@@ -179,7 +181,7 @@ public final class Backups {
                     throw EngineException.cannotRestore("Partition " + partition + " does not have all its pages");
                 }
             });
-            var request = new BackupCalls.PublishRestored(backup, head.commit());
+            var request = new BackupCalls.PublishRestored(backup, head.commit(), head.isLive());
             return node.router().callCoordinator(request);
         });
     }

@@ -54,7 +54,7 @@ public interface Engine {
 
     /**
      * Finds the window for a {@linkplain Submission#covering covering} submission, as {@link #submit} would, and may
-     * refuse it because of that window. It stores nothing under the key.
+     * refuse it because of that window. It stores nothing under the key. One that has been given a window keeps it.
      */
     default Submission dated(Submission submission) {
         return submission;
@@ -74,6 +74,12 @@ public interface Engine {
 
     /** Returns the windows from the first that had input, or that of a restored backup, up to the last with input or the first open one. */
     InputWindows windowsInUse();
+
+    /**
+     * Returns a time that is after every accepted record which some rows {@linkplain Submission#covering cover}, and not before the start
+     * of {@code fromWindow}. It reads all input from that window on.
+     */
+    long timeAfter(Rows covering, long fromWindow);
 
     /** Hands over the records of ordered submissions from a window on, published or not, in order. Other records may come with them. */
     void readOrdered(long firstWindow, Consumer<Rows> consumer);

@@ -182,6 +182,7 @@ final class Committer {
         }
         if (passes.count() > 0
                 && passes.records() == waiting.getFirst().records()
+                && !ReplayPace.wantsAnotherPass(control)
                 && (!control.results().needsAnotherPass() || passes.count() == LoopContext.MAX_PASSES)) {
             batchWindows = Math.min(maxBatchWindows, batchWindows * BATCH_GROWTH);
             return commitPasses(control, clusterTime);
@@ -189,17 +190,20 @@ final class Committer {
         if (ready) {
             early.noteLeftOver(waiting.getFirst().window());
             boolean isEmpty = waiting.getFirst().records() == 0;
-            if (isEmpty) {
+            if (isEmpty && !ReplayPace.wantsAnotherPass(control)) {
                 empty.noteRun(waiting.getFirst().window());
             }
             int windows = control.results().wake() <= waiting.getLast().window()
                     ? Math.min(MAX_AWAKE_WINDOWS, batchWindows)
                     : batchWindows;
             long window = waiting.getFirst().window();
-            long due = catchingUp.firstToRunAlone(
-                    window,
-                    empty.firstDueOnWallClock(control),
-                    control.watermark().firstOpen());
+            boolean isReplayed = ReplayPace.appliesTo(window, control);
+            long due = isReplayed
+                    ? empty.firstWithWork(control)
+                    : catchingUp.firstToRunAlone(
+                            window,
+                            empty.firstDueOnWallClock(control),
+                            control.watermark().firstOpen());
             int beforeDue = Math.clamp(
                     waiting.stream().filter(each -> each.window() < due).count(), 1, windows);
             boolean runsAlone = hasBegun(control, window) || control.results().wantsPassBeforeInput(window);
@@ -211,7 +215,8 @@ final class Committer {
             boolean isLateAndDue = window >= due
                     && passes.count() == 0
                     && window + 1 < control.watermark().firstOpen();
-            start(control, reports, first, false, isLateAndDue ? early.spareAsIfOpen() : spare, clusterTime);
+            spare = isLateAndDue ? early.spareAsIfOpen() : spare;
+            start(control, reports, first, false, isReplayed ? early.spareWithoutHurry() : spare, clusterTime);
         }
         return commitEmptyBelow(control, waiting.getFirst().window(), clusterTime);
     }
@@ -285,7 +290,7 @@ final class Committer {
                 isEarly,
                 budget.spareForEachPartition(Resource.MEMORY, control.plan()),
                 budget.spareForEachPartition(Resource.DISK, control.plan()),
-                control.watermark().clock() == ClockMode.WALL
+                control.watermark().clock() == ClockMode.WALL && !ReplayPace.appliesTo(windows[0], control)
                         ? control.watermark().firstOpen() - 1
                         : 0,
                 Overtime.orElse(spareTime, node.settings(), control, windows, clusterTime),

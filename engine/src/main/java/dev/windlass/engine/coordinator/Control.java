@@ -124,7 +124,18 @@ record Control(
                 origin,
                 knownVoters(),
                 history().kept(),
-                history().emptyBefore());
+                history().emptyBefore(),
+                replayedBelow());
+    }
+
+    /** Returns the first window after those of a restored cluster's replay, or 0 in any other cluster. */
+    long replayedBelow() {
+        if (origin == null) {
+            return 0;
+        }
+        return watermark().clock() == ClockMode.MANUAL
+                ? Long.MAX_VALUE
+                : replay().liveAt() / plan.shape().windowMillis();
     }
 
     /** Returns the last pass that a new plan keeps. A restore's changes are kept from before they are published. */

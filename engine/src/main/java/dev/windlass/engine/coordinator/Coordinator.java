@@ -82,6 +82,9 @@ final class Coordinator {
     private boolean hasNews;
     private long decisions;
     private long decidedFirstOpen;
+    // How many readers have asked for a write, and how many had when the last finished one began.
+    private long writesWanted;
+    private long writesGranted;
     private long wroteAt;
     private long committedAt;
 
@@ -226,6 +229,14 @@ final class Coordinator {
     Control readCurrentControl() {
         long askedAt = fibers.now();
         await(() -> wroteAt > askedAt, NO_LEASE);
+        return cell.value();
+    }
+
+    /** Like {@link #readCurrentControl}, but causes the write instead of waiting for a routine one. */
+    Control readCurrentControlAtOnce() {
+        long number = ++writesWanted;
+        wake();
+        await(() -> writesGranted >= number, NO_LEASE);
         return cell.value();
     }
 
@@ -412,6 +423,8 @@ final class Coordinator {
             noteWritten(stored, next);
         } else if (fibers.now() - wroteAt >= TimeLimits.RENEW_MILLIS) {
             write(withTidyHistory(next));
+        } else if (writesGranted < writesWanted) {
+            write(next);
         } else if (!next.equals(stored)) {
             unstoredPasses = next.passes();
         }
@@ -479,7 +492,9 @@ final class Coordinator {
 
     private void write(Control next) {
         long start = fibers.now();
+        long wanted = writesWanted;
         cell.update(_ -> next.withAliveAt(clusterTime(), closing.save(next)));
+        writesGranted = wanted;
         wroteAt = start;
         decided.raise();
     }

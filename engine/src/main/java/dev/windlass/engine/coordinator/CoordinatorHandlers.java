@@ -25,7 +25,7 @@ final class CoordinatorHandlers {
         Rpc rpc = node.rpc();
         rpc.serve(
                 CoordinatorCalls.ReadProgress.class,
-                _ -> coordinator.get().readCurrentControl().progress());
+                _ -> coordinator.get().readCurrentControlAtOnce().progress());
         rpc.serveAtOnce(
                 CoordinatorCalls.ReadFollowers.class, _ -> coordinator.get().followers());
         rpc.serve(

@@ -169,6 +169,11 @@ final class EarlyPasses {
         return new SpareTime(node.settings().window().toMillis() / 2, 1);
     }
 
+    /** Returns the spare time for a pass that delays nobody, as on the manual clock. */
+    SpareTime spareWithoutHurry() {
+        return new SpareTime(MANUAL_SPARE_MILLIS, superstepMillis);
+    }
+
     SpareTime spareOnceClosed(Control control, long window, boolean othersWait) {
         boolean isWall = control.watermark().clock() == ClockMode.WALL;
         boolean isBehind = othersWait

@@ -90,9 +90,15 @@ final class EmptyWindows {
      * returns none.
      */
     long firstDueOnWallClock(Control control) {
-        if (control.watermark().clock() != ClockMode.WALL) {
-            return DueWindows.NEVER;
-        }
+        return control.watermark().clock() == ClockMode.WALL ? firstDue(control) : DueWindows.NEVER;
+    }
+
+    /** Returns the first window in which the job may have any work of its own. */
+    long firstWithWork(Control control) {
+        return Math.min(control.results().wake(), firstDue(control));
+    }
+
+    private long firstDue(Control control) {
         return DueWindows.dependsOnInput(dueTotal(control)) ? 0 : DueWindows.windowOf(dueTotal(control));
     }
 

@@ -4,7 +4,7 @@ package dev.windlass.engine.coordinator;
  * What a restored cluster has decided about its replay: see {@link ReplayClosing}.
  *
  * @param knowsAllSenders whether an admin has said that every sender has registered
- * @param wasLive whether the wall clock closed the backup's window
+ * @param wasLive whether the backed-up cluster's windows closed as time passed
  * @param liveAt the cluster's time at the switch to the wall clock, once there has been one
  */
 record Replay(boolean knowsAllSenders, boolean wasLive, long liveAt) {

@@ -96,18 +96,18 @@ final class RestoreHandlers {
             throw EngineException.cannotRestore("No restore of this backup has begun");
         }
         coordinator.propose(
-                control -> control.progress().isRestoring() ? withFirstCommit(control, commit) : control,
+                control -> control.progress().isRestoring()
+                        ? withFirstCommit(control, commit, request.wasLive())
+                        : control,
                 (control, _) -> !control.progress().isRestoring(),
                 "The restored window is not published yet");
         coordinator.awaitAllInformed();
         return new Request.Done();
     }
 
-    private static Control withFirstCommit(Control control, Commit commit) {
+    private static Control withFirstCommit(Control control, Commit commit, boolean wasLive) {
         Watermark watermark = control.watermark();
-        long dueAt = (commit.last() + 1) * control.plan().shape().windowMillis()
-                + Objects.requireNonNullElse(commit.graceMillis(), 0L);
-        return control.withReplay(Replay.after(/* wasLive= */ commit.watermarkAt() == dueAt))
+        return control.withReplay(Replay.after(wasLive))
                 .withWatermark(
                         watermark.firstOpen() > commit.last()
                                 ? watermark

@@ -14,7 +14,8 @@ import java.util.function.Supplier;
  * submission applies to, such as a link that a retraction takes back.
  */
 final class CoverScan {
-    static final Supplier<String> PLACE = () -> "The job failed while it looked for the records that a request covers";
+    private static final Supplier<String> PLACE =
+            () -> "The job failed while it looked for the records that a request covers";
 
     /** How many bytes are read from scratch space at a time, and handed to another thread. */
     private static final int BYTES_AT_ONCE = 1 << 20;
@@ -66,12 +67,23 @@ final class CoverScan {
     void read(List<Rows> batches) {
         if (!batches.isEmpty()) {
             long known = node.settings().startOf(lastWindow() + 1) - 1;
-            long found = node.fibers().compute(() -> JobCode.call(PLACE, () -> latestTimeIn(batches, known)));
-            lastWindow = node.settings().windowOf(found);
+            lastWindow = node.settings().windowOf(latestTimeIn(batches, cover, known, node));
         }
     }
 
-    private long latestTimeIn(List<Rows> batches, long known) {
+    static CoveringInput.Cover coverOf(Rows covering, NodeContext node) {
+        CoveringInput declared =
+                node.catalog().job().declared(CoveringInput.class).getFirst();
+        return node.fibers()
+                .compute(() -> JobCode.call(PLACE, () -> declared.coverOf().apply(covering)));
+    }
+
+    /** Returns the latest time of a covered record, or {@code known} if that is later. It does the work on another thread. */
+    static long latestTimeIn(List<Rows> batches, CoveringInput.Cover cover, long known, NodeContext node) {
+        return node.fibers().compute(() -> JobCode.call(PLACE, () -> latestTimeIn(batches, cover, known)));
+    }
+
+    private static long latestTimeIn(List<Rows> batches, CoveringInput.Cover cover, long known) {
         long latest = known;
         for (Rows rows : batches) {
             for (int row = 0; row < rows.size(); row++) {

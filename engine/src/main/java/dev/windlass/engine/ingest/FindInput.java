@@ -1,9 +1,7 @@
 package dev.windlass.engine.ingest;
 
 import dev.windlass.api.Rows;
-import dev.windlass.api.unstable.CoveringInput;
 import dev.windlass.engine.InputWindows;
-import dev.windlass.engine.JobCode;
 import dev.windlass.engine.Submission;
 import dev.windlass.engine.platform.Network;
 import dev.windlass.engine.protocol.NodeContext;
@@ -39,12 +37,7 @@ public record FindInput(long epoch, int[] partitions, Rows covering, long afterW
         if (covering.isEmpty()) {
             return found;
         }
-        CoveringInput declared =
-                node.catalog().job().declared(CoveringInput.class).getFirst();
-        CoveringInput.Cover cover = node.fibers()
-                .compute(() ->
-                        JobCode.call(CoverScan.PLACE, () -> declared.coverOf().apply(covering)));
-        CoverScan scan = new CoverScan(node, cover, afterWindow);
+        CoverScan scan = new CoverScan(node, CoverScan.coverOf(covering, node), afterWindow);
         logs.forEach(log -> log.scan(scan));
         return new InputWindows(found.firstWindow(), scan.lastWindow());
     }

@@ -29,6 +29,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.ToLongFunction;
@@ -282,25 +283,34 @@ public final class InputLog implements AutoCloseable {
      */
     void scan(CoverScan scan) {
         if (backlog.partsAfter(scan.lastWindow()).filter(scan::readHeld).isEmpty()) {
-            long start = index.extents().firstPositionAfter(scan.lastWindow(), journal.end());
-            journal.read(new Span(start, journal.end()), records -> {
-                for (Logged logged : records) {
-                    scan.read(node.fibers()
-                            .compute(() -> decode(logged).accepted().stream()
-                                    .map(Part::rows)
-                                    .toList()));
-                }
-                return true;
-            });
+            readJournalAfter(scan.lastWindow(), scan::read);
         }
+    }
+
+    /** Reads all logged input of the windows after one, with some of earlier windows among it. */
+    void readJournalAfter(long window, Consumer<List<Rows>> reader) {
+        long start = index.extents().firstPositionAfter(window, journal.end());
+        journal.read(new Span(start, journal.end()), records -> {
+            for (Logged logged : records) {
+                reader.accept(node.fibers()
+                        .compute(() -> decode(logged).accepted().stream()
+                                .map(Part::rows)
+                                .toList()));
+            }
+            return true;
+        });
     }
 
     /**
      * Returns the first window at which a batch has to end. After a window with {@linkplain Submission#covering covering} input,
      * such as a retraction, the job may ask for passes in empty windows, so a batch must not skip the next empty one.
+     * In a replay the very next window waits for the job.
      */
     public long firstToEndBatch() {
         long beforeGap = orderedWindows.firstCovering();
+        if (beforeGap < node.view().progress().replayedBelow()) {
+            return beforeGap;
+        }
         long furthest = published() + node.tuning().listedWindows();
         while (beforeGap < furthest && backlog.records(beforeGap + 1) > 0) {
             beforeGap++;

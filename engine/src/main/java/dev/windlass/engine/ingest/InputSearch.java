@@ -10,8 +10,11 @@ import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Plan;
 import dev.windlass.engine.protocol.Progress;
 import dev.windlass.engine.protocol.TimeLimits;
+import dev.windlass.engine.wire.Request;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -60,6 +63,13 @@ public final class InputSearch {
             requireWithinReach(window, round.progress);
             return window;
         });
+    }
+
+    /** Returns a time that is after every accepted record which the rows cover, and not before the start of {@code fromWindow}. */
+    public long timeAfter(Rows covering, long fromWindow) {
+        long latest = search(0, round -> round.latestCoveredBy(covering, fromWindow));
+        // Input that has expired meanwhile may have had such records too.
+        return Math.max(latest + 1, settings.startOf(node.view().kept().firstInput()));
     }
 
     private <T> T search(int screening, Function<Round, T> attempt) {
@@ -118,12 +128,7 @@ public final class InputSearch {
          * retract. Mostly no node has input beyond the first open window, and the rows need not be sent anywhere.
          */
         long lastCoveredBy(Rows covering) {
-            Permits atOnce = new Permits(
-                    node.fibers(),
-                    Math.clamp(
-                            node.memory().heapBytes() / HEAP_PER_SENT_BYTE / Math.max(1, covering.encodedBytes()),
-                            1,
-                            Integer.MAX_VALUE));
+            Permits atOnce = permitsToSend(covering);
             node.fibers()
                     .forEach(
                             List.copyOf(askAll().entrySet()),
@@ -136,11 +141,41 @@ public final class InputSearch {
             return lastCovered;
         }
 
+        long latestCoveredBy(Rows covering, long fromWindow) {
+            Permits atOnce = permitsToSend(covering);
+            List<Long> times = new ArrayList<>();
+            node.fibers()
+                    .forEach(
+                            plan.ownerMembers(),
+                            member -> atOnce.hold(() -> {
+                                var request =
+                                        new FindLatest(plan.epoch(), partitionsOf(member.node()), covering, fromWindow);
+                                times.add(transfer(member.node(), request).time());
+                            }));
+            return Collections.max(times);
+        }
+
+        private Permits permitsToSend(Rows covering) {
+            return new Permits(
+                    node.fibers(),
+                    Math.clamp(
+                            node.memory().heapBytes() / HEAP_PER_SENT_BYTE / Math.max(1, covering.encodedBytes()),
+                            1,
+                            Integer.MAX_VALUE));
+        }
+
         private InputWindows ask(int member, Rows covering) {
-            int[] partitions = IntStream.range(0, plan.owners().length)
+            return transfer(
+                    member, new FindInput(plan.epoch(), partitionsOf(member), covering, lastCovered, screening));
+        }
+
+        private int[] partitionsOf(int member) {
+            return IntStream.range(0, plan.owners().length)
                     .filter(partition -> plan.owners()[partition] == member)
                     .toArray();
-            FindInput request = new FindInput(plan.epoch(), partitions, covering, lastCovered, screening);
+        }
+
+        private <R extends Record, Q extends Record & Request<R>> R transfer(int member, Q request) {
             return node.rpc()
                     .transfer(
                             member,

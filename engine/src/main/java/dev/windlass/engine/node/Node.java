@@ -158,6 +158,7 @@ public final class Node implements Engine {
             return submission.from(Math.max(submission.notBefore(), fibers.enter(this::firstOpenOfReplay)));
         }
         boolean needsWindow = Submission.isCovering(submission.key())
+                && submission.notBefore() == 0
                 && stateOf(submission.key()).verdict() == null;
         return needsWindow ? submission.from(fibers.enter(() -> search.windowFor(submission))) : submission;
     }
@@ -177,6 +178,11 @@ public final class Node implements Engine {
     @Override
     public InputWindows windowsInUse() {
         return fibers.enter(search::windowsInUse);
+    }
+
+    @Override
+    public long timeAfter(Rows covering, long fromWindow) {
+        return fibers.enter(() -> search.timeAfter(covering, fromWindow));
     }
 
     @Override

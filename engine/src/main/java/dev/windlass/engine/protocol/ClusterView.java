@@ -82,7 +82,7 @@ public final class ClusterView {
         this.latestTime = new LatestTime(fibers::now);
         this.plan = Plan.none(shape);
         this.progress = new Progress(
-                0, settings.clock(), 0, CarriedState.NO_WINDOW, Version.EMPTY, 0, null, Voters.UNKNOWN, Kept.ALL, 0);
+                0, settings.clock(), 0, CarriedState.NO_WINDOW, Version.EMPTY, 0, null, Voters.UNKNOWN, Kept.ALL, 0, 0);
         this.followers = Followers.none(settings.partitions());
     }
 

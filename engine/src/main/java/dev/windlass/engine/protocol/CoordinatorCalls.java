@@ -13,7 +13,10 @@ import org.jspecify.annotations.Nullable;
 public final class CoordinatorCalls {
     private CoordinatorCalls() {}
 
-    /** Asks for the progress from a control record that is sure to be current. That takes up to half a second. */
+    /**
+     * Asks for the progress from a control record that is sure to be current. The coordinator writes the record at once to prove that,
+     * so this is only for restores and replays.
+     */
     public record ReadProgress() implements Request<Progress> {}
 
     public record ReadFollowers() implements Request<Followers> {}

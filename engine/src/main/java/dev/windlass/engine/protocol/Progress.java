@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param origin the backup that the cluster starts from, if any
  * @param kept what has not expired, unless 0.3.0 stored the control record
  * @param emptyBefore all earlier windows were published without input
+ * @param replayedBelow all earlier windows belong to a restored cluster's replay, even if they run after it has gone live
  */
 public record Progress(
         long epoch,
@@ -28,7 +29,8 @@ public record Progress(
         @Nullable Origin origin,
         Voters voters,
         @Nullable Kept kept,
-        long emptyBefore) {
+        long emptyBefore,
+        long replayedBelow) {
     public Publication publication() {
         return new Publication(published, epoch, voters, kept == null ? Kept.ALL : kept);
     }

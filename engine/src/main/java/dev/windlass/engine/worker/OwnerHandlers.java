@@ -2,6 +2,7 @@ package dev.windlass.engine.worker;
 
 import dev.windlass.api.LoopContext;
 import dev.windlass.api.Query;
+import dev.windlass.api.Rows;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.InputWindows;
 import dev.windlass.engine.backup.BackupCalls;
@@ -9,6 +10,7 @@ import dev.windlass.engine.backup.Page;
 import dev.windlass.engine.backup.Pager;
 import dev.windlass.engine.fiber.Permits;
 import dev.windlass.engine.ingest.FindInput;
+import dev.windlass.engine.ingest.FindLatest;
 import dev.windlass.engine.ingest.GroupJudge;
 import dev.windlass.engine.ingest.InputLog;
 import dev.windlass.engine.ingest.Intake;
@@ -103,7 +105,16 @@ final class OwnerHandlers {
                 .serve(
                         TakePlace.class,
                         _ -> handlers.inputOf(LoopContext.ORDERED_PARTITION).takePlace());
-        node.rpc().serveThrough(handlers::roomFor, FindInput.class, (request, _) -> handlers.findInput(request));
+        node.rpc()
+                .serveThrough(
+                        request -> handlers.roomFor(request.covering()),
+                        FindInput.class,
+                        (request, _) -> handlers.findInput(request));
+        node.rpc()
+                .serveThrough(
+                        request -> handlers.roomFor(request.covering()),
+                        FindLatest.class,
+                        (request, _) -> handlers.findLatest(request));
         node.rpc().serve(ReadInput.class, request -> handlers.bulkReads.call(() -> handlers.readInput(request)));
         node.rpc()
                 .serve(
@@ -146,14 +157,21 @@ final class OwnerHandlers {
     /**
      * Counts a request's memory. It is never refused, since a backlog that fills the node is just what it asks about.
      */
-    private Reservation roomFor(FindInput request) {
+    private Reservation roomFor(Rows covering) {
         Reservation room = node.memory().openGauge(Use.INPUT);
-        room.resize(2 * node.memory().sizeOf(request.covering()));
+        room.resize(2 * node.memory().sizeOf(covering));
         return room;
     }
 
     private InputWindows findInput(FindInput request) {
         partitions.admission().screening().require(request.screening());
+        partitions.requireEpoch(request.epoch());
+        return request.answer(
+                node,
+                Arrays.stream(request.partitions()).mapToObj(this::inputOf).toList());
+    }
+
+    private FindLatest.Found findLatest(FindLatest request) {
         partitions.requireEpoch(request.epoch());
         return request.answer(
                 node,

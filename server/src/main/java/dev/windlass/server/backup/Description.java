@@ -25,6 +25,9 @@ import tools.jackson.databind.node.ObjectNode;
  * All of a backup except its partitions' pages and its watchlists' files. The names of the components are part of the stored form.
  *
  * @param format the version of the whole backup
+ * @param live whether the cluster's windows closed as time passed. Before format 8 that is inferred from the commit
+ * @param denyDates for the entries of the deny-list that came after the window, the times before which their links may have been
+ *     accepted. Empty before format 8
  * @param watchlists as many watchlists as fit in 900,000 bytes and 50,000 accounts
  * @param savedWatchlists the names of the other watchlists, each of which has a file
  * @param columns all columns that the cluster's jobs have had. Empty for a job without records, and before format 4
@@ -44,8 +47,10 @@ public record Description(
         long graceMillis,
         Shape shape,
         Commit commit,
+        boolean live,
         List<String> denyList,
         List<String> denyPrefixes,
+        List<SavedLists.DenyDate> denyDates,
         List<SavedLists.Watchlist> watchlists,
         List<SavedLists.Owner> watchlistOwners,
         List<String> savedWatchlists,
@@ -57,7 +62,7 @@ public record Description(
         List<String> writers,
         SortedMap<String, Long> limits,
         List<String> settingWarnings) {
-    public static final int FORMAT = 7;
+    public static final int FORMAT = 8;
 
     /** The JSON field of the grace. The stored form has it once, and does not repeat it inside the commit. */
     private static final String GRACE = "grace_millis";
@@ -69,6 +74,8 @@ public record Description(
     private static final String FIRST_TOKENS = "first_tokens";
 
     private static final String WARNINGS = "setting_warnings";
+    private static final String LIVE = "live";
+    private static final String DENY_DATES = "deny_dates";
     private static final String TOPICS = "topics";
     private static final String WRITERS = "writers";
 
@@ -112,6 +119,10 @@ public record Description(
             if (format < 7) {
                 tree.withArrayProperty(FIRST_TOKENS);
             }
+            if (tree instanceof ObjectNode fields && format < 8) {
+                fields.put(LIVE, wasClosedWhenDue(fields));
+                fields.withArrayProperty(DENY_DATES);
+            }
             tree.withArrayProperty(WRITERS);
             tree.withObjectProperty(LIMITS);
             tree.withArrayProperty(REVOKED);
@@ -121,6 +132,15 @@ public record Description(
         } catch (JacksonException e) {
             throw new IllegalArgumentException("The backup's description is damaged: " + e.getOriginalMessage(), e);
         }
+    }
+
+    /** Tells whether the backup's window was due exactly at its end plus the grace, as on the wall clock. */
+    private static boolean wasClosedWhenDue(JsonNode tree) {
+        JsonNode commit = tree.required("commit");
+        long end = (commit.required("last").longValue() + 1)
+                * tree.required("shape").required("window_millis").longValue();
+        return commit.required("watermark_at").longValue()
+                == end + tree.required(GRACE).longValue();
     }
 
     public byte[] toJson() {
@@ -144,6 +164,9 @@ public record Description(
         if (format < 7) {
             tree.remove(List.of(FIRST_TOKENS, WRITERS));
         }
+        if (format < 8) {
+            tree.remove(List.of(LIVE, DENY_DATES));
+        }
         if (revokedTokens.isEmpty()) {
             tree.remove(REVOKED);
         }
@@ -161,8 +184,10 @@ public record Description(
                 graceMillis,
                 shape,
                 commit,
+                live,
                 denyList,
                 denyPrefixes,
+                denyDates,
                 watchlists,
                 watchlistOwners,
                 names,
@@ -190,11 +215,11 @@ public record Description(
     }
 
     public SavedLists lists() {
-        return new SavedLists(denyList, denyPrefixes, watchlists, watchlistOwners, savedWatchlists);
+        return new SavedLists(denyList, denyPrefixes, denyDates, watchlists, watchlistOwners, savedWatchlists);
     }
 
     public Head head() {
-        return new Head(shape, commit);
+        return new Head(shape, commit, live);
     }
 
     public long window() {

@@ -10,10 +10,15 @@ import java.util.List;
 public record SavedLists(
         List<String> denyList,
         List<String> denyPrefixes,
+        List<DenyDate> denyDates,
         List<Watchlist> watchlists,
         List<Owner> owners,
         List<String> inFiles) {
-    public static final SavedLists NONE = new SavedLists(List.of(), List.of(), List.of(), List.of(), List.of());
+    public static final SavedLists NONE =
+            new SavedLists(List.of(), List.of(), List.of(), List.of(), List.of(), List.of());
+
+    /** Says that links of these entries of the deny-list may have been accepted if they are dated before {@code from}. */
+    public record DenyDate(long from, List<String> accounts, List<String> prefixes) {}
 
     public record Watchlist(String name, List<Watched> accounts) {}
 

@@ -58,13 +58,14 @@ public record SavedTurns(boolean complete, List<Saved> turns) {
         return with(new Saved(LIVE, 1, ""));
     }
 
-    /**
-     * Returns a backup's Kafka progress, for its restore. In any format, the cluster is taken to have been on the
-     * wall clock if the backup's window was due exactly at its end plus the grace.
-     */
+    /** Tells whether these entries say that the cluster's windows closed as time passed. */
+    public boolean areOfLiveCluster() {
+        return turnOf(LIVE).number() > 0;
+    }
+
+    /** Returns a backup's Kafka progress, for its restore. */
     public static SavedTurns of(Description backup) {
-        long due = (backup.window() + 1) * backup.shape().windowMillis() + backup.graceMillis();
-        return backup.commit().watermarkAt() == due ? backup.topics().ofLiveCluster() : backup.topics();
+        return backup.live() ? backup.topics().ofLiveCluster() : backup.topics();
     }
 
     /**

@@ -9,7 +9,7 @@ public interface BackedUpLists {
         void run() throws InterruptedException;
     }
 
-    SavedLists save(Call call);
+    SavedLists save(long window, Call call);
 
     /** Checks the lists, and returns the step that stores them once the restore has begun. */
     Step prepareRestore(SavedLists lists, Call call);

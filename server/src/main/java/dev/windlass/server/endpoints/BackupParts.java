@@ -74,9 +74,10 @@ public record BackupParts(Backend backend) {
     void describe(Call call, Reply reply) throws IOException, InterruptedException {
         call.room().take(DESCRIPTION_BYTES);
         Head head = backend.backups().head(backend.windowFor(call));
-        SavedLists lists = lists().map(kept -> kept.save(call)).orElse(SavedLists.NONE);
+        SavedLists lists = lists().map(kept -> kept.save(head.window(), call)).orElse(SavedLists.NONE);
         List<ColumnPlaces.Place> columns = backend.columns().read().places();
         List<WriterMark> writers = backend.engine().writers();
+        SavedTurns topics = topicsAt(head.window(), writers);
         Description description = new Description(
                 Description.FORMAT,
                 backend.job().name(),
@@ -84,8 +85,11 @@ public record BackupParts(Backend backend) {
                 backend.settings().grace().toMillis(),
                 head.shape(),
                 head.commit(),
+                // The copy of a live cluster counts as live during its replay too.
+                head.isLive() || topics.areOfLiveCluster(),
                 lists.denyList(),
                 lists.denyPrefixes(),
+                lists.denyDates(),
                 lists.watchlists(),
                 lists.owners(),
                 lists.inFiles(),
@@ -93,7 +97,7 @@ public record BackupParts(Backend backend) {
                 backend.revocations().save(),
                 backend.revocations().firstTokens(),
                 backend.ids(),
-                topicsAt(head.window(), writers),
+                topics,
                 SavedWriters.of(writers),
                 backend.stored().limits(),
                 backend.stored().differences());
@@ -230,8 +234,8 @@ public record BackupParts(Backend backend) {
         requireSame(
                 backup,
                 "set of parameters",
-                backup.parameters(),
-                backend.stored().parametersOfMost());
+                backend.stored().fixedAmong(backup.parameters()),
+                backend.stored().fixedAmong(backend.stored().parametersOfMost()));
         requireSame(
                 backup,
                 "layout of state",

@@ -26,6 +26,11 @@ public interface ClusterSettings {
         return job().parameters();
     }
 
+    /** Returns those of a job's parameters in which a cluster must agree with its backup. */
+    default SortedMap<String, String> fixedAmong(SortedMap<String, String> parameters) {
+        return parameters;
+    }
+
     /** Returns the job's parameters for a backup. */
     default SortedMap<String, String> parametersToSave() {
         return job().parameters();

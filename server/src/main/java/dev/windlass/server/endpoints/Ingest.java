@@ -102,7 +102,7 @@ public record Ingest(Backend backend) {
     public <O extends Screen.Outcome> void submit(
             Call call, Reply reply, Encoding encoding, Function<byte[], Batch> decoder, Screen<O> screen)
             throws InterruptedException {
-        BatchTerms terms = BatchTerms.of(call);
+        BatchTerms terms = termsOf(call);
         Batch batch;
         O now;
         Verdict verdict;
@@ -130,7 +130,7 @@ public record Ingest(Backend backend) {
      */
     public <O extends Screen.Outcome> @Nullable CompletableFuture<QuickReply> submitQuickly(
             QuickCall call, Encoding encoding, Function<byte[], Batch> decoder, Screen<O> screen) {
-        BatchTerms terms = BatchTerms.of(call);
+        BatchTerms terms = termsOf(call);
         long fingerprint = encoding.fingerprint(call.body());
         Batch batch = decode(call.body(), terms.checking(decoder));
         // Count the body, the decoded rows, and a second copy of those in the frame that takes them to another node.
@@ -166,6 +166,12 @@ public record Ingest(Backend backend) {
             }
             header.accept(PARTITIONS_HEADER, list.append('/').append(all).toString());
         }
+    }
+
+    private BatchTerms termsOf(CallHead call) {
+        BatchTerms terms = BatchTerms.of(call);
+        EarlierSources.refuseInNewCluster(terms.key(), backend);
+        return terms;
     }
 
     private BatchArrival expect(BatchTerms terms) {

@@ -15,15 +15,34 @@ import java.util.List;
  *     doubtful
  * @param rejected a bit set of all invalid and denied links. It is stored only if they can be asked for by key, or a job has judged
  *     them.
+ * @param spared a bit set of the links that passed the deny-list in a replay, since they came before their entries
  */
 @SuppressWarnings("ArrayRecordComponent") // Notes are compared as bytes.
 public record VerdictNote(
-        Rows accounts, List<String> prefixes, long invalidRecords, byte[] placeholders, byte[] rejected) {
+        Rows accounts,
+        List<String> prefixes,
+        long invalidRecords,
+        byte[] placeholders,
+        byte[] rejected,
+        byte[] spared) {
     public static final StoredFormat<VerdictNote> FORMAT =
             new StoredFormat<>("note on a verdict", VerdictNote.class, "DeniedNote");
 
     public VerdictNote(Rows accounts, List<String> prefixes, long invalidRecords, byte[] placeholders) {
         this(accounts, prefixes, invalidRecords, placeholders, new byte[0]);
+    }
+
+    public VerdictNote(
+            Rows accounts, List<String> prefixes, long invalidRecords, byte[] placeholders, byte[] rejected) {
+        this(accounts, prefixes, invalidRecords, placeholders, rejected, new byte[0]);
+    }
+
+    public VerdictNote withPlaceholders(BitSet doubtful) {
+        return new VerdictNote(accounts, prefixes, invalidRecords, doubtful.toByteArray(), rejected, spared);
+    }
+
+    public VerdictNote withSpared(BitSet links) {
+        return new VerdictNote(accounts, prefixes, invalidRecords, placeholders, rejected, links.toByteArray());
     }
 
     /** Adds the rejected links to a stored note. */
@@ -32,7 +51,12 @@ public record VerdictNote(
         return rejected.isEmpty()
                 ? note
                 : FORMAT.encode(new VerdictNote(
-                        old.accounts, old.prefixes, old.invalidRecords, old.placeholders, rejected.toByteArray()));
+                        old.accounts,
+                        old.prefixes,
+                        old.invalidRecords,
+                        old.placeholders,
+                        rejected.toByteArray(),
+                        old.spared));
     }
 
     /** Reads a stored note, which is empty if it has nothing to say. */

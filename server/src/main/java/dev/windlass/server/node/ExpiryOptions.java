@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
@@ -75,6 +76,13 @@ final class ExpiryOptions {
     Stream<String> named() {
         return Stream.of(rules.isEmpty() ? null : AGES, every == null ? null : EVERY, forgets == null ? null : FORGETS)
                 .filter(Objects::nonNull);
+    }
+
+    /** Returns a built-in job's parameters without those of these options. */
+    static SortedMap<String, String> leftOutOf(SortedMap<String, String> parameters) {
+        SortedMap<String, String> others = new TreeMap<>(parameters);
+        others.keySet().removeAll(Set.of(AGES_PARAMETER, EVERY_PARAMETER, FORGETS_PARAMETER));
+        return others;
     }
 
     /** Replaces a job's rules. Those of other kinds that were {@code alsoGiven} as parameters stay. */

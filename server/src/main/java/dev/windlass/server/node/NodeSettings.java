@@ -256,6 +256,11 @@ final class NodeSettings implements ClusterSettings {
     }
 
     @Override
+    public SortedMap<String, String> fixedAmong(SortedMap<String, String> parameters) {
+        return job().builtIn().isPresent() ? ExpiryOptions.leftOutOf(parameters) : parameters;
+    }
+
+    @Override
     public SortedMap<String, String> parametersToSave() {
         // Release 0.5.0 did not store the job's parameters. After an upgrade they are missing until every node has
         // started and reported its own.

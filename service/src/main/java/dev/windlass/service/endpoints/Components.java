@@ -84,7 +84,7 @@ public final class Components implements JobService {
 
     @Override
     public void start(Platform platform) {
-        Services opened = Services.on(platform, backend::engine);
+        Services opened = Services.on(platform, backend::engine, backend::settings);
         attach(opened);
         // Only voters run these background tasks: they are few, and most of them are up whenever anything can be
         // changed.

@@ -5,6 +5,7 @@ import static dev.windlass.server.endpoints.Routes.post;
 import static dev.windlass.server.http.Access.ADMIN;
 import static dev.windlass.server.http.Access.READ;
 
+import dev.windlass.server.backup.SavedLists.DenyDate;
 import dev.windlass.server.endpoints.Backend;
 import dev.windlass.server.endpoints.Lanes;
 import dev.windlass.server.http.Call;
@@ -15,10 +16,12 @@ import dev.windlass.server.stored.ListFullException;
 import dev.windlass.service.links.JsonAccount;
 import dev.windlass.service.lists.DeniedLinks;
 import dev.windlass.service.lists.DenyList;
+import dev.windlass.text.Times;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -36,7 +39,9 @@ record Denying(Backend backend, Components components) {
     List<Route> routes(Lanes lanes) {
         return List.of(
                 get("/v1/deny-list", READ, lanes.lists(), this::list),
-                post("/v1/deny-list/add", ADMIN, lanes.lists(), this::add).withBody(),
+                post("/v1/deny-list/add", ADMIN, lanes.lists(), this::add)
+                        .taking("from")
+                        .withBody(),
                 post("/v1/deny-list/remove", ADMIN, lanes.lists(), this::remove).withBody());
     }
 
@@ -47,7 +52,17 @@ record Denying(Backend backend, Components components) {
     }
 
     void add(Call call, Reply reply) throws InterruptedException {
-        answer(components.services().denyList().add(entriesInBody(call)), reply);
+        DenyList.Entries entries = entriesInBody(call);
+        DenyList list = components.services().denyList();
+        Optional<Long> from = call.parameter("from", Times::parseMillisInQuery);
+        if (from.isEmpty()) {
+            answer(list.add(entries), reply);
+            return;
+        }
+        var _ = ReplayedChanges.requireReplay("from", backend);
+        answer(
+                list.addDated(entries, List.of(new DenyDate(from.get(), entries.accounts(), entries.prefixes()))),
+                reply);
     }
 
     void remove(Call call, Reply reply) throws InterruptedException {

@@ -32,7 +32,7 @@ record ListBackups(Backend backend, Components components) implements BackedUpLi
     }
 
     @Override
-    public SavedLists save(Call call) {
+    public SavedLists save(long window, Call call) {
         if (components.job().isEmpty()) {
             return SavedLists.NONE;
         }
@@ -41,6 +41,7 @@ record ListBackups(Backend backend, Components components) implements BackedUpLi
         return new SavedLists(
                 denied.accounts(),
                 denied.prefixes(),
+                components.services().denyList().datesAfter(backend.settings().startOf(window + 1), denied),
                 index.lists().stream().map(ListBackups::toSaved).toList(),
                 index.owners().stream()
                         .map(owner -> new SavedLists.Owner(owner.list(), owner.token()))
@@ -69,7 +70,7 @@ record ListBackups(Backend backend, Components components) implements BackedUpLi
                 components.services().watchlists().restore(watchlists, () -> restoredWindow(call));
             }
             if (!denied.equals(DenyList.Entries.NONE)) {
-                var _ = components.services().denyList().add(denied);
+                var _ = components.services().denyList().addDated(denied, lists.denyDates());
             }
         };
     }

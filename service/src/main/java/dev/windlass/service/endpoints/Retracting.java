@@ -102,13 +102,25 @@ final class Retracting implements DenyThenRetract.Maker {
         } else {
             accepted = earlier.orElseGet(() -> {
                 admitIfNew(body, serial);
-                return waiting(serial, OrderedChanges.submit(backend.engine(), submission, key, givenKey.isPresent()));
+                Submission placed = body.until()
+                        .filter(_ -> !hasRetraction(key))
+                        .map(until ->
+                                submission.from(ReplayedChanges.windowOfRetraction(until, lastUntil(call), backend)))
+                        .orElse(submission);
+                return waiting(serial, OrderedChanges.submit(backend.engine(), placed, key, givenKey.isPresent()));
             });
         }
         reply.header(Ingest.KEY_HEADER, key);
         reply.header("Location", "/v1/retractions/" + accepted.id());
         reply.status(202);
         reply.writeJson(json -> write(accepted, null, json));
+    }
+
+    private long lastUntil(Call call) {
+        return before(Optional.empty(), 1, call).stream()
+                .mapToLong(last -> backend.settings().startOf(last.id().window() + 1))
+                .max()
+                .orElse(0);
     }
 
     @Override

@@ -36,6 +36,7 @@ final class RetractionBody {
     private @Nullable SeenRange times;
     private @Nullable String kind;
     private String reason = "";
+    private @Nullable Long until;
     private boolean hasList;
     private boolean hasDeny;
     private boolean denies;
@@ -64,6 +65,7 @@ final class RetractionBody {
                 "seen", unlessNull(this::readTimes),
                 "kind", unlessNull(value -> kind = readKind("kind", value)),
                 "deny", unlessNull(this::readDeny),
+                "until", unlessNull(value -> until = JsonValues.time("until", value)),
                 "reason", unlessNull(value -> reason = JsonValues.text("reason", value))));
         if (!hasList && times == null) {
             throw Problem.badRequest("The body needs the field accounts, links or seen");
@@ -79,6 +81,9 @@ final class RetractionBody {
             throw Problem.badRequest(
                     "The field deny goes only with accounts, 1 to " + DenyList.MAX_ACCOUNTS + " of them");
         }
+        if (denies && until != null) {
+            throw Problem.badRequest("The field deny does not go with until. Deny the accounts first, with from");
+        }
         if (denies) {
             names.markAsDenied();
         }
@@ -92,6 +97,11 @@ final class RetractionBody {
     /** Tells whether the body has a field {@code seen} or {@code deny}, besides its lists of accounts and pairs. */
     boolean hasSeenOrDeny() {
         return times != null || hasDeny;
+    }
+
+    /** Returns the {@code until} that the retraction had in the cluster that was backed up, if it is made again in a replay. */
+    Optional<Long> until() {
+        return Optional.ofNullable(until);
     }
 
     List<String> accountsToDeny() {

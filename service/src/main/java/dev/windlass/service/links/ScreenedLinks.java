@@ -104,9 +104,7 @@ public final class ScreenedLinks implements Screen.Outcome {
         if (doubtful.isEmpty()) {
             return denial.note();
         }
-        VerdictNote denied = VerdictNote.of(denial.note());
-        return VerdictNote.FORMAT.encode(
-                new VerdictNote(denied.accounts(), denied.prefixes(), 0, doubtful.toByteArray()));
+        return VerdictNote.FORMAT.encode(VerdictNote.of(denial.note()).withPlaceholders(doubtful));
     }
 
     @Override

@@ -32,14 +32,23 @@ public final class AccountFilter {
      */
     public record Outcome(BitSet denied, List<DeniedLinks> counts, byte[] note) {}
 
+    /** Tells which of the links that name an entry pass all the same. */
+    public interface Sparing {
+        Sparing NONE = (_, _) -> false;
+
+        boolean spares(Rows links, int row);
+    }
+
     private final KeyedRows accounts = new KeyedRows(1);
     private final long[] sieve = new long[(1 << SIEVE_HASH_BITS) / Long.SIZE];
 
     private final List<String> prefixes;
     private final Prefixes trie;
     private final int edition;
+    private final Sparing sparing;
 
-    private AccountFilter(Rows distinct, List<String> prefixes, int edition) {
+    private AccountFilter(Rows distinct, List<String> prefixes, int edition, Sparing sparing) {
+        this.sparing = sparing;
         this.edition = edition;
         this.prefixes = prefixes;
         trie = new Prefixes(prefixes);
@@ -51,13 +60,17 @@ public final class AccountFilter {
     }
 
     static AccountFilter of(DenyList.Entries entries, int edition) {
+        return of(entries, edition, Sparing.NONE);
+    }
+
+    static AccountFilter of(DenyList.Entries entries, int edition, Sparing sparing) {
         AccountIds ids =
                 AccountIds.of(entries.accounts().stream().map(AccountId::parse).toArray(AccountId[]::new));
         Rows rows = new Rows(1);
         for (int row = 0; row < ids.size(); row++) {
             rows.addCopy(ids.rows(), row);
         }
-        return new AccountFilter(rows, entries.prefixes(), edition);
+        return new AccountFilter(rows, entries.prefixes(), edition, sparing);
     }
 
     public static AccountFilter fromNote(byte[] note) {
@@ -65,7 +78,8 @@ public final class AccountFilter {
             return EMPTY;
         }
         VerdictNote entries = VerdictNote.FORMAT.decode(note);
-        return new AccountFilter(entries.accounts(), entries.prefixes(), 0);
+        BitSet spared = BitSet.valueOf(entries.spared());
+        return new AccountFilter(entries.accounts(), entries.prefixes(), 0, (_, row) -> spared.get(row));
     }
 
     /** Returns a number that each change of the stored list raises. It is 0 if the filter is not made from that. */
@@ -78,6 +92,7 @@ public final class AccountFilter {
         if (accounts.size() == 0 && prefixes.isEmpty()) {
             return new Outcome(denied, List.of(), NO_NOTE);
         }
+        BitSet spared = new BitSet();
         Int2IntOpenHashMap counts = new Int2IntOpenHashMap();
         byte[] scratch = new byte[Prefixes.MAX_INTEGER_BYTES];
         for (int row = 0; row < links.size(); row++) {
@@ -85,12 +100,14 @@ public final class AccountFilter {
             if (entry == NO_ENTRY) {
                 entry = find(LinkEnd.DST, links, row, scratch);
             }
-            if (entry != NO_ENTRY) {
+            if (entry != NO_ENTRY && sparing.spares(links, row)) {
+                spared.set(row);
+            } else if (entry != NO_ENTRY) {
                 denied.set(row);
                 counts.addTo(entry, 1);
             }
         }
-        return counts.isEmpty() ? new Outcome(denied, List.of(), NO_NOTE) : outcomeOf(denied, counts);
+        return counts.isEmpty() ? new Outcome(denied, List.of(), NO_NOTE) : outcomeOf(denied, spared, counts);
     }
 
     /** Returns the number of an entry. The accounts come first, and then the prefixes. */
@@ -112,7 +129,7 @@ public final class AccountFilter {
         return prefix == Prefixes.NONE ? NO_ENTRY : accounts.size() + prefix;
     }
 
-    private Outcome outcomeOf(BitSet denied, Int2IntOpenHashMap counts) {
+    private Outcome outcomeOf(BitSet denied, BitSet spared, Int2IntOpenHashMap counts) {
         VerdictNote note = new VerdictNote(new Rows(1), new ArrayList<>(), 0, new byte[0]);
         List<DeniedLinks> byEntry = new ArrayList<>();
         counts.keySet().intStream().sorted().forEachOrdered(entry -> {
@@ -124,7 +141,7 @@ public final class AccountFilter {
                 byEntry.add(new DeniedLinks(null, note.prefixes().getLast(), counts.get(entry)));
             }
         });
-        return new Outcome(denied, byEntry, VerdictNote.FORMAT.encode(note));
+        return new Outcome(denied, byEntry, VerdictNote.FORMAT.encode(note.withSpared(spared)));
     }
 
     private static int sieveBit(long key) {

@@ -5,6 +5,7 @@ import dev.windlass.engine.EngineException;
 import dev.windlass.engine.calls.Engine;
 import dev.windlass.engine.platform.Metadata;
 import dev.windlass.engine.wire.StoredFormat;
+import dev.windlass.server.backup.SavedLists.DenyDate;
 import dev.windlass.server.stored.BothClocks;
 import dev.windlass.server.stored.ListFullException;
 import dev.windlass.server.stored.StoredValue;
@@ -22,6 +23,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +55,16 @@ public final class DenyList {
     public record Entries(List<String> accounts, List<String> prefixes) {
         public static final Entries NONE = new Entries(List.of(), List.of());
 
+        Entries without(Entries others) {
+            return new Entries(without(accounts, others.accounts), without(prefixes, others.prefixes));
+        }
+
+        private static List<String> without(List<String> all, List<String> others) {
+            return all.stream()
+                    .filter(Predicate.not(Set.copyOf(others)::contains))
+                    .toList();
+        }
+
         /** Throws {@link IllegalArgumentException} unless each could be an id. An empty prefix would deny every link. */
         public Entries checked() {
             Stream.concat(accounts.stream(), prefixes.stream()).forEach(AccountId::parse);
@@ -60,9 +72,10 @@ public final class DenyList {
         }
     }
 
-    private record Copy(AccountFilter filter, BothClocks.Moment readAt) {}
+    private record Copy(AccountFilter filter, SparedLinks spared, BothClocks.Moment readAt) {}
 
     private final StoredValue<Entries> value;
+    private final DenyDates dates;
     private final Function<String, OptionalInt> sharedVersion;
     private final Duration lease;
     private final Duration renewalAge;
@@ -73,25 +86,27 @@ public final class DenyList {
     private @Nullable CompletableFuture<Copy> renewal;
 
     /** Every node of a cluster must use the same lease. */
-    public DenyList(Metadata metadata, Duration lease) {
-        this(metadata, lease, InstantSource.system());
+    public DenyList(Metadata metadata, DenyDates dates, Duration lease) {
+        this(metadata, dates, lease, InstantSource.system());
     }
 
     /** Renews its copy through {@link Engine#sharedVersion}, so that the voters' load does not grow with the nodes that take links. */
-    public DenyList(Metadata metadata, Function<String, OptionalInt> sharedVersion) {
-        this(metadata, LEASE, InstantSource.system(), sharedVersion, Engine.SHARED_VERSION_AGE);
+    public DenyList(Metadata metadata, DenyDates dates, Function<String, OptionalInt> sharedVersion) {
+        this(metadata, dates, LEASE, InstantSource.system(), sharedVersion, Engine.SHARED_VERSION_AGE);
     }
 
-    DenyList(Metadata metadata, Duration lease, InstantSource wallClock) {
-        this(metadata, lease, wallClock, _ -> OptionalInt.empty(), Duration.ZERO);
+    DenyList(Metadata metadata, DenyDates dates, Duration lease, InstantSource wallClock) {
+        this(metadata, dates, lease, wallClock, _ -> OptionalInt.empty(), Duration.ZERO);
     }
 
     private DenyList(
             Metadata metadata,
+            DenyDates dates,
             Duration lease,
             InstantSource wallClock,
             Function<String, OptionalInt> sharedVersion,
             Duration sharedAge) {
+        this.dates = dates;
         this.sharedAge = sharedAge;
         this.sharedVersion = sharedVersion;
         this.clocks = new BothClocks(System::nanoTime, wallClock);
@@ -107,7 +122,29 @@ public final class DenyList {
 
     /** Returns the new list, once it is in force on every node. */
     public Entries add(Entries entries) throws InterruptedException {
+        if (!entries.equals(Entries.NONE)) {
+            dates.noteComing(entries.without(entries()), lease);
+        }
+        Entries changed = change(entries, Set::add);
+        dates.settle(entries);
+        return changed;
+    }
+
+    /** Like {@link #add}, in a replay. The links of those entries that have a date pass if they are earlier. */
+    public Entries addDated(Entries entries, List<DenyDate> theirDates) throws InterruptedException {
+        Entries listed = entries();
+        dates.noteReplayed(theirDates.stream()
+                .map(date -> {
+                    Entries coming = new Entries(date.accounts(), date.prefixes()).without(listed);
+                    return new DenyDate(date.from(), coming.accounts(), coming.prefixes());
+                })
+                .toList());
         return change(entries, Set::add);
+    }
+
+    /** Returns the dates of those of the list's entries whose links may have been accepted at {@code time} or later. */
+    public List<DenyDate> datesAfter(long time, Entries list) {
+        return dates.after(time, list);
     }
 
     /** Returns the new list, once it is in force on every node. */
@@ -212,10 +249,15 @@ public final class DenyList {
         StoredValue.Known<Entries> stored = value.readWithVersion(sharedVersion);
         int edition = stored.version() - Metadata.ABSENT + 1;
         Copy last = copy;
-        AccountFilter filter = last != null && last.filter().edition() == edition
-                ? last.filter()
-                : AccountFilter.of(stored.value(), edition);
-        Copy read = new Copy(filter, start);
+        Copy read;
+        if (last != null && last.filter().edition() == edition && !dates.areOutdated(last.spared())) {
+            read = new Copy(last.filter(), last.spared(), start);
+        } else {
+            // An entry's date is stored before the entry, so it is there by now.
+            SparedLinks spared =
+                    stored.value().equals(Entries.NONE) ? SparedLinks.NONE : dates.sparedOf(stored.value());
+            read = new Copy(AccountFilter.of(stored.value(), edition, spared), spared, start);
+        }
         copy = read;
         return read;
     }

@@ -3,6 +3,7 @@ package dev.windlass.service.endpoints;
 import dev.windlass.api.JobPlan;
 import dev.windlass.api.PublishedWindow;
 import dev.windlass.api.Rows;
+import dev.windlass.api.unstable.CoveringInput;
 import dev.windlass.components.link.RowType;
 import dev.windlass.engine.BatchArrival;
 import dev.windlass.engine.EngineException;
@@ -38,6 +39,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 
 /** The real loop in one JVM, on the manual clock, with hooks that let a test hold up or fail a call. */
 final class MemoryEngine implements Engine {
@@ -60,6 +62,7 @@ final class MemoryEngine implements Engine {
     volatile IntUnaryOperator storedReading = reading -> reading;
 
     private final EngineSettings settings;
+    private final JobPlan plan;
     private final LocalRunner runner;
     private final Map<String, Turn> turns = new HashMap<>();
     private final Map<String, Logged> keys = new HashMap<>();
@@ -67,6 +70,7 @@ final class MemoryEngine implements Engine {
     private long firstOpen;
 
     MemoryEngine(EngineSettings settings, JobPlan plan) {
+        this.plan = plan;
         this.settings = settings;
         this.runner = new LocalRunner(
                 plan,
@@ -111,6 +115,18 @@ final class MemoryEngine implements Engine {
         return input.keySet().stream()
                 .map(window -> new InputWindows(window, window))
                 .reduce(new InputWindows(Long.MAX_VALUE, firstOpen), InputWindows::and);
+    }
+
+    @Override
+    public synchronized long timeAfter(Rows covering, long fromWindow) {
+        CoveringInput.Cover cover =
+                plan.declared(CoveringInput.class).getFirst().coverOf().apply(covering);
+        return input.tailMap(fromWindow).values().stream()
+                .flatMap(List::stream)
+                .flatMapToLong(rows -> IntStream.range(0, rows.size())
+                        .filter(row -> cover.includes(rows, row))
+                        .mapToLong(row -> rows.get(row, 0) + 1))
+                .reduce(settings.startOf(fromWindow), Math::max);
     }
 
     /** Leaves it as a restore would. */

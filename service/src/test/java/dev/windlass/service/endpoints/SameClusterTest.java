@@ -2,6 +2,7 @@ package dev.windlass.service.endpoints;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.windlass.cluster.metadata.IdentityRecord;
 import dev.windlass.components.ComponentsJob;
 import dev.windlass.fixtures.Caller;
 import dev.windlass.server.endpoints.Backend;
@@ -32,6 +33,21 @@ class SameClusterTest extends ServedInMemory {
                         .headers()
                         .firstValue("Windlass-Cluster"))
                 .contains(id);
+    }
+
+    @Test
+    void aKafkaSourceOfRelease3MayFeedOnlyAClusterThatWasUpgraded() throws IOException {
+        String key = "kafka-csv-" + UUID.randomUUID();
+        Backend upgraded = serve(ComponentsJob.CONTRACTION);
+        upgraded.attach(engine);
+        upgraded.node().identity().bind(UUID.randomUUID(), "The test");
+        assertThat(node.csv(key, "1,2,0").status()).isEqualTo(200);
+
+        Backend created = serve(ComponentsJob.CONTRACTION);
+        created.attach(engine);
+        created.node().identity().bind(IdentityRecord.draw(), "The test");
+        node.csv(key, "1,2,0").problem(400, "0.3.0");
+        assertThat(node.csv("kafka-csv-1", "1,2,0").status()).isEqualTo(200);
     }
 
     @Test

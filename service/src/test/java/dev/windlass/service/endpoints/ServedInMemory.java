@@ -17,6 +17,7 @@ import dev.windlass.server.http.Guard;
 import dev.windlass.server.http.HttpServer;
 import dev.windlass.server.jobs.JobSpec;
 import dev.windlass.service.lists.DeniedCounts;
+import dev.windlass.service.lists.DenyDates;
 import dev.windlass.service.lists.DenyList;
 import dev.windlass.service.lists.OwedRetractions;
 import dev.windlass.service.lists.TagNames;
@@ -84,7 +85,7 @@ abstract class ServedInMemory {
                 SETTINGS,
                 JobSpec.named(job.jobName()),
                 JobSpec.named(job.jobName()).load());
-        DenyList denyList = new DenyList(metadata, LEASE);
+        DenyList denyList = new DenyList(metadata, new DenyDates(metadata, () -> engine, () -> SETTINGS), LEASE);
         components = new Components(backend);
         backend.attach(components);
         components.attach(new Services(

@@ -8,7 +8,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.windlass.api.Rows;
 import dev.windlass.components.link.LinkRows;
+import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.EngineException;
+import dev.windlass.engine.EngineSettings;
 import dev.windlass.fixtures.MemoryMetadata;
 import dev.windlass.fixtures.RunningCluster;
 import java.time.Duration;
@@ -36,11 +38,11 @@ class DenyListTest {
 
     @Test
     void aNodeThatIsCutOffStopsUsingItsCopyBeforeAChangeReturns() throws InterruptedException {
-        DenyList remote = new DenyList(there, LEASE);
+        DenyList remote = new DenyList(there, datesIn(there), LEASE);
         assertThat(denies(remote, 7)).isFalse();
         there.cutOff = true;
 
-        new DenyList(here, LEASE).add(account(7));
+        new DenyList(here, datesIn(here), LEASE).add(account(7));
 
         AtomicInteger heldUp = new AtomicInteger();
         assertThatThrownBy(() -> remote.inForce(() -> {}, heldUp::incrementAndGet))
@@ -52,7 +54,7 @@ class DenyListTest {
 
     @Test
     void aCallIsNotJudgedByTheFailureOfItsOwnRead() {
-        DenyList remote = new DenyList(there, LEASE);
+        DenyList remote = new DenyList(there, datesIn(there), LEASE);
         there.cutOff = true;
         Runnable slowCheck = () -> {
             LockSupport.parkNanos(LEASE.toNanos());
@@ -66,10 +68,11 @@ class DenyListTest {
     @Test
     void aCopyDoesNotOutlastASuspendedMachine() throws InterruptedException {
         AtomicLong millis = new AtomicLong();
-        DenyList remote = new DenyList(there, Duration.ofHours(1), () -> Instant.ofEpochMilli(millis.get()));
+        DenyList remote =
+                new DenyList(there, datesIn(there), Duration.ofHours(1), () -> Instant.ofEpochMilli(millis.get()));
         assertThat(denies(remote, 7)).isFalse();
 
-        new DenyList(here, Duration.ZERO).add(account(7));
+        new DenyList(here, datesIn(here), Duration.ZERO).add(account(7));
         millis.set(Duration.ofHours(1).toMillis());
 
         assertThat(denies(remote, 7)).isTrue();
@@ -77,8 +80,8 @@ class DenyListTest {
 
     @Test
     void aCopyServesThroughAnOutageWithinItsLease() throws InterruptedException {
-        new DenyList(here, Duration.ZERO).add(account(7));
-        DenyList remote = new DenyList(there, Duration.ofHours(1));
+        new DenyList(here, datesIn(here), Duration.ZERO).add(account(7));
+        DenyList remote = new DenyList(there, datesIn(there), Duration.ofHours(1));
         assertThat(denies(remote, 7)).isTrue();
 
         there.cutOff = true;
@@ -92,20 +95,20 @@ class DenyListTest {
         try (ExecutorService threads = Executors.newCachedThreadPool()) {
             for (int id = 0; id < 8; id++) {
                 DenyList.Entries account = account(id);
-                var _ = threads.submit(() -> new DenyList(here.fromAnotherNode(), LEASE).add(account));
+                var _ = threads.submit(() -> new DenyList(here.fromAnotherNode(), datesIn(here), LEASE).add(account));
             }
         }
 
-        assertThat(new DenyList(here, LEASE).entries().accounts())
+        assertThat(new DenyList(here, datesIn(here), LEASE).entries().accounts())
                 .containsExactly("0", "1", "2", "3", "4", "5", "6", "7");
     }
 
     @Test
     void theCountsOfAllNodesAddUpThroughAnOutageAndEndWithTheirEntry() throws InterruptedException {
-        DenyList list = new DenyList(here, Duration.ZERO);
+        DenyList list = new DenyList(here, datesIn(here), Duration.ZERO);
         DenyList.Entries entries = list.add(new DenyList.Entries(List.of("7"), List.of("7")));
         DeniedCounts local = new DeniedCounts(here, list, () -> 2);
-        DeniedCounts remote = new DeniedCounts(there, new DenyList(there, Duration.ZERO), () -> 2);
+        DeniedCounts remote = new DeniedCounts(there, new DenyList(there, datesIn(there), Duration.ZERO), () -> 2);
         local.add(List.of(new DeniedLinks("7", null, 1)));
         remote.add(List.of(new DeniedLinks("7", null, 10), new DeniedLinks(null, "7", 100)));
         there.cutOff = true;
@@ -175,5 +178,15 @@ class DenyListTest {
         Rows link = new Rows(LinkRows.WIDTH);
         LinkRows.add(link, -1, account, 0);
         return list.inForce(() -> {}, () -> {}).apply(link).denied().get(0);
+    }
+
+    /** The list works without an engine, which only makes its dates exact. */
+    private static DenyDates datesIn(MemoryMetadata metadata) {
+        return new DenyDates(
+                metadata,
+                () -> {
+                    throw EngineException.unavailable("No engine runs");
+                },
+                () -> EngineSettings.of(1, Duration.ofSeconds(1), Duration.ZERO, ClockMode.MANUAL));
     }
 }

@@ -17,7 +17,7 @@ import dev.windlass.engine.WriterTerms;
 import dev.windlass.engine.backup.Head;
 import dev.windlass.engine.calls.ClusterStatus;
 import dev.windlass.engine.node.Node;
-import dev.windlass.engine.protocol.Commit;
+import dev.windlass.engine.protocol.TimeLimits;
 import dev.windlass.simulation.workload.Sums;
 import dev.windlass.simulation.workload.Workload;
 import java.time.Duration;
@@ -182,11 +182,9 @@ class ReplayTest {
 
     @Test
     void aMarkAheadOfTheClockDoesNotKeepTheCopyOfALiveClusterFromGoingLive() {
-        Commit commit = backup.head().commit();
-        Commit byWallClock = new Commit(
-                0, 0, commit.records(), commit.supersteps(), commit.totals(), 2_000, 2_000, 2_000, 0, 1_000L);
         s.run(() -> {
-            BackupTest.restore(s, backup.with(new Head(backup.head().shape(), byWallClock)));
+            BackupTest.restore(
+                    s, backup.with(new Head(backup.head().shape(), backup.head().commit(), /* isLive= */ true)));
             mark("idle", now() + 3_600_000);
             call(s, doing(Node::confirmSenders));
             s.await("the present", () -> firstOpen() >= now() / 1_000 - 1);
@@ -194,6 +192,37 @@ class ReplayTest {
             call(s, doing(Node::useWallClock));
 
             assertThat(firstOpen()).isLessThanOrEqualTo(now() / 1_000);
+        });
+    }
+
+    @Test
+    void aBackupHasTheClustersClockWhateverClosedItsWindow() {
+        s.run(() -> {
+            s.clients.publish(0);
+            assertThat(call(s, node -> node.backups().head(0)).isLive()).isFalse();
+
+            call(s, doing(Node::useWallClock));
+            s.world.sleep(2_000);
+
+            assertThat(call(s, node -> node.backups().head(node.latestWindow().orElseThrow()))
+                            .isLive())
+                    .isTrue();
+        });
+    }
+
+    @Test
+    void orderedChangesDoNotWaitForTheCoordinatorsRoutineWrites() {
+        afterRestore(() -> {
+            int changes = 50;
+            long start = now();
+            for (int index = 0; index < changes; index++) {
+                Rows change = new Rows(s.cluster.plan().inputWidth());
+                workload.addRecord(change, 0, s.world.random());
+                var submission = Submission.ordered("change-" + index, 0, change, new byte[0]);
+                var _ = call(s, node -> node.submit(submission));
+            }
+
+            assertThat(now() - start).isLessThan(changes * TimeLimits.RENEW_MILLIS / 4);
         });
     }
 

@@ -80,6 +80,12 @@ public final class ListCommands {
                 description = "Prefixes to remove.")
         private List<String> removedPrefixes = new ArrayList<>();
 
+        @Option(
+                names = "--from",
+                paramLabel = "TIME",
+                description = "In a replay: when the first cluster denied the added entries. Their earlier links pass.")
+        private @Nullable String from;
+
         @Option(names = "--counts", description = "Print prefixes too, and how many links each entry has denied.")
         private boolean counts;
 
@@ -90,8 +96,14 @@ public final class ListCommands {
             changes.ids.requireUndamaged(changes.removed, client, list::accounts);
             changes.ids.requirePrefixes(addedPrefixes, List::of);
             changes.ids.requirePrefixes(removedPrefixes, list::prefixes);
-            change(changes.added, list::add);
-            change(addedPrefixes, list::addPrefixes);
+            if (from == null) {
+                change(changes.added, list::add);
+                change(addedPrefixes, list::addPrefixes);
+            } else {
+                long time = RetractCommands.timeOf("--from", from);
+                change(changes.added, accounts -> list.addFrom(time, accounts, List.of()));
+                change(addedPrefixes, prefixes -> list.addFrom(time, List.of(), prefixes));
+            }
             change(changes.removed, list::remove);
             change(removedPrefixes, list::removePrefixes);
             boolean changed = Stream.of(changes.added, addedPrefixes, changes.removed, removedPrefixes)

@@ -12,6 +12,7 @@ import dev.windlass.client.WindlassClient;
 import dev.windlass.client.WindlassException;
 import dev.windlass.client.WindowReader;
 import dev.windlass.text.CommandFailure;
+import dev.windlass.text.Times;
 import java.net.HttpURLConnection;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -35,6 +36,14 @@ public final class RetractCommands {
     private static final Set<Integer> REFUSALS = Set.of(400, 409, 413, 422, 501);
 
     private RetractCommands() {}
+
+    static long timeOf(String option, String text) {
+        try {
+            return Times.parseMillis(text);
+        } catch (IllegalArgumentException e) {
+            throw new CommandFailure(option + ": " + e.getMessage(), e);
+        }
+    }
 
     abstract static class Printing extends CsvCommand {
         @Option(names = "--wait", description = "Wait until it is applied.")
@@ -135,6 +144,12 @@ public final class RetractCommands {
         @Option(names = "--deny", description = "First put the accounts on the deny-list, so that they stay away.")
         private boolean denies;
 
+        @Option(
+                names = "--until",
+                paramLabel = "TIME",
+                description = "In a replay: the 'until' that this retraction had in the first cluster.")
+        private @Nullable String until;
+
         @Option(names = "--reason", paramLabel = "TEXT", description = "Why. The cluster keeps it for good.")
         private String reason = "";
 
@@ -159,6 +174,9 @@ public final class RetractCommands {
             ids.requireUndamaged(ends, client);
             if (isDryRun) {
                 return preview(client, removal);
+            }
+            if (until != null) {
+                removal = removal.until(timeOf("--until", until));
             }
             if (key != null && !key.matches("[ -~]+")) {
                 throw new CommandFailure("--key takes printable ASCII characters");
@@ -196,7 +214,12 @@ public final class RetractCommands {
             if (key != null && client.retractions().madeUnder(key).isPresent()) {
                 return repeat(client, removal, key, newlyDenied);
             }
-            client.denyList().add(accounts);
+            if (until == null) {
+                client.denyList().add(accounts);
+            } else {
+                // The retraction removes the earlier links.
+                client.denyList().addFrom(timeOf("--until", until), accounts, List.of());
+            }
             err().println("The accounts are on the deny-list");
             try {
                 return client.retractions().submit(removal, ownKey);

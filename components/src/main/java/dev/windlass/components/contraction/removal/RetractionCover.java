@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * compares only hashes, since a false match merely makes the {@code until} later.
  */
 final class RetractionCover implements CoveringInput.Cover {
-    static final CoveringInput DECLARATION = new CoveringInput(RetractionCover::new);
+    static final CoveringInput DECLARATION =
+            new CoveringInput(rows -> rows.width() == IdCover.WIDTH ? new IdCover(rows) : new RetractionCover(rows));
 
     private final KeyedRows accounts = new KeyedRows(1);
     private final KeyedRows pairs = new KeyedRows(1);
