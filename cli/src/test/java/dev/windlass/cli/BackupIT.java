@@ -75,7 +75,8 @@ class BackupIT {
             three.get(1, "/v1/accounts/7?window=0").problem(410, "no longer kept");
             three.get(2, "/v1/windows/1/links").problem(410, "no longer kept");
             assertThatListsAreNoLongerRestored(three);
-            assertThat(three.send(1, "denied", "card:test,1," + 2 * WINDOW_MILLIS)
+            // The account was denied while window 3 was the first open one.
+            assertThat(three.send(1, "denied", "card:test,1," + 3 * WINDOW_MILLIS)
                             .at("/rejected/0/reason")
                             .asString())
                     .isEqualTo("denied");
