@@ -48,9 +48,11 @@ final class LedgerWriter extends LedgerReader implements Ledgers.Writer, StallWa
     private volatile boolean closed;
 
     /** The outcomes of the appends under way, oldest first. */
-    private final Queue<CompletableFuture<Void>> unfinished = new ConcurrentLinkedQueue<>();
+    private final Queue<Outcome> unfinished = new ConcurrentLinkedQueue<>();
 
     private volatile boolean givenUp;
+
+    private record Outcome(CompletableFuture<Void> future) {}
 
     private LedgerWriter(LedgerClient client, Catalog catalog, WriteHandle handle) {
         super(client, handle);
@@ -124,7 +126,7 @@ final class LedgerWriter extends LedgerReader implements Ledgers.Writer, StallWa
     /** Returns the outcome of an append, which {@link #giveUp} can end without any help from BookKeeper's client. */
     private CompletableFuture<Void> watched(CompletableFuture<Void> confirmed) {
         CompletableFuture<Void> outcome = new CompletableFuture<>();
-        unfinished.add(outcome);
+        unfinished.add(new Outcome(outcome));
         var _ = confirmed.whenComplete((_, failure) -> {
             if (failure != null) {
                 outcome.completeExceptionally(failure);
@@ -133,7 +135,7 @@ final class LedgerWriter extends LedgerReader implements Ledgers.Writer, StallWa
             } else {
                 outcome.complete(null);
             }
-            unfinished.remove(outcome);
+            unfinished.remove(new Outcome(outcome));
         });
         if (givenUp) {
             outcome.completeExceptionally(lostAppend());
@@ -146,7 +148,7 @@ final class LedgerWriter extends LedgerReader implements Ledgers.Writer, StallWa
         givenUp = true;
         IOException failure = lostAppend();
         LOG.warn("{}, so its writer goes on in another ledger", failure.getMessage());
-        unfinished.forEach(outcome -> outcome.completeExceptionally(failure));
+        unfinished.forEach(outcome -> outcome.future().completeExceptionally(failure));
         close();
     }
 

@@ -1,11 +1,16 @@
 package dev.windlass.engine.closing;
 
+import static dev.windlass.engine.protocol.Retries.DETOUR_MILLIS;
+
 import org.jspecify.annotations.Nullable;
 
 /**
  * The time that clients have lost to outages and shortages, and may not have made up yet. Windows wait that much longer
  * for a client with a backlog. Unlike the other delays that {@link Queues} counts, no sender can cause these by itself,
  * so they need no limit.
+ *
+ * <p>The times of several outages add up only while some client is seen to be behind. For a backlog that is merely
+ * supposed, since a sender's batches do not show their age, only the longest such sum counts.
  */
 final class Arrears {
     /** The stored form of the arrears. */
@@ -13,15 +18,27 @@ final class Arrears {
             long catchUpMillis,
             long neededAt,
             long agelessUntil,
-            @Nullable Long troubledAt) {
-        static final Saved NONE = new Saved(0, 0, Long.MIN_VALUE, null);
+            @Nullable Long troubledAt,
+            long shownMillis,
+            long shownAt,
+            long agelessMillis) {
+        static final Saved NONE = new Saved(0, 0, Long.MIN_VALUE, null, 0, 0, 0);
     }
 
     /** How long clients may still need to make up the lost time. */
     private long catchUpMillis;
 
-    /** When a client was last kept waiting, or seen to be behind. */
+    /** When a client was last kept waiting, or may have been behind. */
     private long neededAt;
+
+    /** The part of {@link #catchUpMillis} since the last time at which no client was kept waiting or seen to be behind. */
+    private long shownMillis;
+
+    /** Like {@link #neededAt}, without the batches that do not show their age. */
+    private long shownAt;
+
+    /** The part of {@link #catchUpMillis} that a backlog of unknown age gets: the most that {@link #shownMillis} has been, run down. */
+    private long agelessMillis;
 
     /** Until when to expect more of a client's backlog whose batches do not show how far behind it is. */
     private long agelessUntil;
@@ -34,10 +51,13 @@ final class Arrears {
         this.catchUpMillis = saved.catchUpMillis();
         this.neededAt = saved.neededAt();
         this.agelessUntil = saved.agelessUntil();
+        this.shownMillis = saved.shownMillis();
+        this.shownAt = saved.shownAt();
+        this.agelessMillis = saved.agelessMillis();
     }
 
     Saved save() {
-        return new Saved(catchUpMillis, neededAt, agelessUntil, troubledAt);
+        return new Saved(catchUpMillis, neededAt, agelessUntil, troubledAt, shownMillis, shownAt, agelessMillis);
     }
 
     long millis() {
@@ -67,23 +87,32 @@ final class Arrears {
     /** Adds the time of an outage or a shortage, or in which the recovery from one has kept batches waiting. */
     void add(long millis, long now) {
         catchUpMillis += millis * Queues.MILLIS_PER_MILLI_REGAINED;
-        neededAt = now;
+        shownMillis += millis * Queues.MILLIS_PER_MILLI_REGAINED;
+        agelessMillis = Math.max(agelessMillis, shownMillis);
+        noteNeeded(now);
     }
 
     /**
-     * Reduces the time that clients need to catch up by {@code millis}, or to 0 if none has been behind since
-     * {@code unneededSince}.
+     * Reduces the time that clients need to catch up by {@code millis}, or to 0 if none has been behind for a while.
+     *
+     * @param gapMillis the longest pause between the batches of a client that is behind
      */
-    void runDown(long millis, long unneededSince) {
-        catchUpMillis = neededAt < unneededSince ? 0 : Math.max(0, catchUpMillis - millis);
+    void runDown(long millis, long now, long gapMillis) {
+        long silentSince = now - gapMillis - DETOUR_MILLIS;
+        catchUpMillis = neededAt < silentSince - gapMillis ? 0 : Math.max(0, catchUpMillis - millis);
+        shownMillis = shownAt < silentSince ? 0 : Math.max(0, shownMillis - millis);
+        agelessMillis = Math.clamp(agelessMillis - millis, 0, catchUpMillis);
     }
 
     void limitTo(long millis) {
         catchUpMillis = Math.clamp(millis * Queues.MILLIS_PER_MILLI_REGAINED, 0, catchUpMillis);
+        shownMillis = Math.min(shownMillis, catchUpMillis);
+        agelessMillis = Math.min(agelessMillis, catchUpMillis);
     }
 
     void noteNeeded(long now) {
         neededAt = now;
+        shownAt = now;
     }
 
     void noteAgeless(long now, long until) {
@@ -96,6 +125,6 @@ final class Arrears {
      * time.
      */
     long lastSent(long due) {
-        return Math.min(agelessUntil, due + millis());
+        return Math.min(agelessUntil, due + agelessMillis / Queues.MILLIS_PER_MILLI_REGAINED);
     }
 }

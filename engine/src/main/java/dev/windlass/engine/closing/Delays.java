@@ -64,7 +64,8 @@ public final class Delays {
             List<Outage> outages,
             List<Absence> absences,
             List<Sighting> sightings,
-            Queues.Saved queues) {
+            Queues.Saved queues,
+            List<RetryWaits.Wait> retryWaits) {
         /**
          * Returns the delays of a cluster with no history. All earlier time counts as an outage, so it uses up no
          * grace.
@@ -75,7 +76,14 @@ public final class Delays {
 
         static Saved beginningAt(long clusterTime, Queues.Saved queues) {
             return new Saved(
-                    0, clusterTime, clusterTime, List.of(new Outage(LONG_AGO, 0)), List.of(), List.of(), queues);
+                    0,
+                    clusterTime,
+                    clusterTime,
+                    List.of(new Outage(LONG_AGO, 0)),
+                    List.of(),
+                    List.of(),
+                    queues,
+                    List.of());
         }
     }
 
@@ -83,12 +91,14 @@ public final class Delays {
     private final List<Absence> absences;
     private final List<Sighting> sightings;
     private final Queues queues;
+    private final RetryWaits retryWaits = new RetryWaits();
 
     Delays(Saved saved) {
         this.outages = new ArrayList<>(saved.outages());
         this.absences = new ArrayList<>(saved.absences());
         this.sightings = new ArrayList<>(saved.sightings());
         this.queues = new Queues(saved.queues());
+        saved.retryWaits().forEach(wait -> retryWaits.add(wait.dueBelow(), wait.millis()));
     }
 
     Saved save(long now, long clusterTime, long lastedTime) {
@@ -99,7 +109,12 @@ public final class Delays {
                 List.copyOf(outages),
                 List.copyOf(absences),
                 List.copyOf(sightings),
-                queues.save());
+                queues.save(),
+                retryWaits.save());
+    }
+
+    RetryWaits retryWaits() {
+        return retryWaits;
     }
 
     Queues queues() {

@@ -88,7 +88,6 @@ public final class WindowCloser {
     private final Delays delays;
     private final AbsenceRecorder attendance;
 
-    private final RetryWaits retryWaits = new RetryWaits();
     private final List<Report.Queued> newlyQueued = new ArrayList<>();
     private final Map<Integer, List<Report.Queued>> lastQueued = new HashMap<>();
 
@@ -262,7 +261,7 @@ public final class WindowCloser {
             delays.endOutageAt(now - acceptingMillis);
         }
         if (up && state instanceof AwaitingRetries && couldPublish(plan, members, present)) {
-            retryWaits.add(settings.windowOf(clusterTime - graceMillis), now - before);
+            delays.retryWaits().add(settings.windowOf(clusterTime - graceMillis), now - before);
         }
         return up;
     }
@@ -348,7 +347,7 @@ public final class WindowCloser {
         } else if (keepsOut || (arrears.isRecovering() && slowsQueueNearBound(seen))) {
             arrears.add(now - before, now);
         } else {
-            arrears.runDown(now - before, now - 2 * gapMillis() - DETOUR_MILLIS);
+            arrears.runDown(now - before, now, gapMillis());
         }
         // A client that is further behind than the first open window's start is late anyway.
         arrears.limitTo(now - timeOf(firstOpen));
@@ -446,7 +445,7 @@ public final class WindowCloser {
         if (below <= firstOpen || below > firstHeld || below > settings.windowOf(clusterTime - graceMillis)) {
             throw new IllegalStateException("Window " + (below - 1) + " is closed already, held, or not due");
         }
-        return retryWaits.closes(firstOpen, below, clusterTime);
+        return delays.retryWaits().closes(firstOpen, below, clusterTime);
     }
 
     /** Returns the first window that had not ended by a moment in the monotonic time of the {@link Delays}. */

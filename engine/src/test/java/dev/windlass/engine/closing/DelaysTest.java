@@ -209,6 +209,6 @@ class DelaysTest {
     }
 
     private static Delays none() {
-        return new Delays(new Delays.Saved(0, 0, 0, List.of(), List.of(), List.of(), Queues.Saved.NONE));
+        return new Delays(new Delays.Saved(0, 0, 0, List.of(), List.of(), List.of(), Queues.Saved.NONE, List.of()));
     }
 }

@@ -17,7 +17,8 @@ class LastedTimeTest {
                 List.of(),
                 List.of(),
                 List.of(),
-                Delays.Saved.beginningAt(0).queues());
+                Delays.Saved.beginningAt(0).queues(),
+                List.of());
 
         assertThat(LastedTime.lastRunOf(saved, 9_000_000)).isEqualTo(5_000);
     }

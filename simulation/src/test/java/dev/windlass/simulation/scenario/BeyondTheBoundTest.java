@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.components.ComponentsJob;
 import dev.windlass.engine.ClockMode;
+import dev.windlass.engine.WindowSummary;
 import dev.windlass.engine.budget.Resource;
 import dev.windlass.knownbugs.KnownBug;
 import dev.windlass.simulation.check.Writer;
@@ -60,6 +61,77 @@ class BeyondTheBoundTest {
 
             sendQueue(300_000, 850, 1);
         });
+    }
+
+    /** The sender has no queue. Its batches only fail to show that, since they are ahead of the clock, or late. */
+    @ParameterizedTest
+    @ValueSource(longs = {3_000, -3_600_000})
+    void theWaitsForAQueueThatNeverShowsItselfDoNotAddUp(long aheadMillis) {
+        run(() -> {
+            long first = s.cluster.settings().windowOf(now());
+            for (int outage = 0; outage < 4; outage++) {
+                sendWithoutAQueue(20_000, aheadMillis);
+                restartAllAfter(33_000);
+            }
+            long last = s.cluster.settings().windowOf(now());
+            sendWithoutAQueue(100_000, aheadMillis);
+
+            for (long window = first; window <= last; window++) {
+                long end = s.cluster.settings().startOf(window + 1);
+                assertThat(summaryOf(window).publishedAt() - end)
+                        .as("the lag of a window")
+                        .isLessThan(90_000);
+            }
+        });
+    }
+
+    @Test
+    void theyDoForAQueueThatWasSeenUntilTheNextOutage() {
+        run(() -> {
+            Writer writer = s.clients.writer();
+            long start = now();
+            restartAllAfter(33_000);
+            for (int batch = 0; batch < 20; batch++) {
+                assertThat(writer.submitAt(start + batch * 1_100L).accepts(start + batch * 1_100L))
+                        .isTrue();
+                s.world.sleep(1_000);
+            }
+            restartAllAfter(33_000);
+            sendWithoutAQueue(12_000, 3_000);
+
+            assertThat(writer.submitAt(start + 40_000).accepts(start + 40_000)).isTrue();
+        });
+    }
+
+    @Test
+    void aWindowKeepsItsWaitForRetriesThroughAnOutage() {
+        run(() -> {
+            restartAllAfter(33_000);
+            long window = s.cluster.settings().windowOf(now()) - 2;
+            sendWithoutAQueue(20_000, 3_000);
+            restartAllAfter(33_000);
+            s.clients.publish(window);
+
+            WindowSummary summary = summaryOf(window);
+            assertThat(summary.publishedAt() - summary.dueAt()).isGreaterThan(50_000);
+            assertThat(summary.retryWaitMillis()).isBetween(12_000L, 30_000L);
+        });
+    }
+
+    private void sendWithoutAQueue(long millis, long aheadMillis) {
+        for (long end = now() + millis; now() < end; s.world.sleep(1_000)) {
+            s.clients.writer().submitAt(now() + aheadMillis);
+        }
+    }
+
+    private void restartAllAfter(long downMillis) {
+        s.cluster.nodes().forEach(s.cluster::crash);
+        s.world.sleep(downMillis);
+        s.cluster.nodes().forEach(s.cluster::start);
+    }
+
+    private WindowSummary summaryOf(long window) {
+        return s.cluster.engine(0).summary(window, Duration.ofSeconds(5));
     }
 
     @Test
