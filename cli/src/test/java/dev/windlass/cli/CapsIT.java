@@ -83,6 +83,8 @@ class CapsIT {
             value = {
                 "--cap=device: | takes one PREFIX=N",
                 "--cap=a:=1,b:=2 | Repeat the option",
+                "--cap=device:*=5 | A prefix needs no star",
+                "--tag-prefix=devices=device:* | A prefix needs no star",
                 "--cap=a:=10001 | from 0 to 10000",
                 "--cap=a:=1;--cap=a:=2 | two caps",
                 "--bind-kinds=card, device | only commas between them",

@@ -33,6 +33,11 @@ class NearIT {
             assertThat(CommandRun.of("path", "ann", "di", "--max-degree=3", "--url", url)
                             .err())
                     .contains("need --shortest");
+            assertThat(CommandRun.of("near", "ann", "--kind=card,device", "--url", url)
+                            .out())
+                    .contains("device")
+                    .isEqualTo(CommandRun.of("near", "ann", "--kind=card", "--kind=device", "--url", url)
+                            .out());
             assertThat(CommandRun.of("near", "ann", "--limit=2", "--url", url).err())
                     .contains("More accounts are in reach");
             try (WindlassClient client = new WindlassClient(URI.create(url))) {

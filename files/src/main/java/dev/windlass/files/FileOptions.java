@@ -12,6 +12,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -142,6 +144,9 @@ public final class FileOptions {
     /** The names of the columns of accounts that the command {@code lookup} was given. */
     List<String> accounts = List.of();
 
+    /** The prefixes that the ids of links have got, once those are read. It has the empty one if some have got none. */
+    SortedSet<String> prefixesOfLinks = new TreeSet<>();
+
     /** Whether these options were copied from those of other files, as for a file of tags. They then need not suit this file's format. */
     private boolean areBorrowed;
 
@@ -194,6 +199,10 @@ public final class FileOptions {
         tags.dateOrder = dateOrder;
         tags.zone = zone;
         tags.encoding = encoding;
+        tags.backslashEscapes = backslashEscapes;
+        tags.paddedRows = paddedRows;
+        tags.quotes = quotes;
+        tags.comments = comments;
         tags.areBorrowed = true;
         return tags;
     }

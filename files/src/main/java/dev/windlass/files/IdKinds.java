@@ -313,6 +313,7 @@ final class IdKinds {
                 }
             }
             earlier.add(one);
+            options.prefixesOfLinks.add(one.kind.prefix);
         }
     }
 

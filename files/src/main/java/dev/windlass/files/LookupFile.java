@@ -54,7 +54,7 @@ public final class LookupFile implements AutoCloseable {
                 new Header(options, List.of()),
                 WIDTH,
                 tally,
-                (_, layout) -> readerOf(layout, prefix, takesEmptyIds, selection, tally.rowsRead()));
+                (_, layout) -> readerOf(layout, prefix, takesEmptyIds, selection, tally.linesBeforeFile()));
         return new LookupFile(tables.inOrder(Parts.of(List.of(file), tally::say), () -> selection.finish(tally)));
     }
 
@@ -88,7 +88,7 @@ public final class LookupFile implements AutoCloseable {
     }
 
     private static Section.Reader readerOf(
-            Layout layout, String prefix, boolean takesEmptyIds, Selection selection, long rowsBefore) {
+            Layout layout, String prefix, boolean takesEmptyIds, Selection selection, long linesBefore) {
         Columns columns = Columns.ofAccountAndTime(layout);
         FileOptions options = layout.options();
         List<Integer> accounts = options.accounts.size() > 1 ? columns.ends() : List.of(columns.of(Role.SRC));
@@ -111,7 +111,7 @@ public final class LookupFile implements AutoCloseable {
             if (!selected.takes(row)) {
                 return;
             }
-            out.add(time.read(row), rowsBefore + row.line());
+            out.add(time.read(row), linesBefore + row.line());
             for (int place = 0; place < accounts.size(); place++) {
                 String id = row.text(accounts.get(place));
                 id = options.missingIds.contains(id) ? "" : id;

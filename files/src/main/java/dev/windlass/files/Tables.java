@@ -47,7 +47,7 @@ final class Tables {
     private final Set<String> announced = new HashSet<>();
     private final List<String> untypedNames = new ArrayList<>();
     private boolean hasReadText;
-    private boolean keepsFilesApart = true;
+    private boolean keepsOrder;
 
     /**
      * @param width the number of a record's fields, of which the first is its time
@@ -75,7 +75,7 @@ final class Tables {
             for (Part part : parts) {
                 naming(part.file(), () -> {
                     Table table = open(part);
-                    if (several && !table.hasHeader(finder())) {
+                    if (several && !keepsOrder && !table.hasHeader(finder())) {
                         waiting.add(new Waiting(part, closedUnlessAPipe(part.file(), table)));
                     } else {
                         read(part, table, several, sorted);
@@ -103,7 +103,7 @@ final class Tables {
 
     /** Like {@link #sort}, for records that keep the order of their files and lines. */
     SortedRows inOrder(List<Part> parts, Runnable atEnd) {
-        keepsFilesApart = false;
+        keepsOrder = true;
         return sort(parts, Duration.ofMillis(Long.MAX_VALUE), atEnd);
     }
 
@@ -241,7 +241,7 @@ final class Tables {
     }
 
     private void copy(Table table, Section.Reader reader, SortedRows sorted) throws IOException {
-        if (keepsFilesApart) {
+        if (!keepsOrder) {
             sorted.startFile();
         }
         long records = 0;

@@ -1,13 +1,18 @@
 package dev.windlass.files;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 
 import dev.windlass.api.RowView;
+import dev.windlass.api.Rows;
 import dev.windlass.files.folders.Parts;
+import dev.windlass.text.CommandFailure;
+import dev.windlass.text.Excerpts;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the columns {@code account} and {@code time} of a file that says from when accounts have a tag. */
@@ -17,6 +22,7 @@ public final class TagFile {
 
     private static final int TIME = 0;
     private static final int PLACE = 1;
+    private static final int STEP_ROWS = 1_024;
 
     private TagFile() {}
 
@@ -26,15 +32,38 @@ public final class TagFile {
      * @param ofLinks the options for the links. Only those about how times and text are written apply here too.
      * @param linksTime the time of any of those links
      */
-    public static SortedRows read(String file, FileOptions ofLinks, long linksTime, Duration window, Tally tally) {
+    public static SortedRows read(
+            String tag, String file, FileOptions ofLinks, long linksTime, Duration window, Tally tally) {
         FileOptions options = ofLinks.forTags();
         boolean linksHaveDates = TimeScale.ofLikelyTime(linksTime).isPresent();
         Tables tables = new Tables(new Header(options, List.of()), WIDTH, tally, (_, layout) -> {
             Columns columns = Columns.ofAccountAndTime(layout);
             options.timeScale = unitOf(layout.body(), columns.of(Role.TIME), ofLinks.timeScale, linksHaveDates);
-            return readerOf(layout, columns, tally.startOfFile());
+            return readerOf(tag, layout, columns, tally.startOfFile());
         });
-        return tables.sort(Parts.of(List.of(file), tally::say), window, () -> {});
+        SortedRows rows = tables.sort(Parts.of(List.of(file), tally::say), window, () -> {});
+        Set<String> prefixes = ofLinks.prefixesOfLinks;
+        if (rows.hasNext() && !prefixes.isEmpty() && !anyStartsWith(prefixes, rows)) {
+            rows.close();
+            throw new CommandFailure(
+                    "%s: no id starts with %s, as all ids of the links do. A file of tags has whole ids, with their prefixes. If its accounts are others, send it without the links"
+                            .formatted(
+                                    file, prefixes.stream().map(Excerpts::quote).collect(joining(" or "))));
+        }
+        return rows;
+    }
+
+    private static boolean anyStartsWith(Set<String> prefixes, SortedRows rows) {
+        Rows some = new Rows(WIDTH);
+        boolean isFound = false;
+        while (!isFound && rows.hasNext()) {
+            some.truncate(0);
+            rows.take(some, STEP_ROWS);
+            isFound = IntStream.range(0, some.size())
+                    .anyMatch(row -> prefixes.stream().anyMatch(account(some, row)::startsWith));
+        }
+        rows.rewind();
+        return isFound;
     }
 
     /**
@@ -72,7 +101,7 @@ public final class TagFile {
         return new String(rows.bytes(), rows.bytesOffset(row), rows.bytesLength(row), UTF_8);
     }
 
-    private static Section.Reader readerOf(Layout layout, Columns columns, long startOfFile) {
+    private static Section.Reader readerOf(String tag, Layout layout, Columns columns, long startOfFile) {
         int account = columns.of(Role.SRC);
         TimeColumn time = new TimeColumn(columns, layout, LinkFile.Timing.REQUIRED, Duration.ZERO);
         TableWidth width = new TableWidth(columns.width(), layout, columns, Set.of(account));
@@ -80,10 +109,13 @@ public final class TagFile {
         IdCells.checkSample(layout, layout.body(), columns, account);
         Set<Integer> used = new HashSet<>(columns.used());
         used.addAll(deleted.columns());
+        ClearedAccounts cleared = new ClearedAccounts(tag, layout, columns);
+        used.addAll(cleared.columns());
         String description = "account in " + columns.describe(account) + ", " + time.description;
         return new Section.Reader(description, used, Set.of(account), (row, out) -> {
             width.require(row);
             deleted.refuse(row);
+            cleared.check(row);
             out.add(time.read(row), startOfFile + row.line());
             DoubtfulIds.checkAny(row, account, layout.options());
             out.appendBytes(row.bytes(), row.offset(account), row.length(account));

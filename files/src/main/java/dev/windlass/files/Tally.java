@@ -29,12 +29,14 @@ public final class Tally {
     private static final class File {
         final String name;
         final String wordForRow;
-        final long rowsBefore;
+        final long linesBefore;
+        long rows;
+        long lastLine;
         long records;
         long late;
 
-        File(String name, String wordForRow, long rowsBefore) {
-            this.rowsBefore = rowsBefore;
+        File(String name, String wordForRow, long linesBefore) {
+            this.linesBefore = linesBefore;
             this.name = name;
             this.wordForRow = wordForRow;
         }
@@ -62,11 +64,13 @@ public final class Tally {
 
     void startFile(String name, String wordForRow, boolean isOneOfSeveral) {
         severalFiles = isOneOfSeveral;
-        files.add(new File(name, wordForRow, rows));
+        File last = files.isEmpty() ? null : files.getLast();
+        files.add(new File(name, wordForRow, last == null ? 0 : last.linesBefore + Math.max(last.rows, last.lastLine)));
     }
 
-    long rowsRead() {
-        return rows;
+    /** Returns what is added to a line of the file being read, to number the lines of all files in one row. */
+    long linesBeforeFile() {
+        return files.getLast().linesBefore;
     }
 
     boolean hasReadValues() {
@@ -84,10 +88,12 @@ public final class Tally {
 
     void count(Section section, String shareRead) {
         files.getLast().records += section.records.size();
+        files.getLast().rows += section.rows;
+        files.getLast().lastLine = Math.max(files.getLast().lastLine, section.lastRecordLine);
         rows += section.rows;
         hasReadValues |= section.valueRows > 0;
         skipped += section.skipped;
-        progress(() -> "Read " + rows + " rows" + shareRead);
+        progress(() -> "Read " + rows + " rows" + (severalFiles ? "" : shareRead));
     }
 
     /** Counts rows of the present file that were all valid, and the records that they gave. */
@@ -114,13 +120,13 @@ public final class Tally {
         rangeLast = place;
     }
 
-    /** Like {@link #refuse}, for a row that is known by its number among the rows of all files. */
+    /** Like {@link #refuse}, for a row that is known by its number among the lines of all files. */
     public void refuseRow(long number, String reason, String detail) {
         int file = files.size() - 1;
-        while (file > 0 && files.get(file).rowsBefore >= number) {
+        while (file > 0 && files.get(file).linesBefore >= number) {
             file--;
         }
-        refuse(file * PLACES_PER_FILE + number - files.get(file).rowsBefore, reason, detail);
+        refuse(file * PLACES_PER_FILE + number - files.get(file).linesBefore, reason, detail);
     }
 
     /** Counts links that an entry of the deny-list has denied. Somebody has asked for that, so their lines are not reported. */

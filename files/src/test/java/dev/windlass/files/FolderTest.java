@@ -116,6 +116,14 @@ class FolderTest {
     }
 
     @Test
+    void anExportIsNamedAsOne() throws IOException {
+        write("deny-list.parquet", "");
+        write("links/a.csv", "src,dst,time\n1,2,5\n");
+
+        assertStops("is an export");
+    }
+
+    @Test
     void aFolderWithoutRowsOrWithALoopStops() throws IOException {
         write("_SUCCESS", "");
         assertStops("no files with rows");

@@ -102,6 +102,23 @@ class LookupFileTest {
         assertThat(told.toString()).contains("date=2024-01-03/a.csv, line 2: expired");
     }
 
+    @Test
+    void linesRiseInTheOrderOfTheFilesWhateverTheyHold() throws IOException {
+        Files.writeString(directory.resolve("a.csv"), "account,time,memo\n1,2024-01-01,\"a\nb\nc\"\n2,2024-01-01,d\n");
+        Files.writeString(directory.resolve("b.csv"), "u3,2024-01-01\n");
+        Files.writeString(directory.resolve("c.csv"), "account,time\n4,2024-01-01\n");
+        Tally tally = new Tally(new PrintWriter(told));
+
+        try (LookupFile file = LookupFile.read(directory.toString(), new FileOptions(), List.of(), "", false, tally)) {
+            List<Entry> entries = file.next(10);
+            assertThat(entries).flatMap(Entry::accounts).containsExactly("1", "2", "u3", "4");
+            assertThat(entries).map(Entry::line).containsExactly(2L, 5L, 6L, 8L);
+        }
+        tally.refuseRow(5, "expired", "gone");
+        tally.say(tally.summary());
+        assertThat(told.toString()).contains("a.csv, line 5: expired");
+    }
+
     private List<Entry> read(String text, String column, String prefix) throws IOException {
         return readWith(text, column == null ? List.of() : List.of(column), prefix);
     }

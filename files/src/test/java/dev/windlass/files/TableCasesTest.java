@@ -112,7 +112,8 @@ class TableCasesTest {
         new CommandLine(options).setCaseInsensitiveEnumValuesAllowed(true).parseArgs(arguments);
         Tally tally = new Tally(new PrintWriter(new StringWriter()));
         Rows rows = new Rows(TagFile.WIDTH);
-        try (SortedRows sorted = TagFile.read(file.toString(), options, NOON, Duration.ofDays(100_000), tally)) {
+        try (SortedRows sorted =
+                TagFile.read("fraud", file.toString(), options, NOON, Duration.ofDays(100_000), tally)) {
             while (sorted.hasNext()) {
                 sorted.take(rows, Integer.MAX_VALUE);
             }

@@ -17,4 +17,13 @@ public final class Prefixes {
         }
         return prefix;
     }
+
+    /** Throws an {@link IllegalArgumentException} if a prefix that ids are matched against is meant as a pattern. It would match none. */
+    public static void requireNoStar(String option, String prefix) {
+        if (prefix.contains("*")) {
+            throw new IllegalArgumentException(
+                    "%s takes the start of ids, and %s would match only ids with a *. A prefix needs no star, as in device:"
+                            .formatted(option, Excerpts.quote(prefix)));
+        }
+    }
 }

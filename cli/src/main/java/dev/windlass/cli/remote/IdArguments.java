@@ -52,6 +52,9 @@ public final class IdArguments {
         prefixes.stream()
                 .filter(prefix -> !literal.include(prefix) && Doubt.hasInvisiblePart(prefix))
                 .forEach(prefix -> problems.put(prefix, Doubt.INVISIBLE.problem()));
+        prefixes.stream()
+                .filter(prefix -> !literal.include(prefix) && prefix.contains("*"))
+                .forEach(prefix -> problems.put(prefix, "has a star, which a prefix does not need"));
         excuse(problems, listed);
         refuseFirst(problems);
     }

@@ -15,6 +15,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLong;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
 /** What every command that calls a cluster has: its URL, a client, and errors in plain words. */
@@ -89,6 +90,10 @@ abstract class RemoteCommand implements Callable<Integer> {
                 throw new CommandFailure(option + " does not go with " + beside);
             }
         }
+    }
+
+    protected final ParameterException wrongUsage(String message) {
+        return new ParameterException(spec.commandLine(), message);
     }
 
     /** Returns the options that the command line gave to one of the command's picocli mixins, each as {@code NAME=VALUE}. */

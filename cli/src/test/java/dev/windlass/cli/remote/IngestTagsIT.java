@@ -22,6 +22,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code ingest --tags} gives accounts a tag from their own times on. */
 @Timeout(300)
@@ -148,6 +150,8 @@ class IngestTagsIT {
             assertThat(run.exitCode()).as(run.err()).isZero();
             assertThat(run.err()).contains("2 rows of the tag fraud count from window", "wall clock");
 
+            assertThat(run("ingest", none, "--tags=fraud=" + tags).out()).isEqualTo(run.out());
+
             run("ingest", "--late=restamp", file("src,dst,time\n", Stream.of("1,2," + System.currentTimeMillis())));
             long later = client.tag("fraud").add(List.of());
             assertThat(client.window(later + 1, Duration.ofMinutes(1))
@@ -156,6 +160,87 @@ class IngestTagsIT {
                             .tags())
                     .isEqualTo(Map.of("fraud", 2L));
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRowThatWasTooFarAheadIsJudgedAgainUntilItCounts(boolean goesLive) throws IOException {
+        String links = pairsFrom(START);
+        String tags = file("account,time\n", Stream.of("a1,2024-01-01 00:05", "a2,2025-01-01 00:05"));
+
+        try (RunningCluster cluster = start("--clock", "manual", "--window", "1s", "--grace", "1s");
+                WindlassClient client = new WindlassClient(URI.create(url))) {
+            for (int run = 0; run < 2; run++) {
+                assertThat(run("ingest", links, "--tags=fraud=" + tags).out()).contains("1 accepted, 1 refused");
+            }
+            client.tag("fraud").remove(List.of("a1"));
+            if (goesLive) {
+                client.useWallClock();
+            }
+            String later = pairsFrom(Instant.parse("2025-01-01T00:00:00Z").toEpochMilli());
+            assertThat(run("ingest", later, "--tags=fraud=" + tags).out()).contains("2 accepted, 0 refused");
+
+            long window = client.tag("fraud").add(List.of());
+            if (!goesLive) {
+                cluster.publish(window);
+            }
+            assertThat(client.window(window, Duration.ofMinutes(3)).lookup(List.of("a1", "a2")))
+                    .map(found -> found.tags().size())
+                    .containsExactly(0, 1);
+        }
+    }
+
+    @Test
+    void withMoreLinksToComeTagsCloseNoWindowPastTheLastLink() throws IOException {
+        String soon = file("account,time\n", Stream.of("a1,2024-01-01 03:25", "a2,2024-01-01 03:30"));
+        String alone = file("account,time\n", Stream.of("a3,2024-01-01 03:40"));
+        String many = file("account,time\n", IntStream.range(0, 10_001).mapToObj(n -> n + "x,2024-01-01 03:40"));
+
+        try (RunningCluster _ = start("--clock", "manual");
+                WindlassClient client = new WindlassClient(URI.create(url))) {
+            assertThat(run("ingest", pairsFrom(START), "--keep-open", "--tags=fraud=" + many)
+                            .err())
+                    .contains("10001 rows of tags are later than the last link");
+            assertThat(run("ingest", pairsFrom(START), "--keep-open", "--tags=fraud=" + soon)
+                            .exitCode())
+                    .isZero();
+            assertThat(run("ingest", "--keep-open", "--tags=fraud=" + alone).exitCode())
+                    .isZero();
+
+            assertThat(run("ingest", pairsFrom(START + 200 * MINUTE)).out()).contains("200 accepted, 0 refused");
+            assertThat(client.latest().lookup(List.of("a1", "a2", "a3")))
+                    .allMatch(found -> found.tags().containsKey("fraud"));
+        }
+    }
+
+    @Test
+    void aFileOfTagsHasTheChecksOfAFileOfLinks() throws IOException {
+        String links = pairsFrom(START);
+        try (RunningCluster _ = start("--clock", "manual")) {
+            for (String verdict : List.of("is_fraud,1,0", "label,true,False", "Status,confirmed,cleared", "mule,Y,N")) {
+                String[] cells = verdict.split(",", -1);
+                String tags = file(
+                        "account,time," + cells[0] + "\n",
+                        Stream.of("a1,2024-01-01," + cells[1], "a2,2024-01-01," + cells[2]));
+                assertThat(run("ingest", links, "--tags=mule=" + tags).err())
+                        .contains("line 3 has '%s' in '%s'".formatted(cells[2], cells[0]));
+            }
+
+            String tags = file("account,time,retries,memo\n", Stream.of("a1,2024-01-01,0,\"a \\\"b\\\", c\""));
+            String option = "--tags=fraud=" + tags;
+            assertThat(run("ingest", links, option, "--backslash-escapes", "--src-prefix=u:", "--dst-prefix=c:")
+                            .err())
+                    .contains("no id starts with 'c:' or 'u:'");
+            assertThat(run("ingest", links, option, "--backslash-escapes", "--dst-prefix=c:")
+                            .out())
+                    .contains("Tag fraud: 2 rows read: 1 accepted");
+        }
+    }
+
+    private String pairsFrom(long time) throws IOException {
+        return file(
+                "src,dst,time\n",
+                IntStream.range(0, 200).mapToObj(n -> "a" + n + ",b" + n + "," + (time + n * MINUTE)));
     }
 
     private RunningCluster start(String... options) throws IOException {

@@ -2,6 +2,7 @@ package dev.windlass.files.folders;
 
 import static java.util.stream.Collectors.toMap;
 
+import dev.windlass.files.export.ExportFolder;
 import dev.windlass.files.parquet.ParquetFile;
 import dev.windlass.text.CommandFailure;
 import java.io.IOException;
@@ -121,6 +122,10 @@ public final class Parts {
     }
 
     private void addFolder(Path folder, String named) throws IOException {
+        if (new ExportFolder(folder).isExport()) {
+            throw new CommandFailure("%s is an export of a cluster, which only ingest loads whole. Its links are in %s"
+                    .formatted(folder, folder.resolve("links")));
+        }
         Path realFolder = real.ofFolder(folder);
         Optional<DeltaTable> table = tableOfAny(List.of(absolute(folder), realFolder));
         if (table.isPresent()) {

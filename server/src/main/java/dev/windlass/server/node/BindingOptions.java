@@ -4,16 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.windlass.server.jobs.JobSpec;
 import dev.windlass.text.Excerpts;
+import dev.windlass.text.KindLists;
 import dev.windlass.text.Prefixes;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,14 +30,6 @@ public final class BindingOptions {
 
     /** The names of the {@link Choice}s, or stored settings, that these options set. */
     static final List<String> CHOICES = List.of(Choice.PARAMETER + KINDS_PARAMETER, Choice.PARAMETER + CAPS_PARAMETER);
-
-    private static final Pattern BETWEEN_KINDS = Pattern.compile("(?<!\\\\),");
-
-    /**
-     * Matches a kind that is surely a mistake, and that no link would have: one with a space or a quote at either end, or a lone
-     * {@code *}.
-     */
-    private static final Pattern MISTYPED_KIND = Pattern.compile("^[\\s'\"]|[\\s'\"]$|^\\*$");
 
     /**
      * Keeps links of weak kinds, such as payments, from joining everybody into one ring. It is off because only the
@@ -87,7 +78,7 @@ public final class BindingOptions {
         SortedMap<String, String> parameters = new TreeMap<>(job.parameters());
         if (!kindLists.isEmpty()) {
             requireNotGiven(KINDS, KINDS_PARAMETER, alsoGiven);
-            parameters.put(KINDS_PARAMETER, encode(kindLists.stream().flatMap(BindingOptions::kindsIn)));
+            parameters.put(KINDS_PARAMETER, encode(KindLists.parse(KINDS, kindLists).stream()));
         }
         if (hasCaps()) {
             requireNotGiven(CAP, CAPS_PARAMETER, alsoGiven);
@@ -128,18 +119,6 @@ public final class BindingOptions {
         }
     }
 
-    private static Stream<String> kindsIn(String list) {
-        List<String> kinds = Arrays.stream(BETWEEN_KINDS.split(list, -1))
-                .map(kind -> kind.replace("\\,", ","))
-                .toList();
-        if (kinds.stream().anyMatch(kind -> MISTYPED_KIND.matcher(kind).find())) {
-            throw new IllegalArgumentException(
-                    "%s takes kinds with only commas between them, as in card,device, and not %s. Leave it out for all kinds"
-                            .formatted(KINDS, Excerpts.quote(list)));
-        }
-        return kinds.stream();
-    }
-
     /**
      * Checks a rule {@code PREFIX=N}, and returns it without leading zeros in the number, since nodes and backups compare rules as
      * text.
@@ -151,6 +130,9 @@ public final class BindingOptions {
                     "%s takes one PREFIX=N, as in device:=10, and not %s".formatted(CAP, Excerpts.quote(rule)));
         }
         Prefixes.requireOne(CAP, rule);
+        if (!rule.substring(0, sign).equals("*")) {
+            Prefixes.requireNoStar(CAP, rule);
+        }
         return rule.substring(0, sign + 1) + Integer.parseInt(rule.substring(sign + 1));
     }
 

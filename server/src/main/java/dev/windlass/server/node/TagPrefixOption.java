@@ -44,6 +44,7 @@ final class TagPrefixOption {
             throw new IllegalArgumentException("Give %s or %s, not both".formatted(NAME, CHOICE));
         }
         rules.forEach(rule -> Prefixes.requireOne(NAME, rule.substring(rule.indexOf('=') + 1)));
+        rules.forEach(rule -> Prefixes.requireNoStar(NAME, rule));
         SortedMap<String, String> parameters = new TreeMap<>(job.parameters());
         parameters.put(
                 PARAMETER,

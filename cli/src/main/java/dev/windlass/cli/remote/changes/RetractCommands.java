@@ -12,6 +12,7 @@ import dev.windlass.client.WindlassClient;
 import dev.windlass.client.WindlassException;
 import dev.windlass.client.WindowReader;
 import dev.windlass.text.CommandFailure;
+import dev.windlass.text.KindLists;
 import dev.windlass.text.Times;
 import java.net.HttpURLConnection;
 import java.time.Instant;
@@ -289,12 +290,17 @@ public final class RetractCommands {
             }
             if (to != null) {
                 Removal seen = Removal.ofSeen(from == null ? "0" : checkedTime(from), checkedTime(to));
-                return kind == null ? seen : seen.withKind(kind);
+                return kind == null ? seen : seen.withKind(only(kind));
             }
             return Removal.ofAccounts(accounts)
                     .andLinks(IntStream.range(0, ends.size() / 2)
-                            .mapToObj(pair -> new Removal.Pair(ends.get(2 * pair), ends.get(2 * pair + 1), kind))
+                            .mapToObj(pair -> new Removal.Pair(
+                                    ends.get(2 * pair), ends.get(2 * pair + 1), kind == null ? null : only(kind)))
                             .toList());
+        }
+
+        private static String only(String kind) {
+            return CommandFailure.onBadInput(() -> KindLists.parseOne("--kind", kind));
         }
     }
 

@@ -47,8 +47,8 @@ import picocli.CommandLine.Parameters;
 public final class IngestCommand extends RemoteCommand {
     private static final Duration PUBLISH_POLL = Duration.ofSeconds(2);
 
-    @Parameters(paramLabel = "FILE", arity = "1..*", description = LinkFile.DESCRIPTION)
-    private List<String> files;
+    @Parameters(paramLabel = "FILE", arity = "0..*", description = LinkFile.DESCRIPTION)
+    private List<String> files = List.of();
 
     /**
      * Lets later links join the file's last window. It is off so that the command ends with all its links
@@ -97,6 +97,9 @@ public final class IngestCommand extends RemoteCommand {
 
     @Override
     protected int run(WindlassClient impatient) throws InterruptedException {
+        if (files.isEmpty() && !tags.areGiven()) {
+            throw wrongUsage("Missing required parameter: 'FILE'. Only --tags needs none");
+        }
         // Register the writer even while a restore is running, so that it is there before an admin can confirm that all
         // senders are.
         Status cluster = statusOnce(_ -> true, impatient, new Tally(err()));

@@ -12,12 +12,11 @@ import dev.windlass.cli.remote.ingest.sending.WatermarkLimit;
 import dev.windlass.client.Status;
 import dev.windlass.client.Tag;
 import dev.windlass.client.Verdict;
+import dev.windlass.client.WindlassException;
 import dev.windlass.files.SortedRows;
 import dev.windlass.files.TagFile;
 import dev.windlass.files.Tally;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
@@ -29,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class TagUpload {
     private static final int MAX_ROWS = 10_000;
+    private static final int KEY_OF_OTHER_ROWS = 422;
 
     private final String name;
     private final Tag tag;
@@ -102,36 +102,30 @@ final class TagUpload {
     }
 
     /**
-     * Sends a batch. A repeated key returns its old verdict, so rows that were too far ahead for an earlier run are sent again under
-     * a new key.
+     * Sends a batch. A key that an earlier run has used keeps its verdict, so the rows that this refused are sent again under a key of
+     * their own, and so on. Every run follows the same chain of keys, and so sends no accepted row twice.
      */
     private Verdict send(Rows batch, @Nullable Long from, @Nullable Long until) {
-        List<Integer> refused = new ArrayList<>();
-        for (List<Integer> left = IntStream.range(0, batch.size()).boxed().toList(); !left.isEmpty(); ) {
-            List<Integer> sent = left;
-            List<Integer> future =
-                    sendOnce(batch, sent, from, until).stream().map(sent::get).toList();
-            left = future.stream()
-                    .filter(row -> until != null && TagFile.time(batch, row) < until)
+        List<Integer> left = IntStream.range(0, batch.size()).boxed().toList();
+        boolean isJudgedNow = false;
+        for (int refusals = 0; !left.isEmpty() && !isJudgedNow; ) {
+            List<Tag.Dated> accounts = left.stream()
+                    .map(row -> new Tag.Dated(TagFile.account(batch, row), TagFile.time(batch, row)))
                     .toList();
-            // If all rows were refused, a retry would have the same rows and so the same key. Stop then.
-            left = left.size() == sent.size() ? List.of() : left;
-            refused.addAll(future);
-            refused.removeAll(Set.copyOf(left));
+            String key = keyOf(accounts) + (refusals == 0 ? "" : "-" + refusals);
+            isJudgedNow = tag.turnOf(key).number() == 0;
+            List<Integer> future = from != null && until != null
+                    ? addDated(key, accounts, from, until)
+                    : isJudgedNow ? addNow(key, accounts) : refusedEarlier(key, accounts);
+            // The same rows would have the same key.
+            refusals = future.size() == left.size() ? refusals + 1 : 0;
+            left = future.stream().map(left::get).toList();
         }
-        return Verdicts.rejecting(refused.stream().sorted().toList(), "future", batch);
+        return Verdicts.rejecting(left, "future", batch);
     }
 
-    /** Sends the rows {@code some} of a batch, and returns the indices within {@code some} of those that were too far in the future. */
-    private List<Integer> sendOnce(Rows batch, List<Integer> some, @Nullable Long from, @Nullable Long until) {
-        List<Tag.Dated> accounts = some.stream()
-                .map(row -> new Tag.Dated(TagFile.account(batch, row), TagFile.time(batch, row)))
-                .toList();
-        String key = keyOf(accounts);
-        if (from == null || until == null) {
-            addNow(key, accounts);
-            return List.of();
-        }
+    /** Returns the indices of the accounts whose times were too far in the future, as the two methods below do. */
+    private List<Integer> addDated(String key, List<Tag.Dated> accounts, long from, long until) {
         Tag.Dating dating = tag.addDated(key, accounts, from, until);
         noteMoved(
                 accounts.stream()
@@ -141,19 +135,23 @@ final class TagUpload {
         return dating.future();
     }
 
-    /**
-     * Adds the tag now, since on the wall clock the rows' times are ignored. It skips a key that is already used, perhaps by a run
-     * before the cluster went live.
-     */
-    private void addNow(String key, List<Tag.Dated> accounts) {
-        if (tag.turnOf(key).number() == 0) {
-            noteMoved(
-                    accounts.size(),
-                    tag.changeInTurn(
-                            key,
-                            Tag.ONLY_TURN,
-                            /* adds= */ true,
-                            accounts.stream().map(Tag.Dated::account).toList()));
+    /** Adds the tag now, since on the wall clock the rows' times are ignored. */
+    private List<Integer> addNow(String key, List<Tag.Dated> accounts) {
+        List<String> ids = accounts.stream().map(Tag.Dated::account).toList();
+        noteMoved(ids.size(), tag.changeInTurn(key, Tag.ONLY_TURN, /* adds= */ true, ids));
+        return List.of();
+    }
+
+    /** Fetches a used key's verdict on the wall clock, by repeating the call that a run on the manual clock has made. */
+    private List<Integer> refusedEarlier(String key, List<Tag.Dated> accounts) {
+        try {
+            return tag.addDated(key, accounts, 0, 0).future();
+        } catch (WindlassException e) {
+            if (e.status() != KEY_OF_OTHER_ROWS) {
+                throw e;
+            }
+            // The key was used without times, by addNow, which refuses no row.
+            return List.of();
         }
     }
 

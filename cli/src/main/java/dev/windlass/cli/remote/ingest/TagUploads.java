@@ -69,7 +69,8 @@ final class TagUploads implements AutoCloseable {
         long linksTime = links.hasNext() ? cluster.startOf(links.nextWindow()) : System.currentTimeMillis();
         for (Named each : named()) {
             Tally tally = new Tally(err);
-            SortedRows rows = TagFile.read(each.file, ofLinks, linksTime, Duration.ofMillis(cluster.windowMs()), tally);
+            SortedRows rows =
+                    TagFile.read(each.tag, each.file, ofLinks, linksTime, Duration.ofMillis(cluster.windowMs()), tally);
             Tag tag = client.tag(each.tag);
             uploads.add(new TagUpload(
                     each.tag,
@@ -93,16 +94,25 @@ final class TagUploads implements AutoCloseable {
         long total = sources.stream().mapToLong(source -> source.rows.size()).sum();
         Queue<Source> left = new PriorityQueue<>(Comparator.comparingLong(source -> source.rows.nextWindow()));
         sources.stream().filter(source -> source.rows.hasNext()).forEach(left::add);
+        long lastOfLinks = -1;
+        long tagsPastLinks = 0;
         for (Source next = left.poll(); next != null; next = left.poll()) {
             long window = next.rows.nextWindow();
             next.taken.truncate(0);
             next.rows.take(next.taken, STEP_ROWS);
             watermarkLimit.note(window, next.taken.size(), total);
+            if (next.rows.equals(links)) {
+                lastOfLinks = window;
+                tagsPastLinks = 0;
+            } else if (window > lastOfLinks) {
+                tagsPastLinks += next.taken.size();
+            }
             if (next.rows.hasNext()) {
                 left.add(next);
             }
         }
         sources.forEach(source -> source.rows.rewind());
+        watermarkLimit.noteEndOfLinks(lastOfLinks, tagsPastLinks);
     }
 
     /** Starts sending the batches that begin in a window or before it. */

@@ -14,6 +14,7 @@ import dev.windlass.files.Tally;
 import dev.windlass.files.export.LabelsFormat;
 import dev.windlass.files.export.TableWriter;
 import dev.windlass.text.CommandFailure;
+import dev.windlass.text.KindLists;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.time.Duration;
@@ -85,7 +86,7 @@ public final class LookupCommand extends RemoteCommand {
             names = "--follow-kind",
             paramLabel = "KIND",
             description =
-                    "With --hops, follow only links of this kind. May be repeated. An empty one stands for links without a kind.")
+                    "With --hops, follow only links of these kinds, as in card,device. An empty one stands for links without a kind.")
     private List<String> kinds = new ArrayList<>();
 
     @Option(
@@ -128,9 +129,7 @@ public final class LookupCommand extends RemoteCommand {
         FeatureTable table = new FeatureTable(columns, ReadCommands.tagsIn(impatient.latest()), hops);
         ExecutorService callers = Executors.newFixedThreadPool(CALLS_AT_ONCE);
         try (WindlassClient client = connect(PATIENCE);
-                LookupFile entries = LookupFile.read(file, options, columns, prefix, table.namesEachAccount(), tally)) {
-            // Fetching the status tells the client of the cluster's other nodes.
-            client.recentStatus();
+                LookupFile entries = read(client, table, tally)) {
             TableWriter out = TableWriter.of(format, table.columns(), System.out);
             int blockRows = blockRows(table);
             int callRows = Math.ceilDiv(search == null ? CALL_IDS : CALL_IDS_WITH_SEARCH, idsInARow());
@@ -158,6 +157,12 @@ public final class LookupCommand extends RemoteCommand {
         return tally.exitCode();
     }
 
+    private LookupFile read(WindlassClient client, FeatureTable table, Tally tally) {
+        // The client learns the other nodes from this call, while the node in --url is known to answer.
+        client.recentStatus();
+        return LookupFile.read(file, options, columns, prefix, table.namesEachAccount(), tally);
+    }
+
     private @Nullable Search search() {
         if (hops == null) {
             if (!kinds.isEmpty() || maxDegree != null || limit != null) {
@@ -167,7 +172,7 @@ public final class LookupCommand extends RemoteCommand {
         }
         return new Search(
                 hops,
-                kinds,
+                CommandFailure.onBadInput(() -> KindLists.parse("--follow-kind", kinds)),
                 Objects.requireNonNullElse(maxDegree, Search.DEFAULT.maxDegree()),
                 Objects.requireNonNullElse(limit, Search.DEFAULT.limit()));
     }

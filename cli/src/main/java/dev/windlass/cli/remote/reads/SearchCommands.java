@@ -8,6 +8,7 @@ import dev.windlass.client.WindlassClient;
 import dev.windlass.client.WindowReader;
 import dev.windlass.text.CommandFailure;
 import dev.windlass.text.Excerpts;
+import dev.windlass.text.KindLists;
 import dev.windlass.text.Times;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,7 +31,7 @@ public final class SearchCommands {
                 names = "--kind",
                 paramLabel = "KIND",
                 description =
-                        "Follow only links of this kind. May be repeated. An empty one stands for links without a kind.")
+                        "Follow only links of these kinds, as in card,device. An empty one stands for links without a kind.")
         private List<String> kinds = new ArrayList<>();
 
         @Option(
@@ -45,7 +46,7 @@ public final class SearchCommands {
 
         Search search() {
             return Search.DEFAULT
-                    .withKinds(kinds)
+                    .withKinds(CommandFailure.onBadInput(() -> KindLists.parse("--kind", kinds)))
                     .withMaxDegree(Objects.requireNonNullElse(maxDegree, Search.DEFAULT.maxDegree()));
         }
     }

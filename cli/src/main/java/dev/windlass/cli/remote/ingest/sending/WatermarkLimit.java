@@ -3,6 +3,7 @@ package dev.windlass.cli.remote.ingest.sending;
 import dev.windlass.api.Rows;
 import dev.windlass.client.Status;
 import dev.windlass.client.Verdict;
+import dev.windlass.text.CommandFailure;
 import dev.windlass.text.DateRange;
 import java.time.Duration;
 import java.time.Instant;
@@ -106,6 +107,26 @@ public final class WatermarkLimit {
             lastToClose = OptionalLong.of(window);
         }
         rowsNoted += rows;
+    }
+
+    /**
+     * Notes the window of the last link, or -1, once all rows are noted. If more links follow, the tags after it must not close those
+     * links' windows, and so wait in open ones.
+     *
+     * @throws CommandFailure if too many would wait
+     */
+    public void noteEndOfLinks(long window, long laterTags) {
+        if (!moreFollows || !cluster.isOnManualClock()) {
+            return;
+        }
+        if (laterTags > ROWS_THAT_CAN_WAIT) {
+            throw new CommandFailure(
+                    "%d rows of tags are later than the last link, and only %d can wait in open windows. Send them with the links of their time"
+                            .formatted(laterTags, ROWS_THAT_CAN_WAIT));
+        }
+        if (lastToClose.orElse(-1) > window) {
+            lastToClose = window < 0 ? OptionalLong.empty() : OptionalLong.of(window);
+        }
     }
 
     /**
