@@ -154,14 +154,17 @@ def test_no_window_waits_for_itself_or_for_a_reader_s_export(node: StandIn, on_w
         wait_until(lambda: node.marks[-1] > began + WINDOW, "a later mark")
 
 
-def test_windows_wait_while_links_are_read(node: StandIn) -> None:
+def test_windows_wait_from_a_call_s_first_link_while_the_rest_are_read(node: StandIn) -> None:
     def links() -> Iterator[Link]:
         began = now()
+        wait_until(lambda: node.marks[-1] > began, "a later mark")
+        yield Link("ann", "bob", now())
+        began = now()
         assert node.mark_after_a_while() <= began
-        yield Link("ann", "bob", began)
+        yield Link("bob", "cy", began)
 
     with Client(node.url) as client:
-        assert client.writer().send(links()).accepted == 1
+        assert client.writer().send(links()).accepted == 2
 
 
 @pytest.mark.parametrize("is_replaying", [False, True])

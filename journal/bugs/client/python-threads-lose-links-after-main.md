@@ -6,8 +6,8 @@
 
 **Cause.** Every send and lookup went to a `ThreadPoolExecutor`. CPython closes all such pools when the main thread returns, and only then waits for the other threads.
 
-**Fix.** Calls run on plain threads (`_threads.py`), or on the caller's if none can start. The package still imports `concurrent.futures.thread`: pyarrow imports it when it first reads a frame, and that import fails too once the main thread has returned.
+**Fix.** Calls run on daemon threads of the package's own (`_threads.py`), or on the caller's if none can start. The package still imports `concurrent.futures.thread`: pyarrow imports it when it first reads a frame, and that import fails too once the main thread has returned.
 
 **Test.** `test_writer.py`, `test_threads_go_on_after_the_main_thread_has_returned`.
 
-**Cost.** Each attempt of a lookup starts a thread.
+**Cost.** Up to 64 idle threads stay for the life of the process. With a new thread for each attempt, a lookup took 1.2 to 1.7 ms of processor time on a crowded machine, against 0.65 to 0.9 ms before.

@@ -46,7 +46,7 @@ class Nodes:
             self._nodes.remove(best)
             self._nodes.append(best)
         for node in due:
-            _threads.start("probe", partial(self._probe, node))
+            _threads.start(partial(self._probe, node))
         return best
 
     def learn(self, listed: Collection[str]) -> None:

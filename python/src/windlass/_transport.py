@@ -179,7 +179,7 @@ class Transport:
                     yield under_way.popleft().result()
                 waiting = ExitStack()
                 waiting.enter_context(self._watcher.waiting(call))
-                under_way.append(_threads.start("call", partial(answer_to, call, waiting)))
+                under_way.append(_threads.start(partial(answer_to, call, waiting)))
             while under_way:
                 yield under_way.popleft().result()
         finally:
@@ -266,7 +266,7 @@ class Transport:
                     slow.is_silent = True
                 if room.acquire(timeout=0 if attempts else deadline - now):
                     tried.append(self.nodes.choose(tried))
-                    attempts[_threads.start("lookup", partial(attempt, tried[-1]))] = tried[-1]
+                    attempts[_threads.start(partial(attempt, tried[-1]))] = tried[-1]
                 else:
                     cause = "this program has too many lookups under way"
                 now = time.monotonic()
@@ -326,7 +326,7 @@ class Transport:
     ) -> BaseHTTPResponse:
         """Waits for a reply that may take long to begin, but leaves a node that answers no probe either."""
         gives_up_at = time.monotonic() + timeout
-        reply = _threads.start("call", request)
+        reply = _threads.start(request)
         while not wait([reply], PROBE_SECONDS).done:
             has_stopped = len(self.nodes) > 1 and not self._answers_probe(node.url, "/live", probe_timeout)
             if not reply.done() and (has_stopped or time.monotonic() > gives_up_at):
@@ -379,7 +379,7 @@ class Transport:
 
         if time.monotonic() >= self._next_listing_at:
             self._next_listing_at = time.monotonic() + SECONDS_BETWEEN_LISTINGS
-            _threads.start("nodes", list_nodes)
+            _threads.start(list_nodes)
 
     def _answers_probe(self, url: str, path: str = "/health", timeout: float = PROBE_SECONDS) -> bool:
         try:

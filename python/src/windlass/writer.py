@@ -55,6 +55,9 @@ class Writer:
         with the time of the first open window.
         """
         self._require_open()
+        if isinstance(links, Iterator):
+            # A generator may wait long for its first link, and no window need wait with it.
+            links = chain(list(islice(links, 1)), links)
         with self._marks.sending() as note_links:
             rows = rows_of(links, time_unit)
             if not rows:
