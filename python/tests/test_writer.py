@@ -168,13 +168,13 @@ def test_windows_wait_from_a_call_s_first_link_while_the_rest_are_read(node: Sta
 
 
 @pytest.mark.parametrize("is_replaying", [False, True])
-def test_a_refused_change_asks_for_the_room_of_the_window_that_it_holds(node: StandIn, is_replaying: bool) -> None:
+def test_a_change_asks_for_the_room_of_the_window_that_it_holds(node: StandIn, is_replaying: bool) -> None:
     node.is_replaying = is_replaying
     node.status_of = lambda request: 200 if "Windlass-Holding" in request.headers else 429
     with Client(node.url, patience=30) as client:
         client.writer().replayed_until(77)
         client.tag("fraud", ["ann"])
-    assert int(node.requests[-1].headers["Windlass-Holding"]) in node.marks
+    assert int(node.requests[0].headers["Windlass-Holding"]) in node.marks
 
 
 @pytest.mark.parametrize("key", [None, "monday"])

@@ -10,4 +10,4 @@
 
 **Test.** `test_writer.py`, `test_threads_go_on_after_the_main_thread_has_returned`.
 
-**Cost.** Up to 64 idle threads stay for the life of the process. With a new thread for each attempt, a lookup took 1.2 to 1.7 ms of processor time on a crowded machine, against 0.65 to 0.9 ms before.
+**Cost.** Up to 64 idle threads stay for the life of the process. With a new thread for each attempt, a lookup took 1.2 to 1.7 ms of processor time on a crowded machine, against 0.65 to 0.9 ms before. With threads that are used again it takes 0.46 to 0.73 ms.

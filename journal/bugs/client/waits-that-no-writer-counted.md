@@ -9,6 +9,6 @@
 **Fix.** Python's transport tells the writers of every request, and a send holds the mark from its first link. `lookupAsync` tells the writer too.
 Python has the rule for pauses. In both clients, whichever thread wakes first now notes the pause. Before, only Java's thread of marks did, so a link that was handed over ahead of it was waited for only for a second.
 
-**Tests.** `test_writer.py`, `test_windows_wait_…`; `AutomaticWriterTest.soDoesALookupThatReturnsAtOnce`; the timelines with `pause` and `hand`.
+**Tests.** `test_writer.py`, `test_windows_wait_…`; `AutomaticWriterTest.aLookupThatReturnsAtOnce…`; the timelines with `pause` and `hand`.
 
 **Cost.** Windows wait while `send` reads a slow generator. At first I held the mark from the start of the call, and a generator that waited for traffic would have held every window. In a Java client that writes, `lookupAsync` takes the writer's lock twice.

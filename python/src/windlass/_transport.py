@@ -197,12 +197,12 @@ class Transport:
         gives_up_at = time.monotonic() + (self.patience if patience is None else patience)
         has_key = "Idempotency-Key" in call.headers
         change, number, timeouts = uuid.uuid4(), 1, 0
-        pause, may_be_stored, was_overloaded = FIRST_PAUSE_SECONDS, False, False
+        pause, may_be_stored = FIRST_PAUSE_SECONDS, False
         node = self.nodes.choose()
         while True:
             headers = {"Windlass-Attempt": f"{change}/{number}"} if call.numbers_attempts else {}
             # Room comes free only as windows close, so a call that keeps one open must get that window's room.
-            if has_key and was_overloaded and (held_time := self._watcher.held_time(call)) is not None:
+            if has_key and (held_time := self._watcher.held_time(call)) is not None:
                 headers[HOLDING_HEADER] = str(held_time)
             try:
                 sent_at = time.monotonic()
@@ -220,7 +220,6 @@ class Transport:
                 timeouts += failure.timed_out
                 number += failure.status not in (OVERLOADED, 503)
                 may_be_stored |= failure.status != OVERLOADED
-                was_overloaded |= failure.status == OVERLOADED
                 # An overload is the whole cluster's, so going to another node at once would only add to it.
                 pause = LONGEST_PAUSE_SECONDS if failure.status == OVERLOADED else pause
                 if time.monotonic() + pause > gives_up_at:

@@ -167,19 +167,20 @@ final class AutomaticWriter implements AutoCloseable, Transport.Watcher {
     }
 
     /**
-     * Marks a refused batch as one that the writer's mark waits for. The cluster then gives it the room of the
-     * mark's window, instead of keeping it waiting for that window to close.
+     * Marks a call as one that the writer's mark waits for. The cluster then gives it the room of the mark's window, instead of
+     * keeping it waiting for that window to close. A batch of links names its writer, which does the same until it is refused.
      */
     @Override
-    public Call afterOverload(Call call) {
+    public Call beforeAttempt(Call call, boolean wasOverloaded) {
         Registration writer = registration;
         boolean isOwn = writer != null
                 && call.isBatch()
                 && call.headers().getOrDefault(Call.WRITER, writer.name).equals(writer.name);
-        if (writer != null && isOwn) {
+        if (writer != null && isOwn && wasOverloaded) {
             writer.noteOverload();
         }
-        return isOwn && progress.timing() != null ? call.withHeldTime(mark()) : call;
+        boolean namesMark = isOwn && (wasOverloaded || !call.isSubmission());
+        return namesMark && progress.timing() != null ? call.withHeldTime(mark()) : call;
     }
 
     /** Ends the writer, if a node answers soon. Otherwise it lapses. */

@@ -75,8 +75,8 @@ final class Transport implements AutoCloseable {
             return () -> {};
         }
 
-        /** Returns a call as it is to be repeated after a 429. */
-        default Call afterOverload(Call call) {
+        /** Returns a call as its next attempt is to be sent, given whether an earlier one got a 429. */
+        default Call beforeAttempt(Call call, boolean wasOverloaded) {
             return call;
         }
     }
@@ -240,7 +240,7 @@ final class Transport implements AutoCloseable {
             pause = Duration.ofMillis(ThreadLocalRandom.current().nextLong(backoffMillis / 2, backoffMillis + 1));
             backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS);
             Nodes.Node node = choice.node();
-            Call call = wasOverloaded ? watcher.afterOverload(attempts.next()) : attempts.next();
+            Call call = watcher.beforeAttempt(attempts.next(), wasOverloaded);
             int doublings = call.isUrgent() ? 0 : Math.min(timeouts, MAX_TIMEOUT_DOUBLINGS);
             String failure;
             try {

@@ -261,8 +261,19 @@ class AutomaticWriterTest {
         awaitMarkPast(time);
     }
 
+    /** If each change had to be refused first, a queue of them would move by one a second. */
     @Test
-    void soDoesALookupThatReturnsAtOnce() throws InterruptedException {
+    void aChangeOfTagsNamesTheWindowThatItHoldsFromItsFirstAttempt() {
+        batchStatus = 400;
+        node.serve("/v1/tags", this::takeBatch);
+        client.startWriting();
+
+        assertThatThrownBy(() -> client.tag("t").add(List.of("1"))).isInstanceOf(WindlassException.class);
+        assertThat(heldTimes).isNotEmpty();
+    }
+
+    @Test
+    void aLookupThatReturnsAtOnceKeepsTheMarkBackToo() throws InterruptedException {
         ClientOptions options = ClientOptions.defaults();
         try (var transport = new Transport(new Nodes(List.of(node.url())), options);
                 var writer = new AutomaticWriter(transport, options, () -> {}, Duration.ZERO)) {
