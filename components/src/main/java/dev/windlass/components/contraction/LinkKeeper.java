@@ -49,7 +49,7 @@ final class LinkKeeper implements Sightings {
 
     /**
      * The field of {@link #betweenAny} with the link's {@code src}. Such a row's key is the pair of its accounts'
-     * {@link #numbers}.
+     * {@link #numbers} plus a hash of the kind, which keeps a pair's many kinds out of one bucket.
      */
     private static final int SRC = 4;
 
@@ -183,8 +183,10 @@ final class LinkKeeper implements Sightings {
         }
         long pair = Endpoints.pair(numbers.insert(src), numbers.insert(dst));
         int known = betweenAny.size();
+        int offset = LinkRows.kindOffset(links, row);
+        int length = LinkRows.kindLength(links, row);
         int link = betweenAny.insert(
-                pair, links.bytes(), LinkRows.kindOffset(links, row), LinkRows.kindLength(links, row));
+                length == 0 ? pair : pair + Keys.hash(links.bytes(), offset, length), links.bytes(), offset, length);
         betweenAny.set(link, SRC, src);
         betweenAny.set(link, OTHER, dst);
         betweenAny.set(link, FIRST_TIME, link == known ? time : Math.min(time, betweenAny.get(link, FIRST_TIME)));

@@ -3,6 +3,7 @@ package dev.windlass.components.contraction;
 import dev.windlass.api.Archive;
 import dev.windlass.api.ArchiveSpec;
 import dev.windlass.api.ArchiveView;
+import dev.windlass.api.Channel;
 import dev.windlass.api.Finish;
 import dev.windlass.api.JobPlan;
 import dev.windlass.api.KeyedRows;
@@ -26,6 +27,7 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.util.Collections;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,18 +51,30 @@ final class Meter {
         /** Rows of tables that were set, and rows that were appended to archives. */
         WRITES,
         /** The most loop state that all partitions together held after a superstep. */
-        HEAP_KIB
+        HEAP_KIB,
+        /** The most bytes of messages that all partitions together got in a superstep. */
+        MAIL_KIB,
+        /** The most entries of the link store that one read returned. */
+        LARGEST_READ,
+        /** The most rows that one partition added to its tables in a superstep. */
+        MOST_NEW_ROWS
     }
 
     private final Map<Cost, LongAdder> counts = new ConcurrentHashMap<>();
     private final Map<List<Long>, LongAdder> heldBySuperstep = new ConcurrentHashMap<>();
+    private final Map<List<Long>, LongAdder> mailBySuperstep = new ConcurrentHashMap<>();
     private final Queue<String> log = new ConcurrentLinkedQueue<>();
     private volatile boolean isOn;
 
     JobPlan around(JobPlan plan) {
         JobPlan.Stage stage = plan.stages().getFirst();
-        Loop.Factory loops = context ->
-                isOn ? new Metered(context, stage.loop()) : stage.loop().create(context);
+        List<Channel> channels = plan.declarations().stream()
+                .filter(Channel.class::isInstance)
+                .map(Channel.class::cast)
+                .toList();
+        Loop.Factory loops = context -> isOn
+                ? new Metered(context, stage.loop(), channels)
+                : stage.loop().create(context);
         return new JobPlan(plan.input(), List.of(stage.withLoop(loops)), plan.declarations());
     }
 
@@ -75,14 +89,8 @@ final class Meter {
 
     /** Returns the costs since the last call. */
     Map<Cost, Long> takeCosts() {
-        add(
-                Cost.HEAP_KIB,
-                heldBySuperstep.values().stream()
-                                .mapToLong(LongAdder::sum)
-                                .max()
-                                .orElse(0)
-                        >> 10);
-        heldBySuperstep.clear();
+        add(Cost.HEAP_KIB, takeMost(heldBySuperstep) >> 10);
+        add(Cost.MAIL_KIB, takeMost(mailBySuperstep) >> 10);
         Map<Cost, Long> taken = new EnumMap<>(Cost.class);
         Stream.of(Cost.values()).forEach(cost -> taken.put(cost, counter(cost).sumThenReset()));
         return taken;
@@ -93,6 +101,17 @@ final class Meter {
         List<String> lines = List.copyOf(log);
         log.clear();
         return lines;
+    }
+
+    private static long takeMost(Map<List<Long>, LongAdder> bySuperstep) {
+        long most =
+                bySuperstep.values().stream().mapToLong(LongAdder::sum).max().orElse(0);
+        bySuperstep.clear();
+        return most;
+    }
+
+    private synchronized void raise(Cost cost, long count) {
+        add(cost, Math.max(0, count - counter(cost).sum()));
     }
 
     private void add(Cost cost, long count) {
@@ -112,6 +131,7 @@ final class Meter {
                 case "readEach", "read" -> {
                     add(Cost.LOOKUPS, arguments[0] instanceof Rows ranges ? ranges.size() : 1);
                     add(Cost.ENTRIES, real instanceof SetsView ? ((Rows) result).size() : 0);
+                    raise(Cost.LARGEST_READ, real instanceof SetsView ? ((Rows) result).size() : 0);
                 }
                 case "get" -> add(Cost.LOOKUPS, real instanceof ArchiveView && arguments[1].equals(0) ? 1 : 0);
                 case "set", "setPair" -> add(Cost.WRITES, 1);
@@ -136,8 +156,10 @@ final class Meter {
         private final long window;
         private final long pass;
         private final Loop loop;
+        private final List<Channel> channels;
 
-        Metered(LoopContext context, Loop.Factory loops) {
+        Metered(LoopContext context, Loop.Factory loops, List<Channel> channels) {
+            this.channels = channels;
             window = context.window();
             pass = context.pass();
             loop = loops.create((LoopContext) Proxy.newProxyInstance(
@@ -176,9 +198,18 @@ final class Meter {
         }
 
         private void run(Superstep step, BiConsumer<Loop, Superstep> call) {
-            call.accept(loop, new Counted(step));
+            List<Long> superstep = List.of(window, pass, (long) step.number());
+            LongAdder mail = mailBySuperstep.computeIfAbsent(superstep, _ -> new LongAdder());
+            for (Channel channel : channels) {
+                step.inbox(channel)
+                        .forEach(batch -> mail.add(
+                                (long) Long.BYTES * batch.width() * batch.size() + batch.bytesOffset(batch.size())));
+            }
+            Counted counted = new Counted(step);
+            call.accept(loop, counted);
+            raise(Cost.MOST_NEW_ROWS, counted.newRows());
             heldBySuperstep
-                    .computeIfAbsent(List.of(window, pass, (long) step.number()), _ -> new LongAdder())
+                    .computeIfAbsent(superstep, _ -> new LongAdder())
                     .add(state.stream()
                             .mapToLong(part -> part instanceof KeyedRows keyed
                                     ? keyed.heapBytes(bytes -> bytes)
@@ -188,13 +219,22 @@ final class Meter {
     }
 
     private final class Counted extends ForwardingPhase {
+        private final Map<TableSpec, Integer> sizesBefore = new HashMap<>();
+
         Counted(LoopPhase phase) {
             super(phase);
+        }
+
+        long newRows() {
+            return sizesBefore.entrySet().stream()
+                    .mapToLong(before -> super.table(before.getKey()).size() - before.getValue())
+                    .sum();
         }
 
         /** Returns a table whose writes are counted, unless it holds only registers or other small counters. */
         @Override
         public Table table(TableSpec spec) {
+            sizesBefore.putIfAbsent(spec, super.table(spec).size());
             return spec.isNumbered()
                             || spec.equals(Forest.ACCOUNTS)
                             || spec.name().startsWith(Nodes.EXTRA.name())

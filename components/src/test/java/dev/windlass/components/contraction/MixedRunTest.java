@@ -54,7 +54,9 @@ class MixedRunTest {
                 new Random(random.nextLong()),
                 seed % 2 == 0 ? new BindingOracle(List.of(), Map.of(), WINDOW_MILLIS) : rulesFrom(random));
         int rarity = 2 + random.nextInt(8);
-        mix.retries = () -> random.nextInt(rarity) == 0 ? Retry.values()[1 + random.nextInt(2)] : Retry.NONE;
+        mix.retries = () -> random.nextInt(rarity) == 0
+                ? List.of(Retry.AFTER_OWN_WORK, Retry.AFTER_INPUT).get(random.nextInt(2))
+                : Retry.NONE;
         assertExact(mix, _ -> Long.MAX_VALUE);
     }
 

@@ -16,7 +16,7 @@ import java.util.Arrays;
  * values   their high halves, and then their low halves, since an address has few bits in each
  * firsts   the first times
  * ends     sparse: each {@linkplain Entries end} less twice its first time
- * texts    how many distinct ones (2), each after its length (1), and then each entry's number among them
+ * texts    how many distinct ones (2), in the order of use and each after its length (1), and then each entry's number among them
  * </pre>
  *
  * <p>Columns are {@link Bits}. A sparse one is a column that tells which values are not zero, and then a column of those.
@@ -36,6 +36,9 @@ final class BlockCodec {
     static final int HEADER_BYTES = LAST_KEY + Long.BYTES;
 
     private static final int COLUMNS = 8;
+
+    /** The columns between the keys and the ends. */
+    private static final int DENSE_COLUMNS = 3;
 
     /** The most bytes of one entry: four longs, two flags and the number of a text. */
     private static final int MAX_ENTRY_BYTES = 4 * Long.BYTES + Short.BYTES;
@@ -196,6 +199,21 @@ final class BlockCodec {
                 Arrays.stream(column, 0, count).mapToInt(text -> (int) text).toArray();
         Arrays.stream(distinct).forEach(text -> numbersInBlock[text] = 0);
         return distinct;
+    }
+
+    /** Returns the text of a block's first entry, and unpacks nothing else. */
+    static byte[] firstText(byte[] block) {
+        ByteBuffer in = littleEndian(block).position(HEADER_BYTES);
+        int count = in.getShort(COUNT);
+        var _ = Bits.Column.next(in, count).nextFlagged(in, count);
+        for (int column = 0; column < DENSE_COLUMNS; column++) {
+            var _ = Bits.Column.next(in, count);
+        }
+        var _ = Bits.Column.next(in, count).nextFlagged(in, count);
+        byte[] text = new byte
+                [Byte.toUnsignedInt(in.position(in.position() + Short.BYTES).get())];
+        in.get(text);
+        return text;
     }
 
     /** Reads a block's distinct texts, and returns their numbers among others. */

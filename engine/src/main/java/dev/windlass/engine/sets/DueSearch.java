@@ -169,7 +169,18 @@ public final class DueSearch {
                 }
             }
             times.note(next++, quietFrom, quietTo);
+            passBlocksOfLastFound();
             passQuietBlocks();
+        }
+
+        /** Skips the blocks that have only further texts of the value that was found last. There may be thousands. */
+        private void passBlocksOfLastFound() {
+            int last = found.size() - 1;
+            while (last >= 0
+                    && run.startsWith(next, found.get(last, 0), found.get(last, 1))
+                    && run.startsWith(next + 1, found.get(last, 0), found.get(last, 1))) {
+                next++;
+            }
         }
 
         private void passQuietBlocks() {

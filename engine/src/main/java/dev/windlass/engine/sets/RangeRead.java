@@ -113,7 +113,7 @@ public final class RangeRead {
 
     private void read(Run run, RunStore.Reader reader, Range range) {
         int values = 0;
-        for (int next = run.seek(range.from.key(), range.from.value());
+        for (int next = reader.seek(range.from);
                 next < run.blocks() && run.compareStart(next, range.lastKey, range.lastValue) <= 0;
                 next++) {
             unpack(run, reader, next, range);

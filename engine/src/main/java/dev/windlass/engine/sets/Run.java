@@ -125,6 +125,11 @@ public final class Run {
         return Math.max(0, Bisection.first(blocks(), block -> compareStart(block, key, value) >= 0) - 1);
     }
 
+    /** Tells whether there is such a block, and its first entry has this key and value. */
+    boolean startsWith(int block, long key, long value) {
+        return block < blocks() && compareStart(block, key, value) == 0;
+    }
+
     /** Compares a block's first entry with a key and a value, whatever their bytes are. */
     int compareStart(int block, long key, long value) {
         int order = Long.compare(index.get(block, FIRST_KEY), key);

@@ -1,5 +1,6 @@
 package dev.windlass.engine.sets;
 
+import dev.windlass.api.SetsView.Position;
 import java.util.List;
 
 /** Goes through a run from some place on, with one block unpacked. It may be used again after it has been closed. */
@@ -62,7 +63,12 @@ final class RunCursor implements AutoCloseable {
             if (block.texts.isCrowded()) {
                 block.texts.keepOnly(List.of(other));
             }
-            nextBlock = Math.max(nextBlock, run.seek(other.keys[index], other.values[index]));
+            nextBlock = Math.max(
+                    nextBlock,
+                    reader.seek(new Position(
+                            other.keys[index],
+                            other.values[index],
+                            other.texts.rows().copyBytes(other.textNumbers[index]))));
             if (!refill()) {
                 return false;
             }

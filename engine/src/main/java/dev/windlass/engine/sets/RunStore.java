@@ -2,7 +2,9 @@ package dev.windlass.engine.sets;
 
 import dev.windlass.api.Rows;
 import dev.windlass.api.Sets;
+import dev.windlass.api.SetsView.Position;
 import dev.windlass.engine.EngineException;
+import dev.windlass.engine.page.Bisection;
 import dev.windlass.engine.page.Checksums;
 import dev.windlass.engine.page.ImageFile;
 import dev.windlass.engine.page.PageLog;
@@ -366,6 +368,26 @@ public final class RunStore implements AutoCloseable {
                 }
             }
             return bytes;
+        }
+
+        /**
+         * Like {@link Run#seek}, but also passes the blocks that have only earlier texts of that key and value. The index has no
+         * texts, so it reads a few of those blocks.
+         */
+        int seek(Position from) {
+            int first = run.seek(from.key(), from.value());
+            if (from.bytes().length == 0 || !run.startsWith(first + 1, from.key(), from.value())) {
+                return first;
+            }
+            int count = Bisection.first(
+                    run.blocks() - first - 1, later -> !run.startsWith(first + 1 + later, from.key(), from.value()));
+            return first
+                    + Bisection.first(
+                            count,
+                            later -> Arrays.compareUnsigned(
+                                            BlockCodec.firstText(read(first + 1 + later, first + 2 + later)),
+                                            from.bytes())
+                                    >= 0);
         }
 
         @Override

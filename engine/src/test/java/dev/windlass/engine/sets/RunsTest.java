@@ -1,7 +1,12 @@
 package dev.windlass.engine.sets;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.windlass.api.SetsView.Position;
+import dev.windlass.engine.page.PagePool;
+import dev.windlass.engine.platform.Folder;
+import java.lang.foreign.Arena;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -38,6 +43,29 @@ class RunsTest {
         assertThat(Merge.choose(some, false, largest.bytes(), Long.MAX_VALUE)).isEmpty();
         assertThat(Merge.choose(more, false, 100 * largest.bytes(), Long.MAX_VALUE))
                 .isEqualTo(more);
+    }
+
+    /** A read that went through the earlier texts would make paging through all of them quadratic. */
+    @Test
+    void aReadBeginsAtTheBlockOfItsTextAmongManyOfOneValue() {
+        RunStore store = new RunStore(new PagePool(64, Long.MAX_VALUE, Arena.ofAuto()), Folder.NONE, "sets", _ -> {});
+        Entries entries = new Entries();
+        for (int entry = 0; entry < 3_000; entry++) {
+            byte[] text = textOf(entry);
+            entries.add(7, entry / 1_000, 1, 1 + entry % 3, text, 0, text.length);
+        }
+        Run run = store.add(store.pack(entries), 0);
+
+        try (RunStore.Reader reader = store.new Reader(run)) {
+            for (int entry = 0; entry < 3_000; entry++) {
+                assertThat(reader.seek(new Position(7, entry / 1_000, textOf(entry))))
+                        .isEqualTo(Math.max(0, entry - 1) / store.blockEntries());
+            }
+        }
+    }
+
+    private static byte[] textOf(int number) {
+        return "%04d".formatted(number).getBytes(UTF_8);
     }
 
     private static Run runOfDenseKeys(int count) {

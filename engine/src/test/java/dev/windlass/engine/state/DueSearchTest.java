@@ -80,6 +80,16 @@ class DueSearchTest {
         }
     }
 
+    @Test
+    void aSearchSkipsTheFurtherTextsOfAValueThatItHasFound() {
+        state.enter(0, 0);
+        IntStream.range(0, 1_000 * BLOCK_ENTRIES).forEach(text -> add(new Member(5, "text " + text), 0));
+        add(new Member(6, ""), 0);
+
+        assertThat(search(new Ages(new TreeMap<>(), 100), 0, 101, 100, 100_000)).containsExactly(5L, 6L);
+        assertThat(entriesRead).isLessThan(100L * BLOCK_ENTRIES);
+    }
+
     private void add(Member member, long time) {
         byte[] text = member.text.getBytes(UTF_8);
         state.sets(SETS).add(member.place / VALUES, member.place % VALUES, time, time, text, 0, text.length);

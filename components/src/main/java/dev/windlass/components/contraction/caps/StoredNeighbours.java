@@ -74,7 +74,7 @@ final class StoredNeighbours {
                 begin(key, (int) wanted.get(order[from + range], CAP));
                 take(entries, first, end);
                 if (end - first == ranges.get(range, SetsView.LIMIT)) {
-                    readOn(SetsView.Position.after(entries, end - 1), atOnce);
+                    readOn(after(entries, end - 1), atOnce);
                 }
             }
         }
@@ -95,8 +95,15 @@ final class StoredNeighbours {
             if (entries.size() < atOnce) {
                 return;
             }
-            from = SetsView.Position.after(entries, atOnce - 1);
+            from = after(entries, atOnce - 1);
         }
+    }
+
+    /** Returns where to go on after an entry. That skips the further kinds of link to a neighbour that is already counted. */
+    private SetsView.Position after(Rows entries, int row) {
+        return entries.get(row, SetsView.VALUE) == lastValue
+                ? new SetsView.Position(entries.get(row, SetsView.KEY), lastValue + 1, new byte[0])
+                : SetsView.Position.after(entries, row);
     }
 
     /**

@@ -18,6 +18,7 @@ import dev.windlass.api.SetsView.Position;
 import dev.windlass.api.TableView;
 import dev.windlass.components.common.AccountLayout;
 import dev.windlass.components.contraction.store.Forest;
+import dev.windlass.components.contraction.store.Kinds;
 import dev.windlass.components.contraction.store.LinkStore;
 import dev.windlass.components.link.AccountId;
 import java.util.ArrayList;
@@ -186,45 +187,33 @@ public final class DistinctLinks {
         return page;
     }
 
-    /** Answers {@link #PARTS}. It reads all kinds of link of each pair in one range, since the ranges of one read must not overlap. */
     private static Rows parts(Rows request, PartitionView state) {
-        int[] inOrder = IntStream.range(0, request.size())
+        List<Position> places = IntStream.range(0, request.size())
+                .mapToObj(row ->
+                        new Position(request.get(row, FROM_KEY), request.get(row, FROM_VALUE), request.copyBytes(row)))
+                .toList();
+        List<Integer> inOrder = IntStream.range(0, request.size())
                 .boxed()
-                .sorted(Comparator.<Integer>comparingLong(row -> request.get(row, FROM_KEY))
-                        .thenComparingLong(row -> request.get(row, FROM_VALUE))
-                        .thenComparing(request::copyBytes, Arrays::compareUnsigned))
-                .mapToInt(row -> row)
-                .toArray();
-        Rows ranges = new Rows(SetsView.LIMIT + 1);
-        for (int row : inOrder) {
-            long key = request.get(row, FROM_KEY);
-            long value = request.get(row, FROM_VALUE);
-            int last = ranges.size() - 1;
-            if (last < 0 || ranges.get(last, KEY) != key || ranges.get(last, VALUE) != value) {
-                ranges.add(key, value, value, Integer.MAX_VALUE);
-                ranges.appendBytesOf(request, row);
-            }
-        }
-        Rows entries = state.setsWithLastTimes(LinkStore.LINKS).readEach(ranges);
+                .sorted(Comparator.comparing(
+                        places::get,
+                        Comparator.comparingLong(Position::key)
+                                .thenComparingLong(Position::value)
+                                .thenComparing(Position::bytes, Arrays::compareUnsigned)))
+                .toList();
         Rows parts = new Rows(SetsView.WIDTH);
-        int entry = 0;
-        for (int row : inOrder) {
-            while (entry < entries.size() && compare(entries, entry, request, row) < 0) {
-                entry++;
-            }
-            if (entry < entries.size()
-                    && compare(entries, entry, request, row) == 0
-                    && entries.get(entry, FIRST_TIME) != SetsView.REMOVED) {
-                parts.add(request.get(row, NUMBER), 0, entries.get(entry, FIRST_TIME), entries.get(entry, LAST_TIME));
-            }
-        }
+        Kinds.find(
+                state.setsWithLastTimes(LinkStore.LINKS),
+                inOrder.stream().map(places::get).toList(),
+                (wanted, entries, entry) -> {
+                    if (entries.get(entry, FIRST_TIME) != SetsView.REMOVED) {
+                        parts.add(
+                                request.get(inOrder.get(wanted), NUMBER),
+                                0,
+                                entries.get(entry, FIRST_TIME),
+                                entries.get(entry, LAST_TIME));
+                    }
+                });
         return parts;
-    }
-
-    private static int compare(Rows entries, int entry, Rows request, int row) {
-        int order = Long.compare(entries.get(entry, KEY), request.get(row, FROM_KEY));
-        order = order != 0 ? order : Long.compare(entries.get(entry, VALUE), request.get(row, FROM_VALUE));
-        return order != 0 ? order : Arrays.compareUnsigned(entries.copyBytes(entry), request.copyBytes(row));
     }
 
     private static Rows ids(Rows request, PartitionView state) {

@@ -15,6 +15,7 @@ import dev.windlass.components.contraction.store.Binding;
 import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.ForestPhase;
 import dev.windlass.components.contraction.store.Generation;
+import dev.windlass.components.contraction.store.HeapCosts;
 import dev.windlass.components.contraction.store.HeightParts;
 import dev.windlass.components.contraction.store.Staged;
 import java.util.Arrays;
@@ -241,6 +242,7 @@ final class Flood {
                     archive.read(from, Math.min(archive.size(), from + Math.ceilDiv(Math.max(0, left), FIRST_LIMIT)));
             int row = 0;
             for (; row < turns.size() && left > 0; row++) {
+                turns.set(row, LIMIT, Math.min(turns.get(row, LIMIT), HeapCosts.entriesPerSuperstep(phase)));
                 left -= (int) turns.get(row, LIMIT);
                 take(turns, row, joinedBefore, own);
             }

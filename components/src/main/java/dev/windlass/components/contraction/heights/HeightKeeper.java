@@ -81,6 +81,11 @@ public final class HeightKeeper {
      */
     private static final int FREE_ROWS_PER_ENTRY = 4;
 
+    /** Those rows must also fit into half of the spare heap, since all partitions of a node add them in the same pass. */
+    private static final int SHARE_OF_FREE_ROWS = 2;
+
+    private static final int LEAST_FREE_ROWS = 4_096;
+
     /**
      * The flood does its full work in a superstep only if the pass has this many supersteps to spare, and otherwise proportionally
      * less. Flooding makes supersteps longer and so leaves fewer to spare, which slows the flood down when windows need the time.
@@ -152,7 +157,9 @@ public final class HeightKeeper {
     private enum Count {
         /** How many heights this pass has written. */
         WRITES,
-        LACKED_ROOM
+        LACKED_ROOM,
+        /** How many rows the dense table of heights may get in this pass without a plan, as heights are written. */
+        FREE_ROWS
     }
 
     private enum News {
@@ -216,6 +223,10 @@ public final class HeightKeeper {
         // In a pass's first superstep the other partitions have not reported yet, so assume that they have work.
         knowsOthers = step.number() > 0;
         stateOfAll = knowsOthers ? step.aggregated(wires.state) : IS_SENDING | IS_FLOODING;
+        long fitting = step.headroom().heapBytes() / HEAP_BYTES_PER_WRITE * ROWS_PER_ENTRY / SHARE_OF_FREE_ROWS;
+        counts.set(
+                Count.FREE_ROWS,
+                Math.min((long) FREE_ROWS_PER_ENTRY * sliceEntries, Math.max(LEAST_FREE_ROWS, fitting)));
         if (step.number() == 0 && step.archive(HeightParts.UNSENT_NEWS).size() > 0) {
             Rows unsent = step.archive(HeightParts.UNSENT_NEWS)
                     .read(0, step.archive(HeightParts.UNSENT_NEWS).size());
@@ -245,7 +256,7 @@ public final class HeightKeeper {
                 && missingBytes <= step.headroom().memoryBytes() - (needsRows ? 0 : allowance.keptBytes);
         int entries = allowed;
         if (grows) {
-            heights.growTo(heights.size() + ROWS_PER_ENTRY * allowed);
+            heights.growTo(Math.min(step.table(Forest.ACCOUNTS).size(), heights.size() + ROWS_PER_ENTRY * allowed));
             counts.add(Count.WRITES, allowed);
         } else if (missingBytes > 0) {
             // The dense table of heights is not growing now, so flood only as far as rows fit into the sparse table. If
@@ -376,7 +387,7 @@ public final class HeightKeeper {
         return (stateOfAll & IS_SENDING) != 0;
     }
 
-    /** Returns the nodes of this partition's roots whose valid trees have changed in this superstep. */
+    /** Returns the nodes of this partition's roots whose valid trees may have changed in this superstep. */
     Set<Integer> changedRoots() {
         return changedRoots;
     }
@@ -416,7 +427,7 @@ public final class HeightKeeper {
      */
     private long missingBytes(LoopPhase phase, Heights heights) {
         long missing = phase.table(Forest.ACCOUNTS).size() - (long) heights.size();
-        return missing > (long) FREE_ROWS_PER_ENTRY * sliceEntries ? missing * MEMORY_PER_ACCOUNT : 0;
+        return missing > counts.get(Count.FREE_ROWS) ? missing * MEMORY_PER_ACCOUNT : 0;
     }
 
     private int entriesFor(Headroom room, boolean isWanted) {
@@ -444,6 +455,8 @@ public final class HeightKeeper {
                 }
             }
             case OVERRUN -> {
+                // Tell the searches even if this is no news. A proof that was suspended has missed it, and still offers
+                // that tree.
                 if (plantings.noteOverrun(tree, batch.get(row, 3))) {
                     changedRoots.add(Keys.addressIndex(batch.get(row, 0)));
                 }

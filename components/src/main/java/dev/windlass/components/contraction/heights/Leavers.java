@@ -11,6 +11,7 @@ import dev.windlass.components.contraction.removal.Cut;
 import dev.windlass.components.contraction.removal.LinksLeft;
 import dev.windlass.components.contraction.stages.Variables;
 import dev.windlass.components.contraction.store.Binding;
+import dev.windlass.components.contraction.store.HeapCosts;
 import java.util.stream.IntStream;
 
 /**
@@ -35,6 +36,9 @@ final class Leavers {
     static final Channel NEIGHBOURS = Channel.byAddress("neighbours-of-cut-off", 3);
 
     private static final int FIRST_LIMIT = 32;
+
+    /** A kind of so many bytes takes as much heap as another link, until it is joined again. */
+    private static final int KIND_BYTES_PER_LINK = 32;
 
     private enum Count {
         READ,
@@ -123,18 +127,24 @@ final class Leavers {
         if (shares.isEmpty()) {
             return;
         }
-        Pages pages = new Pages(step, partition, cut);
+        Pages pages = new Pages(step, partition, cut, /* needsEarliest= */ true);
         for (int share = 0; share < shares.size(); share++) {
             pages.request(shares.get(share, 1), Pages.FIRST, FIRST_LIMIT, share);
         }
         long[] read = {links.size()};
         pages.read((share, page) -> {
             if (read[0] <= most) {
-                read[0] +=
-                        IntStream.range(page.from, page.to).filter(page::isLeft).count();
+                read[0] += IntStream.range(page.from, page.to)
+                        .filter(page::isLeft)
+                        .mapToLong(entry -> 1 + page.entries.bytesLength(entry) / KIND_BYTES_PER_LINK)
+                        .sum();
                 keep(step, shares.get(share, 1), shares.get(share, 2), page);
                 if (page.next != Pages.END) {
-                    pages.request(shares.get(share, 1), page.next, page.nextLimit(), share);
+                    pages.request(
+                            shares.get(share, 1),
+                            page.next,
+                            Math.min(page.nextLimit(), HeapCosts.entriesPerSuperstep(step)),
+                            share);
                 }
             } else {
                 counts.set(Count.LACKS_LINKS, true);

@@ -6,10 +6,13 @@ import dev.windlass.api.SetsView;
 import dev.windlass.components.contraction.removal.Cut;
 import dev.windlass.components.contraction.removal.LinksLeft;
 import dev.windlass.components.contraction.store.Binding;
+import dev.windlass.components.contraction.store.Kinds;
 import dev.windlass.components.contraction.store.LinkStore;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /** Reads pages of many accounts' links from one partition's {@link LinkStore}, in the store's order. It is valid for one call of a loop. */
@@ -27,7 +30,11 @@ final class Pages {
     private final int partition;
     private final SetsView links;
     private final Binding binding;
+    private final boolean needsEarliest;
     private final List<Request> requests = new ArrayList<>();
+
+    /** The {@linkplain #earliestOf earliest entry} of each key and value that has had too many kinds for a page. */
+    private final Map<List<Long>, Rows> crowded = new HashMap<>();
 
     private record Request(long key, long cursor, int limit, int tag) {}
 
@@ -36,7 +43,7 @@ final class Pages {
         void take(int tag, Page page);
     }
 
-    /** Some consecutive entries of one account's links. A page never ends between two kinds of link to the same neighbour. */
+    /** Some consecutive entries of one account's links. A page never ends between two kinds of link to the same neighbour. If those are too many for it, it has only {@linkplain #earliestOf the earliest}. */
     final class Page {
         final Rows entries;
         final int from;
@@ -46,6 +53,15 @@ final class Pages {
         final long next;
 
         private final int limit;
+
+        /** Creates the page of a neighbour with too many kinds of link. */
+        private Page(Rows earliest, long value, int limit) {
+            entries = earliest;
+            from = 0;
+            to = earliest.size();
+            this.limit = limit;
+            next = value + 1;
+        }
 
         private Page(Rows entries, int from, int available, int limit) {
             this.entries = entries;
@@ -61,7 +77,7 @@ final class Pages {
 
         int nextLimit() {
             long left = IntStream.range(from, to).filter(this::isLeft).count();
-            return Math.min(MOST_ENTRIES, limit * (left < limit / 2 ? SPARSE_GROWTH : 2));
+            return Math.min(MOST_ENTRIES, limit * (left < (to - from) / 2 ? SPARSE_GROWTH : 2));
         }
 
         boolean isLeft(int entry) {
@@ -98,8 +114,17 @@ final class Pages {
         }
     }
 
-    /** Creates a reader to which the links that the retractions in {@code cut} remove appear as removed. */
+    /**
+     * Creates a reader for a search or a flood, to which the links that the retractions in {@code cut} remove appear as removed. Those
+     * may miss a link, so of very many kinds it looks only at the first that may bind.
+     */
     Pages(LoopPhase phase, int partition, Cut cut) {
+        this(phase, partition, cut, /* needsEarliest= */ false);
+    }
+
+    /** With {@code needsEarliest} it looks at all kinds of a link, however many there are. */
+    Pages(LoopPhase phase, int partition, Cut cut, boolean needsEarliest) {
+        this.needsEarliest = needsEarliest;
         this.partition = partition;
         links = LinksLeft.view(phase, cut);
         binding = Binding.of(phase);
@@ -156,13 +181,39 @@ final class Pages {
             }
             Page page = new Page(entries, from, to - from, request.limit);
             if (page.next != END && page.to == page.from) {
-                // The page was too short for all kinds of link to one neighbour, so ask again for twice as many
-                // entries.
-                requests.add(new Request(request.key, request.cursor, 2 * request.limit, request.tag));
-            } else {
-                reader.take(request.tag, page);
+                page = new Page(
+                        crowded.computeIfAbsent(List.of(request.key, page.next), this::earliestOf),
+                        page.next,
+                        request.limit);
             }
+            reader.take(request.tag, page);
         }
         return next;
+    }
+
+    /**
+     * Returns the entry that stands for all kinds of link of a key and a value, if any is left. That is the earliest that may bind,
+     * which binds if any does, or else the earliest of the others, which keeps both accounts in existence.
+     */
+    private Rows earliestOf(List<Long> pair) {
+        Rows best = new Rows(SetsView.WIDTH, 1);
+        Kinds.scan(links, new SetsView.Position(pair.get(0), pair.get(1), new byte[0]), entries -> {
+            for (int entry = 0; entry < entries.size(); entry++) {
+                if (entries.get(entry, SetsView.FIRST_TIME) != SetsView.REMOVED
+                        && (best.isEmpty() || isBetter(entries, entry, best))) {
+                    best.truncate(0);
+                    best.addCopy(entries, entry);
+                }
+            }
+            return needsEarliest || best.isEmpty() || !binding.mayBind(best, 0);
+        });
+        return best;
+    }
+
+    private boolean isBetter(Rows entries, int entry, Rows best) {
+        boolean mayBind = binding.mayBind(entries, entry);
+        return mayBind == binding.mayBind(best, 0)
+                ? entries.get(entry, SetsView.FIRST_TIME) < best.get(0, SetsView.FIRST_TIME)
+                : mayBind;
     }
 }

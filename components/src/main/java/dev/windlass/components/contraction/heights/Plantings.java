@@ -76,13 +76,13 @@ final class Plantings {
 
     /**
      * Notes that a stronger tree has taken over some accounts of {@code tree}. That makes {@code tree} invalid, unless the stronger
-     * one is the same ring's current tree. Tells whether the ring's valid trees have changed.
+     * one is the same ring's current tree. Tells whether {@code tree} is invalid, now or since earlier.
      */
     boolean noteOverrun(long tree, long stronger) {
         int row = rows.find(Keys.addressIndex(Tree.root(tree)));
         long current = rows.get(row, CURRENT);
         if (stronger == current || (tree != current && tree != rows.get(row, PREVIOUS))) {
-            return false;
+            return stronger != current;
         }
         rows.setPair(row, CURRENT, tree == current ? Tree.NONE : current, Tree.NONE);
         rows.set(row, RANK, Math.max(rows.get(row, RANK), Tree.rank(stronger)));

@@ -10,6 +10,7 @@ import dev.windlass.api.Superstep;
 import dev.windlass.components.contraction.removal.Cut;
 import dev.windlass.components.contraction.stages.Variables;
 import dev.windlass.components.contraction.store.Binding;
+import dev.windlass.components.contraction.store.HeapCosts;
 
 /**
  * One search that is shared by many {@link Ends}, the accounts that have lost a link, if they have no {@linkplain Heights height} yet. This
@@ -373,7 +374,8 @@ final class Region {
     }
 
     private void read(Superstep step, Heights heights, Binding binding, Pages pages, long joinedBefore) {
-        int allowed = pace.shareOf(step.headroom(), READS_PER_THREAD);
+        int allowed = Math.min(
+                pace.shareOf(step.headroom(), READS_PER_THREAD), HeapCosts.entriesPerSuperstep(step) / LINKS_OF_BUSY);
         if (accounts.size() - passed() > allowed && pace.rests(step)) {
             allowed = 0;
         }
@@ -401,8 +403,14 @@ final class Region {
             }
         }
         counts.set(Count.PASSED, next);
-        pages.read((account, page) ->
-                follow(step, account, page, Math.min(joinedBefore, binding.fullSince(slotOf(account)))));
+        // An account whose links are not followed is in doubt, like one that has too many.
+        int[] entriesLeft = {HeapCosts.entriesPerSuperstep(step)};
+        pages.read((account, page) -> {
+            if (entriesLeft[0] > 0) {
+                entriesLeft[0] -= page.next == Pages.END ? page.to - page.from : LINKS_OF_BUSY;
+                follow(step, account, page, Math.min(joinedBefore, binding.fullSince(slotOf(account))));
+            }
+        });
     }
 
     private void follow(Superstep step, int account, Pages.Page page, long before) {

@@ -5,6 +5,7 @@ import dev.windlass.api.LoopContext;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
 import dev.windlass.components.contraction.stages.Variables;
+import dev.windlass.components.contraction.store.HeapCosts;
 import java.util.stream.IntStream;
 
 /**
@@ -185,6 +186,9 @@ final class Searches {
     private final Visits visits;
     private final Rows searches;
     private final Variables<Count> counts;
+
+    /** How many more entries of the link store the probes of the running superstep may ask for, with all that they are sent on to. */
+    private long entriesLeft;
 
     Searches(
             LoopContext context,
@@ -544,7 +548,7 @@ final class Searches {
     }
 
     /**
-     * Divides the probes that the pass has time for, plus {@code further} more, among the searches, oldest first. The oldest always
+     * Divides the probes that the pass has the time and the heap for, plus {@code further} more, among the searches, oldest first. The oldest always
      * gets some.
      */
     private void probeAll(Superstep step, Heights heights, long further, Rows own) {
@@ -555,6 +559,7 @@ final class Searches {
                         .filter(this::isRunning)
                         .mapToLong(search -> searches.get(search, UNANSWERED))
                         .sum();
+        entriesLeft = HeapCosts.entriesPerSuperstep(step);
         counts.set(Count.IS_HELD_BACK, false);
         counts.set(Count.WANTS_FLOOD, false);
         boolean isOldest = true;
@@ -565,7 +570,10 @@ final class Searches {
             if (!isOldest && awaitsRoot(search)) {
                 continue;
             }
-            if (allowed <= 0 && !isOldest && counts.get(Count.PIONEER) != search + 1 && visits.hasLeads(search)) {
+            if ((allowed <= 0 || entriesLeft <= 0)
+                    && !isOldest
+                    && counts.get(Count.PIONEER) != search + 1
+                    && visits.hasLeads(search)) {
                 counts.set(Count.IS_HELD_BACK, true);
                 continue;
             }
@@ -609,9 +617,14 @@ final class Searches {
             return 0;
         }
         Rows wave = new Rows(Probes.PROBES.width());
-        while (wave.size() < room && visits.hasLeads(search)) {
-            wave.addCopy(visits.leads(), visits.popLead(search));
-        }
+        do {
+            int probe = wave.addCopy(visits.leads(), visits.popLead(search));
+            wave.set(
+                    probe,
+                    Probes.LIMIT,
+                    Math.min(wave.get(probe, Probes.LIMIT), Math.max(entriesLeft, Probes.FIRST_LIMIT)));
+            entriesLeft -= wave.get(probe, Probes.LIMIT);
+        } while (wave.size() < room && entriesLeft > 0 && visits.hasLeads(search));
         int mostAhead = usual == 0 ? MOST_AHEAD : Math.clamp(width - wave.size(), 0, MOST_AHEAD);
         int ahead = Math.min(Math.max(seen, LEAST_AHEAD), mostAhead) / wave.size();
         for (int probe = 0; probe < wave.size(); probe++) {
@@ -629,6 +642,7 @@ final class Searches {
             }
         }
         searches.set(search, UNANSWERED, searches.get(search, UNANSWERED) + wave.size());
+        entriesLeft -= (long) wave.size() * ahead * Probes.FIRST_LIMIT;
         return wave.size() * (1 + ahead);
     }
 

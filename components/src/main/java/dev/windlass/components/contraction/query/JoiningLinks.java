@@ -19,7 +19,6 @@ import dev.windlass.components.contraction.store.Returns;
 import dev.windlass.components.link.AccountId;
 import dev.windlass.components.link.AccountIds;
 import dev.windlass.components.link.Link;
-import dev.windlass.components.link.LinkRows;
 import dev.windlass.components.read.RingReader.Members;
 import dev.windlass.components.read.RingReader.Path;
 import java.util.ArrayList;
@@ -158,20 +157,22 @@ final class JoiningLinks {
         Rows request = PairLinks.newRequest();
         for (int number = 0; number < some.size(); number++) {
             Joint joint = some.get(number);
-            PairLinks.addBothEnds(request, new Hook.StoredLink(joint.src(), joint.dst(), joint.time(), ""), number);
+            PairLinks.addJoint(
+                    request,
+                    joint,
+                    Objects.requireNonNull(ids.get(joint.src())),
+                    Objects.requireNonNull(ids.get(joint.dst())),
+                    number);
         }
         Link[] links = new Link[some.size()];
         ask(PairLinks.KINDS, request, (answer, row) -> {
             int number = (int) answer.get(row, 0);
             Joint joint = some.get(number);
-            Link link = new Link(
+            links[number] = new Link(
                     Objects.requireNonNull(ids.get(joint.src())),
                     Objects.requireNonNull(ids.get(joint.dst())),
                     joint.time(),
                     new String(answer.copyBytes(row), UTF_8));
-            if (LinkRows.tieBreaker(link) == joint.tieBreaker()) {
-                links[number] = link;
-            }
         });
         IntStream.range(0, links.length)
                 .filter(number -> links[number] != null)

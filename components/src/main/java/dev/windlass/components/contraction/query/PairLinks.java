@@ -11,8 +11,13 @@ import dev.windlass.api.Rows;
 import dev.windlass.api.SetsView;
 import dev.windlass.components.common.RowOrder;
 import dev.windlass.components.contraction.query.Hook.StoredLink;
+import dev.windlass.components.contraction.removal.FiledHooks.Joint;
 import dev.windlass.components.contraction.store.Binding;
+import dev.windlass.components.contraction.store.Kinds;
 import dev.windlass.components.contraction.store.LinkStore;
+import dev.windlass.components.link.AccountId;
+import dev.windlass.components.link.Link;
+import dev.windlass.components.link.LinkRows;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -27,8 +32,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class PairLinks {
     /**
-     * Finds the kinds of a pair's links that were first seen at a given time. A request has the fields below. The answer has a row
-     * for each kind, with the request's number.
+     * Finds the kind of a pair's link that was first seen at a given time, and has a given tie-breaker. A request has the fields
+     * below. The answer has a row for each such kind, with the request's number.
      */
     static final Query KINDS = new Query("kinds-first-seen", Routing.BY_ADDRESS, PairLinks::kinds);
 
@@ -45,13 +50,16 @@ final class PairLinks {
     private static final int TIME = 2;
     private static final int NUMBER = 3;
 
+    // Only KINDS uses these. Its request's bytes are the two ids, of which the first has this many characters.
+    private static final int TIE_BREAKER = 4;
+    private static final int SRC_LENGTH = 5;
+
     // The fields of a row of the answer to VERDICTS, after the request's number.
     private static final int IS_LEFT = 1;
     private static final int EARLIEST = 2;
     private static final int FULL_SINCE = 3;
 
     private static final int KINDS_AT_FIRST = 32;
-    private static final int FURTHER_KINDS_AT_ONCE = 4_096;
 
     private PairLinks() {}
 
@@ -114,10 +122,10 @@ final class PairLinks {
     }
 
     static Rows newRequest() {
-        return new Rows(NUMBER + 1);
+        return new Rows(SRC_LENGTH + 1);
     }
 
-    static void addBothEnds(Rows request, StoredLink link, int number) {
+    private static void addBothEnds(Rows request, StoredLink link, int number) {
         byte[] kind = link.kind().getBytes(UTF_8);
         request.add(link.src(), link.dst(), link.time(), number);
         request.appendBytes(kind, 0, kind.length);
@@ -125,15 +133,36 @@ final class PairLinks {
         request.appendBytes(kind, 0, kind.length);
     }
 
+    /** Adds the rows by which {@link #KINDS} is asked for a joining link, whose accounts have these ids. */
+    static void addJoint(Rows request, Joint joint, AccountId src, AccountId dst, int number) {
+        int first = request.size();
+        addBothEnds(request, new StoredLink(joint.src(), joint.dst(), joint.time(), src.toString() + dst), number);
+        for (int row = first; row < request.size(); row++) {
+            request.set(row, TIE_BREAKER, joint.tieBreaker());
+            request.set(row, SRC_LENGTH, src.toString().length());
+        }
+    }
+
     private static Rows kinds(Rows request, PartitionView state) {
         Rows answer = new Rows(1);
         forEachEntry(request, state, (asked, entries, entry) -> {
-            if (entries.get(entry, SetsView.FIRST_TIME) == request.get(asked, TIME)) {
+            if (entries.get(entry, SetsView.FIRST_TIME) == request.get(asked, TIME)
+                    && tieBreakerOf(request, asked, entries.copyBytes(entry)) == request.get(asked, TIE_BREAKER)) {
                 answer.add(request.get(asked, NUMBER));
                 answer.appendBytesOf(entries, entry);
             }
         });
         return answer;
+    }
+
+    private static long tieBreakerOf(Rows request, int asked, byte[] kind) {
+        String ids = new String(request.copyBytes(asked), UTF_8);
+        int between = (int) request.get(asked, SRC_LENGTH);
+        return LinkRows.tieBreaker(new Link(
+                AccountId.parse(ids.substring(0, between)),
+                AccountId.parse(ids.substring(between)),
+                request.get(asked, TIME),
+                new String(kind, UTF_8)));
     }
 
     private static Rows verdicts(Rows request, PartitionView state) {
@@ -180,14 +209,11 @@ final class PairLinks {
         Rows entries = store.readEach(ranges);
         show(entries, askers, visitor);
         for (int last = KINDS_AT_FIRST - 1; last < entries.size(); last++) {
-            Rows page = entries;
-            int end = last;
-            for (boolean goesOn = isSamePair(entries, last, entries, last - KINDS_AT_FIRST + 1); goesOn; ) {
-                page = store.read(
-                        SetsView.Position.after(page, end), entries.get(last, SetsView.KEY), FURTHER_KINDS_AT_ONCE);
-                show(page, askers, visitor);
-                end = page.size() - 1;
-                goesOn = page.size() == FURTHER_KINDS_AT_ONCE && isSamePair(entries, last, page, end);
+            if (isSamePair(entries, last, last - KINDS_AT_FIRST + 1)) {
+                Kinds.scan(store, SetsView.Position.after(entries, last), page -> {
+                    show(page, askers, visitor);
+                    return true;
+                });
             }
         }
     }
@@ -203,8 +229,8 @@ final class PairLinks {
         }
     }
 
-    private static boolean isSamePair(Rows entries, int row, Rows others, int other) {
-        return entries.get(row, SetsView.KEY) == others.get(other, SetsView.KEY)
-                && entries.get(row, SetsView.VALUE) == others.get(other, SetsView.VALUE);
+    private static boolean isSamePair(Rows entries, int row, int other) {
+        return entries.get(row, SetsView.KEY) == entries.get(other, SetsView.KEY)
+                && entries.get(row, SetsView.VALUE) == entries.get(other, SetsView.VALUE);
     }
 }

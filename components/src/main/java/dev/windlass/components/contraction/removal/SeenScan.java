@@ -16,6 +16,7 @@ import dev.windlass.api.Rows;
 import dev.windlass.api.Sets;
 import dev.windlass.api.SetsView;
 import dev.windlass.api.SetsView.Position;
+import dev.windlass.components.contraction.store.Kinds;
 import dev.windlass.components.contraction.store.LinkStore;
 import dev.windlass.components.link.LinkRows;
 import java.util.ArrayList;
@@ -161,17 +162,16 @@ final class SeenScan {
                         .addCopy(batch, row);
             }
         }
-        List<Rows> asked = new ArrayList<>();
-        for (Rows part : parts.values()) {
-            if (!asked.isEmpty() && isSamePair(asked.getLast(), 0, part, 0)) {
-                decide(asked);
-                asked.clear();
-            }
-            asked.add(part);
-        }
-        if (!asked.isEmpty()) {
-            decide(asked);
-        }
+        List<Link> asked = List.copyOf(parts.keySet());
+        List<Rows> pasts = List.copyOf(parts.values());
+        Kinds.find(
+                links,
+                asked.stream()
+                        .map(link ->
+                                new Position(Keys.addressIndex(link.own), LinkStore.valueOf(link.other), link.kind))
+                        .toList(),
+                (wanted, own, row) -> pasts.get(wanted).addCopy(own, row));
+        parts.forEach(this::decide);
     }
 
     void advance() {
@@ -362,34 +362,15 @@ final class SeenScan {
         return new Pair(LinkStore.keyOf(link.other, cutter.partition), LinkStore.valueOf(link.own));
     }
 
-    /**
-     * Judges the links whose other sightings have arrived from other partitions. {@code asked} has one part for each pair, in the
-     * store's order.
-     */
-    private void decide(List<Rows> asked) {
-        Rows ranges = new Rows(SetsView.WIDTH);
-        for (Rows part : asked) {
-            long value = LinkStore.valueOf(part.get(0, VALUE));
-            ranges.add(Keys.addressIndex(part.get(0, KEY)), value, value, 1);
-            ranges.appendBytesOf(part, 0);
-        }
-        Rows own = links.readEach(ranges);
-        for (int range = 0, next = 0; range < asked.size(); range++) {
-            Rows past = asked.get(range);
-            Link link = Link.of(past, 0);
-            for (; next < own.size() && isSamePair(own, next, ranges, range); next++) {
-                if (Arrays.equals(own.copyBytes(next), link.kind)) {
-                    past.addCopy(own, next);
-                }
-            }
-            Rows sorted = byTime(past);
-            long first = sorted.get(0, FIRST_TIME);
-            rules.forEachCut(
-                    sorted,
-                    0,
-                    sorted.size(),
-                    (fence, forgets) -> cutter.cutBothEnds(link.own, link.other, link.kind, first, fence, forgets));
-        }
+    /** Judges a link by all its sightings, from this partition and from the other account's. */
+    private void decide(Link link, Rows past) {
+        Rows sorted = byTime(past);
+        long first = sorted.get(0, FIRST_TIME);
+        rules.forEachCut(
+                sorted,
+                0,
+                sorted.size(),
+                (fence, forgets) -> cutter.cutBothEnds(link.own, link.other, link.kind, first, fence, forgets));
     }
 
     private static Rows byTime(Rows past) {

@@ -204,6 +204,11 @@ public record Effort(
                 step);
     }
 
+    /** Returns how many leaving accounts a partition's heap holds. Each takes two entries: its own, and one in the proof. */
+    static long leaversFitting(Superstep step) {
+        return step.headroom().heapBytes() / HEAP_BYTES_PER_ENTRY / 2;
+    }
+
     /** Returns how many links a partition can join at once, or how many rings it can compare, with the heap that it has. */
     static int fitting(Superstep step) {
         return Math.clamp(step.headroom().heapBytes() / HeapCosts.BYTES_PER_LINK, 1, Integer.MAX_VALUE);

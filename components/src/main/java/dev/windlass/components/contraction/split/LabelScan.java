@@ -19,7 +19,7 @@ import java.util.function.IntPredicate;
 final class LabelScan {
 
     private static final int SLOT = RootSearch.WIDTH;
-    private static final int LEAST_BATCH = 4_096;
+    private static final int LEAST_BATCH = 512;
     private static final int MOST_BATCH = 1 << 18;
 
     private enum Count {

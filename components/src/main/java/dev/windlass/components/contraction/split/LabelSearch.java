@@ -35,8 +35,14 @@ final class LabelSearch implements Loop {
     /** The most rings that are searched this way, since each costs a look at all ids. With more, they share one {@link LabelScan}. */
     private static final int MAX_RINGS = 16;
 
+    /** The most ids that a partition tries for one ring. It tries fewer if those of all rings would not fit its heap. */
     private static final int IDS_TRIED = 2_048;
-    static final int WANTED_ROOT = RootSearch.WIDTH;
+    // The further fields of a tried id: the ring's root, and 1 if it is the last that was tried although there may be
+    // more.
+    private static final int WANTED_ROOT = RootSearch.WIDTH;
+    private static final int IS_LAST_TRIED = WANTED_ROOT + 1;
+
+    static final int TRIED_WIDTH = IS_LAST_TRIED + 1;
 
     private final LoopContext context;
     private final Repair repair;
@@ -78,8 +84,12 @@ final class LabelSearch implements Loop {
             return;
         }
         for (int row = 0; row < wanted.size(); row++) {
-            for (Tried next : idsAfter(AccountId.read(wanted, row, 1), step)) {
-                repair.triedLabels.add(Keys.address(context.partition(), next.slot), 0, 0, wanted.get(row, 2));
+            int most = Math.clamp(Effort.fitting(step) / wanted.size(), 1, IDS_TRIED);
+            List<Tried> ids = idsAfter(AccountId.read(wanted, row, 1), most, step);
+            for (int next = 0; next < ids.size(); next++) {
+                int tried = repair.triedLabels.add(
+                        Keys.address(context.partition(), ids.get(next).slot), 0, 0, wanted.get(row, 2));
+                repair.triedLabels.set(tried, IS_LAST_TRIED, next == most - 1 ? 1 : 0);
             }
         }
         roots.entry(step);
@@ -117,18 +127,18 @@ final class LabelSearch implements Loop {
         };
     }
 
-    private List<Tried> idsAfter(AccountId label, Superstep step) {
+    private List<Tried> idsAfter(AccountId label, int most, Superstep step) {
         TableView accounts = step.table(Forest.ACCOUNTS);
         IntPredicate stays = repair.staying(step);
         Comparator<Tried> order = Comparator.comparing(Tried::id);
         PriorityQueue<Tried> smallest = new PriorityQueue<>(order.reversed());
         for (int slot = 0; slot < accounts.size(); slot++) {
             AccountId id = AccountId.read(accounts, slot, 0);
-            if ((smallest.size() < IDS_TRIED || id.compareTo(smallest.element().id) < 0)
+            if ((smallest.size() < most || id.compareTo(smallest.element().id) < 0)
                     && id.compareTo(label) > 0
                     && stays.test(slot)) {
                 smallest.add(new Tried(id, slot));
-                if (smallest.size() > IDS_TRIED) {
+                if (smallest.size() > most) {
                     smallest.remove();
                 }
             }
@@ -138,11 +148,10 @@ final class LabelSearch implements Loop {
 
     private static void name(Superstep step, Rows tried) {
         long named = -1;
-        for (int row = 0, first = 0; row < tried.size(); row++) {
+        for (int row = 0; row < tried.size(); row++) {
             long root = tried.get(row, WANTED_ROOT);
-            first = tried.get(first, WANTED_ROOT) == root ? first : row;
             boolean stays = tried.get(row, RootSearch.SIZE) > 0 && tried.get(row, RootSearch.ROOT) == root;
-            if (root != named && (stays || row - first == IDS_TRIED - 1)) {
+            if (root != named && (stays || tried.get(row, IS_LAST_TRIED) != 0)) {
                 send(
                         step.outbox(FOUND),
                         root,

@@ -27,6 +27,7 @@ import dev.windlass.components.contraction.store.ForestPhase;
 import dev.windlass.components.contraction.store.ForestWriter;
 import dev.windlass.components.contraction.store.Generation;
 import dev.windlass.components.contraction.store.HeapCosts;
+import dev.windlass.components.contraction.store.Kinds;
 import dev.windlass.components.contraction.store.LinkStore;
 import dev.windlass.components.contraction.store.MainParts;
 import dev.windlass.components.contraction.store.NodeTable;
@@ -663,13 +664,17 @@ public final class Rebuild {
         Rows ranges = new Rows(SetsView.LIMIT + 1);
         for (int slot : alone) {
             long itself = LinkStore.valueOf(Keys.address(context.partition(), slot));
-            ranges.add(slot, itself, itself, Integer.MAX_VALUE);
+            ranges.add(slot, itself, itself, 1);
         }
-        Rows entries = LinksLeft.view(building, cut(building)).readEach(ranges);
+        SetsView store = LinksLeft.view(building, cut(building));
+        Rows firsts = store.readEach(ranges);
         KeyedRows linked = new KeyedRows(1);
-        IntStream.range(0, entries.size())
-                .filter(row -> entries.get(row, SetsView.FIRST_TIME) != SetsView.REMOVED)
-                .forEach(row -> linked.insert(entries.get(row, SetsView.KEY)));
+        for (int row = 0; row < firsts.size(); row++) {
+            if (firsts.get(row, SetsView.FIRST_TIME) != SetsView.REMOVED
+                    || Kinds.isAnyLeft(store, SetsView.Position.after(firsts, row))) {
+                linked.insert(firsts.get(row, SetsView.KEY));
+            }
+        }
         Arrays.stream(alone)
                 .filter(slot -> linked.find(slot) == KeyedRows.ABSENT)
                 .forEach(nodes::leaveOut);

@@ -216,6 +216,8 @@ public final class Repair {
          */
         ENTRIES_ALLOWED,
         ENTRIES_FOR_BUSIEST,
+        /** How many accounts may leave, once whole rings do. Those fill all partitions alike, so none can count as the busiest. */
+        MOST_WITH_WHOLE_RINGS,
         MOST_FOR_SLICE,
         MOST_OF_PIECE,
         ENTRIES_SPENT,
@@ -277,7 +279,7 @@ public final class Repair {
         log = new RepairLog(context, this);
         leaving = context.keyedRows("leaving", WHOLE_RING + 1);
         rings = context.keyedRows("losing-rings", REPORTED + 1);
-        triedLabels = context.rows("tried-labels", LabelSearch.WANTED_ROOT + 1);
+        triedLabels = context.rows("tried-labels", LabelSearch.TRIED_WIDTH);
         untriedLabels = context.rows("untried-labels", LabelSearch.WANTED.width());
         newLabels = context.rows("new-labels", 2);
         links = context.rows("links-to-keep", LinksLeft.WIDTH);
@@ -319,6 +321,7 @@ public final class Repair {
                                 step.table(Forest.ACCOUNTS).size() / ACCOUNTS_PER_SUPERSTEP),
                         LEAST_SUPERSTEPS,
                         MAX_SUPERSTEPS));
+        terms.set(Term.MOST_WITH_WHOLE_RINGS, Effort.leaversFitting(step));
         terms.set(Term.ENTRIES_FOR_BUSIEST, Effort.forBusiest(step, terms.get(Term.ENTRIES_ALLOWED)));
         terms.set(
                 Term.MOST_FOR_SLICE,
@@ -596,6 +599,9 @@ public final class Repair {
             leaving.set(row, WHOLE_RING, wholeRing ? 1 : 0);
         }
         spend(leaving.size() - next);
+        if (wholeRing && leaving.size() > terms.get(Term.MOST_WITH_WHOLE_RINGS)) {
+            giveUp(Obstacle.TOO_MANY_ENTRIES);
+        }
     }
 
     /** Returns a test of whether the account in a slot of this partition stays in its ring. */

@@ -24,6 +24,8 @@ public final class HeapCosts {
      */
     private static final int BYTES_PER_READ_ENTRY = 512;
 
+    private static final int BYTES_PER_FOLLOWED_ENTRY = 256;
+
     /** A read may always ask for this many entries, however short the heap is, since it unpacks whole blocks anyway. */
     private static final int LEAST_READ_ENTRIES = 512;
 
@@ -32,6 +34,15 @@ public final class HeapCosts {
     /** Returns how many entries of the {@link LinkStore} to read at once, which is at most {@code most}. */
     public static int entriesPerRead(Superstep step, int most) {
         return (int) Math.min(most, Math.max(LEAST_READ_ENTRIES, step.headroom().heapBytes() / BYTES_PER_READ_ENTRY));
+    }
+
+    /**
+     * Returns how many entries of the {@link LinkStore} the searches or the flood of one partition may ask for in a superstep. Each
+     * may become a message, and a row at its receiver.
+     */
+    public static int entriesPerSuperstep(Superstep step) {
+        return Math.clamp(
+                step.headroom().heapBytes() / BYTES_PER_FOLLOWED_ENTRY, LEAST_READ_ENTRIES, Integer.MAX_VALUE);
     }
 
     /** Returns the heap needed to join the first {@code count} of some links, whose bytes are their kinds. */
