@@ -385,6 +385,10 @@ final class Columns {
         List<String> all = Stream.concat(names.stream(), folderNames.stream()).toList();
         List<Integer> alike = Role.columnsNamed(given, all);
         int place = alike.size() == 1 ? alike.getFirst() : all.indexOf(given);
+        if (all.lastIndexOf(given) > all.indexOf(given)) {
+            throw failure("two columns are named %s. Choose one by its number, of %d and %d"
+                    .formatted(Excerpts.quote(given), place + 1, all.lastIndexOf(given) + 1));
+        }
         return place < names.size() ? place : Row.extra(place - names.size());
     }
 

@@ -58,7 +58,7 @@ final class HiddenRows {
             return;
         }
         if (!startsWithId) {
-            if (looksLikeARow(line)) {
+            if (looksLikeARow(line) || (line.length() == length && line.cell(0).matches("#[^\\s#]\\S*"))) {
                 throw commentOrRow(line);
             }
         } else if (line.width() <= mostValues && line.cell(0).matches("(?s)#[^\\s#].*")) {
@@ -77,9 +77,12 @@ final class HiddenRows {
     /** Databases write tabs and pipes with no quoting, so two stray quotes would swallow every row between them. */
     private void checkQuoted(Row row) {
         List<String> lines = row.joined(separator.character).lines().toList();
+        // One line of an address may have just enough commas by chance.
+        boolean areAllWhole = (separator != Separator.COMMA || lines.size() > 2) &&
+                lines.stream().allMatch(text -> separator.line(0, text, false).length() == length);
         for (int i = 1; i < lines.size(); i++) {
             Line line = separator.line(row.line() + i, lines.get(i), false);
-            if (line.length() >= length && looksLikeARow(line)) {
+            if (areAllWhole || (line.length() >= length && looksLikeARow(line))) {
                 throw new CommandFailure("%s could be a row, or part of a value whose quote opens in line %d."
                                 .formatted(line.describe(), row.line())
                         + " Add --no-quotes if quotes are plain text in this file, or else --quotes");

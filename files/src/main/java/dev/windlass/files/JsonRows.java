@@ -12,18 +12,24 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.TokenStreamContext;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.core.json.JsonReadFeature;
 
 /** Rows from one JSON object a line. Each key, in any letter case, is a column. */
 final class JsonRows implements RowSource {
     private static final int MAX_COLUMNS = 256;
+
+    /** Of two spellings of these in one object, HTTP reads only the one in lower case, and so does a file. */
+    private static final Set<String> KEYS_OF_HTTP = Set.of("src", "dst", "time", "kind");
+
     private static final JsonFactory JSON = JsonFactory.builder()
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
             // Python writes NaN for a missing number. In a field that is read it is refused like any other text.
@@ -97,7 +103,11 @@ final class JsonRows implements RowSource {
         } catch (JacksonException e) {
             row.fault = "it is not valid JSON: " + e.getOriginalMessage().replaceAll("\\p{Cntrl}", "?");
         }
-        if (shapes != null && row.fault == null && row.lateKeys.isEmpty()) {
+        if (shapes != null
+                && row.fault == null
+                && row.lateKeys.isEmpty()
+                && row.lateVerdicts.isEmpty()
+                && row.unreadable.isEmpty()) {
             shapes.learn(utf8, 0, utf8.length);
         }
     }
@@ -121,16 +131,12 @@ final class JsonRows implements RowSource {
         for (String name = parser.nextName(); name != null; name = parser.nextName()) {
             int column = columnOf(name);
             JsonToken value = parser.nextToken();
-            if (value.isStructStart() || column == Columns.NONE) {
-                Deletions.refusalOf(name, parser).ifPresent(cause -> row.deletion = cause);
-                parser.skipChildren();
-                if (column == Columns.NONE && !value.isStructStart() && Role.isAnyCalled(name)) {
-                    row.lateKeys.add(name);
-                }
+            if (value.isStructStart()) {
+                readNested(name, column, parser);
+            } else if (column == Columns.NONE) {
+                readLate(name, parser);
             } else if (value != JsonToken.VALUE_NULL) {
-                // Of two spellings in one object, HTTP reads only the one in lower case.
-                boolean wins = values[column].isEmpty() || name.equals(name.toLowerCase(Locale.ROOT));
-                values[column] = wins ? parser.getString() : values[column];
+                readPlain(name, column, parser.getString());
             }
         }
         for (int column = 0; column < names.size(); column++) {
@@ -141,6 +147,37 @@ final class JsonRows implements RowSource {
             row.fault = "it holds more than one JSON value";
         } else {
             requireValues();
+        }
+    }
+
+    private void readNested(String name, int column, JsonParser parser) {
+        TokenStreamContext inside = parser.streamReadContext();
+        Deletions.refusalOf(name, parser).ifPresent(cause -> row.deletion = cause);
+        parser.skipChildren();
+        if (column != Columns.NONE && inside.getEntryCount() > 0) {
+            row.unreadable.put(column, "holds a list or an object");
+        }
+    }
+
+    /** Reads a key that the file's first rows lack. */
+    private void readLate(String name, JsonParser parser) {
+        Deletions.refusalOf(name, parser).ifPresent(cause -> row.deletion = cause);
+        if (Role.isAnyCalled(name)) {
+            row.lateKeys.add(name);
+        }
+        if (NonMatches.mayJudge(name)) {
+            row.lateVerdicts.put(name, parser.getString());
+        }
+    }
+
+    private void readPlain(String name, int column, String value) {
+        String lowerCase = name.toLowerCase(Locale.ROOT);
+        boolean isFirst = values[column].isEmpty();
+        if (!isFirst && !value.equals(values[column]) && !KEYS_OF_HTTP.contains(lowerCase)) {
+            row.unreadable.put(column, "has two spellings, with different values");
+        }
+        if (isFirst || name.equals(lowerCase)) {
+            values[column] = value;
         }
     }
 

@@ -4,10 +4,13 @@ import dev.windlass.text.CommandFailure;
 import dev.windlass.text.Excerpts;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Stops the command at a row of a table of compared pairs that says that its two records are not the same. As a link, that row would
@@ -58,30 +61,46 @@ final class NonMatches {
 
     private final Map<Integer, Verdict> verdicts = new TreeMap<>();
     private final Columns columns;
+    private final boolean comparesRecords;
+
+    /** Whether the user has said which rows are links. */
+    private final boolean areChosen;
 
     NonMatches(Layout layout, Columns columns, Set<Integer> ends, Set<Integer> filtered) {
         this.columns = columns;
-        boolean comparesRecords =
+        comparesRecords =
                 ends.size() == 2 && ends.stream().map(columns::nameOf).allMatch(OF_A_RECORD.asMatchPredicate());
         for (int column : columns.named()) {
-            if (ends.contains(column) || column == columns.of(Role.WEIGHT) || column == columns.of(Role.TIME)) {
-                continue;
-            }
-            String name = Role.plain(columns.nameOf(column));
-            if ((ABOUT_SAMENESS.matcher(name).matches()
-                            && !ABOUT_A_LINK.matcher(name).matches())
-                    || (comparesRecords && ABOUT_RECORDS.matcher(name).matches())) {
-                verdicts.put(column, verdictIn(name, layout.body().values(column)));
-            } else if (ANY_RULING.matcher(name).matches()
-                    || ABOUT_A_LINK.matcher(name).matches()) {
-                verdicts.put(column, new Verdict(NonMatches::isNegated, /* onlyByWords= */ true, "= VALUE"));
+            if (!ends.contains(column) && column != columns.of(Role.WEIGHT) && column != columns.of(Role.TIME)) {
+                verdictUnder(columns.nameOf(column), () -> layout.body().values(column))
+                        .ifPresent(verdict -> verdicts.put(column, verdict));
             }
         }
-        if (FileOptions.NO_COLUMN.equals(layout.options().op)
-                || filtered.stream().anyMatch(column -> verdicts.containsKey(column) && !isPlainRuling(column))) {
+        areChosen = FileOptions.NO_COLUMN.equals(layout.options().op)
+                || filtered.stream().anyMatch(column -> verdicts.containsKey(column) && !isPlainRuling(column));
+        if (areChosen) {
             verdicts.clear();
         }
         verdicts.keySet().removeAll(filtered);
+    }
+
+    /** Tells whether a column of this name could say, in some table, that a pair is no match. */
+    static boolean mayJudge(String name) {
+        String plain = Role.plain(name);
+        return Stream.of(ABOUT_SAMENESS, ABOUT_RECORDS, ANY_RULING, ABOUT_A_LINK)
+                .anyMatch(names -> names.matcher(plain).matches());
+    }
+
+    private Optional<Verdict> verdictUnder(String columnName, Supplier<List<String>> firstValues) {
+        String name = Role.plain(columnName);
+        boolean isAboutALink = ABOUT_A_LINK.matcher(name).matches();
+        if ((ABOUT_SAMENESS.matcher(name).matches() && !isAboutALink)
+                || (comparesRecords && ABOUT_RECORDS.matcher(name).matches())) {
+            return Optional.of(verdictIn(name, firstValues.get()));
+        }
+        return ANY_RULING.matcher(name).matches() || isAboutALink
+                ? Optional.of(new Verdict(NonMatches::isNegated, /* onlyByWords= */ true, "= VALUE"))
+                : Optional.empty();
     }
 
     /**
@@ -150,15 +169,21 @@ final class NonMatches {
         verdicts.forEach((column, verdict) -> {
             if ((verdict.onlyByWords ? mayBeNegated(row, column) : row.length(column) > 0)
                     && verdict.saysNo.test(row.text(column).strip())) {
-                throw new CommandFailure(
-                        "line %d has %s in %s, which may say that its two accounts are no match. Choose the rows that are links, as with --where '%s %s', or add --op none if all are"
-                                .formatted(
-                                        row.line(),
-                                        Excerpts.quote(row.text(column)),
-                                        columns.describe(column),
-                                        columns.nameOf(column),
-                                        verdict.remedy));
+                throw stopAt(row, row.text(column), columns.nameOf(column), columns.describe(column), verdict);
             }
         });
+        if (!areChosen) {
+            row.lateVerdicts.forEach((key, value) -> verdictUnder(key, () -> List.of(value))
+                    .filter(verdict -> verdict.saysNo.test(value.strip()))
+                    .ifPresent(verdict -> {
+                        throw stopAt(row, value, key, Excerpts.quote(key), verdict);
+                    }));
+        }
+    }
+
+    private static CommandFailure stopAt(Row row, String value, String name, String column, Verdict verdict) {
+        return new CommandFailure(
+                "line %d has %s in %s, which may say that its two accounts are no match. Choose the rows that are links, as with --where '%s %s', or add --op none if all are"
+                        .formatted(row.line(), Excerpts.quote(value), column, name, verdict.remedy));
     }
 }

@@ -5,7 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.windlass.text.Excerpts;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +35,12 @@ final class Row {
 
     /** The keys of a JSON object that are none of the cells, though they are named as for a {@link Role}. */
     final List<String> lateKeys = new ArrayList<>();
+
+    /** The values of such keys that {@linkplain NonMatches may say that the row is no match}. */
+    final Map<String, String> lateVerdicts = new HashMap<>();
+
+    /** The cells of a JSON object that are empty or unsure only because their values cannot be read, each with the reason. */
+    final Map<Integer, String> unreadable = new HashMap<>();
 
     /** Why some of the row's links were refused, if it has several. */
     final List<String> refusedLinks = new ArrayList<>();
@@ -68,6 +76,8 @@ final class Row {
         fault = null;
         deletion = null;
         lateKeys.clear();
+        lateVerdicts.clear();
+        unreadable.clear();
         refusedLinks.clear();
         extras = 0;
         cells = 0;

@@ -106,12 +106,16 @@ final class Selection {
     /** Selects the rows of one file. */
     final class OfFile {
         final RowFilter filter;
+        private final NeededCells compared;
+        private final NeededCells read;
 
         /** The named keys of JSON lines that the file's first rows lack, with their column numbers. Later rows may still have them. */
         private final Map<String, Integer> lateKeys = new HashMap<>();
 
         OfFile(Layout layout, Columns columns) {
             filter = new RowFilter(layout, columns, Selection.this);
+            compared = new NeededCells(layout, columns, filter.columns());
+            read = NeededCells.ofRoles(layout, columns);
             Map.copyOf(awaited).forEach((name, option) -> {
                 int column = columns.findOptional(option, name);
                 if (column != Columns.NONE && layout.mayLack(column)) {
@@ -130,7 +134,12 @@ final class Selection {
                     }
                 });
             }
-            return filter.passes(row);
+            compared.check(row);
+            boolean passes = filter.passes(row);
+            if (passes) {
+                read.check(row);
+            }
+            return passes;
         }
     }
 

@@ -82,14 +82,34 @@ public final class Deletions {
 
     /**
      * Returns why a record is refused, if the JSON field whose value the parser is on says that it is a deletion. An
-     * object in which feeds keep their own fields is read to its end.
+     * object in which feeds keep their own fields is read to its end, and so is one that wraps a mark.
      */
     public static Optional<String> refusalOf(String name, JsonParser value) {
-        if (value.currentToken() == JsonToken.START_OBJECT) {
-            return isOfAFeed(name) ? refusalInObject(value) : Optional.empty();
+        if (value.currentToken() == JsonToken.START_OBJECT && isOfAFeed(name)) {
+            return refusalInObject(value);
         }
-        Mark mark = value.currentToken().isScalarValue() ? markOf(name) : null;
-        return mark == null ? Optional.empty() : mark.refusalOf(name, value.getString());
+        Mark mark = markOf(name);
+        return mark == null ? Optional.empty() : mark.refusalOf(name, unwrapped(value));
+    }
+
+    /**
+     * Returns a value's text, or the first one within it. MongoDB writes a time as <code>{"$date": ...}</code>, and Avro and
+     * DynamoDB wrap each value in the name of its type.
+     */
+    private static String unwrapped(JsonParser value) {
+        if (value.currentToken().isScalarValue()) {
+            return value.getString();
+        }
+        String first = null;
+        for (int depth = 1; depth > 0; ) {
+            JsonToken token = value.nextToken();
+            depth += token.isStructStart() ? 1 : token.isStructEnd() ? -1 : 0;
+            if (first == null && token.isScalarValue()) {
+                // DynamoDB's null is {"NULL": true}.
+                first = "NULL".equals(value.currentName()) ? "" : value.getString();
+            }
+        }
+        return first == null ? "" : first;
     }
 
     /** Throws the refusal, if there is one. */

@@ -6,6 +6,7 @@ import dev.windlass.cli.CommandRun;
 import dev.windlass.client.PastLookup;
 import dev.windlass.client.WindlassClient;
 import dev.windlass.fixtures.RunningCluster;
+import dev.windlass.knownbugs.KnownBug;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -234,6 +235,21 @@ class IngestTagsIT {
             assertThat(run("ingest", links, option, "--backslash-escapes", "--dst-prefix=c:")
                             .out())
                     .contains("Tag fraud: 2 rows read: 1 accepted");
+        }
+    }
+
+    @Test
+    @KnownBug(fails = "the tag of the latest time")
+    void datedChangesOfOneWindowTakeEffectInTheOrderOfTheirTimes() throws IOException {
+        try (RunningCluster cluster = start("--clock", "manual")) {
+            cluster.send(0, "links", "ann,bob,1000\n");
+            cluster.node(0).post("/v1/tags/fraud/add", "{\"accounts\": [\"ann\"], \"times\": [3000]}").json();
+            cluster.node(0).post("/v1/tags/fraud/remove", "{\"accounts\": [\"ann\"], \"times\": [2000]}").json();
+            cluster.publish(0);
+
+            assertThat(cluster.get(0, "/v1/accounts/ann").json().get("tags"))
+                    .as("the tag of the latest time")
+                    .isNotEmpty();
         }
     }
 

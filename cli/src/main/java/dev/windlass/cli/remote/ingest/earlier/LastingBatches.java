@@ -352,6 +352,6 @@ public final class LastingBatches {
     private static boolean mayChange(Verdict.Rejection rejection) {
         return rejection.reason().equals(Tally.DENIED)
                 || rejection.reason().equals(FUTURE)
-                || String.valueOf(rejection.detail()).endsWith(ADVICE_ON_PLACEHOLDERS);
+                || String.valueOf(rejection.detail()).contains(ADVICE_ON_PLACEHOLDERS);
     }
 }
