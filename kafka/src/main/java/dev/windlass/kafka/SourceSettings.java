@@ -14,7 +14,6 @@ import org.apache.kafka.clients.admin.OffsetSpec;
  * @param idleAfter how long a partition must have had nothing to read before it holds no window open
  * @param maxHold how long a window waits for a lagging partition once another has passed it
  * @param live whether a partition with nothing to read has reached the present, so that windows close without links
- * @param restamps whether a late link is accepted into the first open window
  * @param believesOffsets whether an operator vouches that no earlier release has sent records behind the offsets that a tool has set
  */
 public record SourceSettings(
@@ -27,13 +26,26 @@ public record SourceSettings(
         Duration idleAfter,
         Duration maxHold,
         boolean live,
-        boolean restamps,
+        Late late,
         boolean believesOffsets) {
+
+    /** What becomes of a late link. */
+    public enum Late {
+        REJECT,
+        /** It is accepted into the first open window, unless its own had closed before the group began. */
+        RESTAMP,
+        /** The same for every link, if the group is new. */
+        RESTAMP_ALL
+    }
 
     public SourceSettings {
         if (topic.equals(deadLetterTopic)) {
             throw new IllegalArgumentException("The dead-letter topic must not be the topic that is read");
         }
+    }
+
+    public boolean restamps() {
+        return late != Late.REJECT;
     }
 
     /** Leaves out Kafka's settings, which may hold a password. */

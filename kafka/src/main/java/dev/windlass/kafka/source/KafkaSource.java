@@ -18,9 +18,11 @@ import dev.windlass.kafka.source.closing.GroupWriter;
 import dev.windlass.kafka.source.delivery.BookmarkStore;
 import dev.windlass.kafka.source.delivery.Commits;
 import dev.windlass.kafka.source.delivery.Delivery;
+import dev.windlass.kafka.source.delivery.EarlierLetters;
+import dev.windlass.kafka.source.delivery.FirstCluster;
 import dev.windlass.kafka.source.delivery.LastingKeys;
 import dev.windlass.kafka.source.delivery.ReadingGroups;
-import dev.windlass.kafka.source.delivery.RestoredRetractions;
+import dev.windlass.kafka.source.delivery.ReplayedStamps;
 import dev.windlass.kafka.source.feeds.Feed;
 import dev.windlass.kafka.source.feeds.Feeds;
 import dev.windlass.kafka.source.feeds.LeapChecks;
@@ -157,7 +159,7 @@ public final class KafkaSource {
             Commits commits,
             Map<TopicPartition, Long> offsets,
             int partitions,
-            RestoredRetractions retractions) {}
+            ReplayedStamps stamps) {}
 
     private Optional<Start> tryToStart(SourceTopic topics) throws InterruptedException {
         try {
@@ -179,12 +181,15 @@ public final class KafkaSource {
                     new ReadingGroups(keys, settings.live()).enter(0);
                 });
                 fields.requireFields(keys, settled.restored(), partitions);
+                FirstCluster first = settled.restored() && parser.tag() == null
+                        ? FirstCluster.fetch(FirstBookmark.endOfBackup(client, settled), partitions, keys, settled)
+                        : FirstCluster.NONE;
                 Start start = new Start(
                         settled,
                         commits,
                         topics.groupOffsets().start(commits, () -> FirstBookmark.isPast(keys, settled)),
                         partitions,
-                        RestoredRetractions.of(client, keys, settled, settings));
+                        ReplayedStamps.of(first, client, settled, settings));
                 client.stayWith(clusterId);
                 return Optional.of(start);
             }
@@ -202,9 +207,11 @@ public final class KafkaSource {
                 Math.clamp(heapBytes / HEAP_SHARE_OF_FEEDS / start.partitions(), MIN_FEED_BYTES, MAX_FEED_BYTES);
         try (Consumer<byte[], byte[]> consumer = newConsumer(feedBytes / Feed.FETCHES);
                 LogProbe probe = new LogProbe(settings, topics, commits);
-                DeadLetters deadLetters = new DeadLetters(settings)) {
+                DeadLetters deadLetters = new DeadLetters(settings, commits.clusterId())) {
+            RecordParser reading =
+                    EarlierLetters.refusedBy(parser, start.stamps().first(), commits.clusterId(), settings);
             Closer closer = new Closer(settings, client, topics, probe, commits, start.cluster(), parser.tag() == null);
-            OwedLetterWriter letterWriter = new OwedLetterWriter(settings, parser, deadLetters, LOG);
+            OwedLetterWriter letterWriter = new OwedLetterWriter(settings, reading, deadLetters, LOG);
             LastingKeys keys = new LastingKeys(client, commits, parser.tag());
             var means = new Takeover.Means(
                     consumer,
@@ -215,12 +222,13 @@ public final class KafkaSource {
                     probe,
                     topics,
                     commits,
-                    parser,
-                    start.retractions(),
+                    reading,
+                    start.stamps(),
                     settings);
             Feeds feeds = new Feeds(means, start.offsets(), feedBytes);
             runningFeeds = feeds;
             ExecutorService readers = Executors.newVirtualThreadPerTaskExecutor();
+            var _ = readers.submit(closer::outlastKafkaOutages);
             Lookahead lookahead = new Lookahead(means, readers);
             LeapChecks leapChecks = new LeapChecks(means, readers);
             LetterTopic letterTopic = new LetterTopic(topics, readers);

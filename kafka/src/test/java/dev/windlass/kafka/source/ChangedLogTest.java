@@ -16,7 +16,7 @@ import dev.windlass.kafka.source.delivery.LastingKeys;
 import dev.windlass.kafka.source.delivery.ReadingGroups;
 import dev.windlass.kafka.source.delivery.Rejections;
 import dev.windlass.kafka.source.delivery.Rejections.Span;
-import dev.windlass.kafka.source.delivery.RestoredRetractions;
+import dev.windlass.kafka.source.delivery.ReplayedStamps;
 import dev.windlass.kafka.source.letters.DeadLetters;
 import dev.windlass.kafka.source.letters.OwedLetterWriter;
 import dev.windlass.kafka.source.log.Rereading;
@@ -268,7 +268,7 @@ class ChangedLogTest extends SourceFixture {
         Rejections rejections = Rejections.NONE.with(
                 List.of(new Span(0, 0, 1, "invalid"), new Span(0, 2, 3, "late"), new Span(0, 3, 4, "invalid")));
         try (WindlassClient client = new WindlassClient(cluster.url());
-                DeadLetters deadLetters = new DeadLetters(settings)) {
+                DeadLetters deadLetters = new DeadLetters(settings, cluster.id)) {
             new OwedLetterWriter(settings, parser, deadLetters, log)
                     .start(partition, new BookmarkStore(new LastingKeys(client, commits(), null), 0), rejections, 0, 4)
                     .get();
@@ -424,7 +424,7 @@ class ChangedLogTest extends SourceFixture {
                     topics,
                     old,
                     parser,
-                    RestoredRetractions.NONE,
+                    ReplayedStamps.NONE,
                     settings);
             BookmarkStore bookmarkStore = new BookmarkStore(keys, 0);
             LastBatch last =

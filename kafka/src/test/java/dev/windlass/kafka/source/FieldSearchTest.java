@@ -96,7 +96,10 @@ class FieldSearchTest extends SourceFixture {
                     .toList();
             present.forEach(NamedField::noteSeen);
             return present.stream()
-                    .map(field -> new Link(fields.get(field.name()).asString(), "hub", 0))
+                    .map(field -> new Link(
+                            fields.get(field.name()).asString(),
+                            "hub",
+                            fields.path("time").asLong(0)))
                     .toList();
         }
 
@@ -146,6 +149,20 @@ class FieldSearchTest extends SourceFixture {
                 .singleElement()
                 .asString()
                 .contains(topic + "/0/0 ");
+    }
+
+    @Test
+    void aRecordThatTheReplaySendsWholeGetsNoLetter() throws Exception {
+        write("{'payee': 'a', 'card': 'c', 'time': 1500}");
+        parser = new Spokes("payee", "crad");
+        readUpTo(1);
+        restore(0, cluster.backUp(0), 0);
+
+        parser = new Spokes("payee", "card");
+        readUpTo(1);
+
+        assertThat(cluster.accepted()).containsExactly("a", "c");
+        assertThat(letterCount()).isZero();
     }
 
     @Test

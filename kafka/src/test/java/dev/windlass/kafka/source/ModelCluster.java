@@ -26,6 +26,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
@@ -79,6 +80,14 @@ public final class ModelCluster implements AutoCloseable {
     /** The {@code until} of each pending retraction. */
     volatile List<Long> retractedUntil = List.of();
 
+    /** The time from which each pending retraction matches all links. */
+    volatile long retractedFrom;
+
+    volatile Map<String, Integer> caps = Map.of();
+
+    /** The src whose links are denied. */
+    volatile String denied = "denied";
+
     volatile boolean isDown;
     volatile boolean hasRunRelease5;
     volatile long clockLeadMillis;
@@ -88,6 +97,9 @@ public final class ModelCluster implements AutoCloseable {
     volatile long shortestHoldMillis = Long.MAX_VALUE;
 
     volatile boolean isSole;
+
+    /** How many marks the groups' writers have sent. */
+    final AtomicLong marks = new AtomicLong();
 
     /** Whether a batch has come that names no registered writer. */
     volatile boolean hasPlainSender;
@@ -350,7 +362,8 @@ public final class ModelCluster implements AutoCloseable {
             }
             case "/v1/removals" -> {
                 StringBuilder csv = new StringBuilder("retraction,state,by,from,to,digest,until\n");
-                retractedUntil.forEach(until -> csv.append("r,pending,seen,0,%d,,%d\n".formatted(until, until)));
+                retractedUntil.forEach(
+                        until -> csv.append("r,pending,seen,%d,%d,,%d\n".formatted(retractedFrom, until, until)));
                 csv.append(exchange.getRequestHeaders().getFirst("Windlass-End-Mark"))
                         .append('\n');
                 reply(exchange, 200, csv.toString().getBytes(UTF_8));
@@ -378,6 +391,7 @@ public final class ModelCluster implements AutoCloseable {
                 long expiry =
                         time() + Long.parseLong(call.get("timeout").asString().replace("ms", ""));
                 shortestHoldMillis = Math.min(shortestHoldMillis, expiry - (mark + WINDOW_MILLIS));
+                marks.incrementAndGet();
                 isSole = call.get("sole").asBoolean();
                 String writer = path.substring("/v1/writers/".length());
                 heldWindows.merge(writer, mark / WINDOW_MILLIS, Math::max);
@@ -429,6 +443,7 @@ public final class ModelCluster implements AutoCloseable {
                                 Map.entry("restored", backup != null),
                                 Map.entry("replaying", isReplaying()),
                                 Map.entry("awaiting_senders", isReplaying() && awaitsSenders),
+                                Map.entry("caps", caps),
                                 Map.entry("restored_window", restoredWindow),
                                 Map.entry("nodes", List.of(Map.of("id", 0, "state", "up")))));
         }
@@ -487,7 +502,7 @@ public final class ModelCluster implements AutoCloseable {
             long time = Long.parseLong(links.get(index)[1]);
             if ((!restamps && time < firstOpenWindow() * WINDOW_MILLIS) || time >= until) {
                 rejected.add(Map.of("index", index, "reason", time >= until ? "future" : "late"));
-            } else if (links.get(index)[0].equals("denied")) {
+            } else if (links.get(index)[0].equals(denied)) {
                 rejected.add(Map.of("index", index, "reason", "denied"));
             } else {
                 accepted.add(links.get(index)[0]);

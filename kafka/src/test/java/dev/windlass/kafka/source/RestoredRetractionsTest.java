@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.windlass.server.backup.SavedTurns;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -81,7 +83,8 @@ class RestoredRetractionsTest extends SourceFixture {
         write(500, 2 * NEVER.toMillis());
 
         assertThat(replay()).containsExactly("1@5000", "2@5000");
-        assertThat(inDoubt()).singleElement().asString().contains("/0/1 ", "counts here");
+        // Another writer may have held windows for any time, so no timestamp is late enough to be sure.
+        assertThat(inDoubt()).hasSize(2).allMatch(letter -> letter.contains("counts here"));
     }
 
     @Test
@@ -111,6 +114,78 @@ class RestoredRetractionsTest extends SourceFixture {
 
         assertThat(replay()).containsExactly("1@1000");
         assertThat(inDoubt()).singleElement().asString().contains("/0/1 ");
+    }
+
+    @Test
+    void aLinkThatWasReadBeforeTheBackupGetsTheVeryTimeThatItHad() throws Exception {
+        cluster.retractedUntil = List.of();
+        cluster.caps = Map.of("hub", 2);
+        for (long window = 2; window <= 24; window += 2) {
+            cluster.windowOfOthers = window;
+            cluster.closeBefore(window);
+            write(1_500, 1_500);
+            write(window * 1_000 + 1, 1_500);
+            replay();
+        }
+        List<String> first = cluster.stamps();
+        assertThat(first).contains("1@2000", "23@24000");
+        long earlierLetters = inDoubt().size();
+
+        cluster.windowOfOthers = Long.MAX_VALUE;
+        cluster.restore(0, cluster.backUp(0));
+        cluster.retractedUntil = List.of(5_000L);
+        resetTo(0);
+
+        assertThat(replay()).isEqualTo(first);
+        assertThat(inDoubt()).hasSize((int) earlierLetters);
+    }
+
+    @Test
+    void aLateLinkThatWasReadAfterItGetsALetterIfItHasACap() throws Exception {
+        cluster.retractedUntil = List.of();
+        cluster.caps = Map.of("hub", 2);
+        write(1_500, 1_500);
+        write(4_000, 4_000);
+        write(4_100, 4_100);
+        write(3_900, 3_900);
+        write(1_600, 1_600);
+
+        assertThat(replay()).hasSize(5);
+        assertThat(inDoubt()).singleElement().asString().contains("/0/5 ", "a cap");
+    }
+
+    @Test
+    void soDoesOneThatMayHaveBeenRestampedIntoARangeOrPastIt() throws Exception {
+        cluster.retractedFrom = 3_000;
+        write(1_500, 1_500);
+        write(3_500, 3_500);
+        write(5_000, 5_000);
+
+        assertThat(replay()).containsExactly("1@1500", "2@3500", "3@5000");
+        assertThat(inDoubt())
+                .satisfiesExactly(
+                        letter -> assertThat(letter).contains("/0/1 ", "counts here"),
+                        letter -> assertThat(letter).contains("/0/2 ", "removes a link"));
+    }
+
+    @Test
+    void aLetterThatIsWrittenAgainStillKeepsItsLinksFromCountingTwice() throws Exception {
+        write(500, 500);
+        write(500, 9_000);
+        assertThat(replay()).containsExactly("1@1000", "2@5000");
+        int letters = (int) letterCount();
+        cluster.closeBefore(6);
+
+        resetTo(0);
+        replay();
+        List<ConsumerRecord<String, String>> again = letters(2 * letters).subList(letters, 2 * letters);
+        for (var letter : again) {
+            tryAgain(letter, 0);
+            written++;
+        }
+
+        assertThat(again).map(letter -> header(letter, "reason")).containsExactly("late", "unconfirmed", "unconfirmed");
+        assertThat(replay()).containsExactly("1@1000", "2@5000", "1@6000");
     }
 
     /** Returns the origin and the detail of each dead letter whose reason is {@code unconfirmed}. */

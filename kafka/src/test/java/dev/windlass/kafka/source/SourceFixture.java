@@ -76,6 +76,7 @@ public abstract class SourceFixture {
     long heapBytes = Long.MAX_VALUE;
     boolean live;
     boolean restamps;
+    boolean restampsAll;
     boolean believesOffsets;
 
     /** Whether the test changes the log or the options between a batch and its repeat by a source. */
@@ -161,7 +162,9 @@ public abstract class SourceFixture {
                 idleAfter,
                 maxHold,
                 live,
-                restamps,
+                restampsAll
+                        ? SourceSettings.Late.RESTAMP_ALL
+                        : restamps ? SourceSettings.Late.RESTAMP : SourceSettings.Late.REJECT,
                 believesOffsets);
     }
 
@@ -273,6 +276,12 @@ public abstract class SourceFixture {
             });
         }
         return letters;
+    }
+
+    /** Writes a letter to the source's topic with all its headers, as the manual says. */
+    void tryAgain(ConsumerRecord<String, String> letter, int partition) throws Exception {
+        producer.send(new ProducerRecord<>(topic, partition, letter.key(), letter.value(), letter.headers()))
+                .get();
     }
 
     static String header(ConsumerRecord<?, ?> letter, String name) {

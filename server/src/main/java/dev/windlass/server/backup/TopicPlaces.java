@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
@@ -42,6 +43,7 @@ import java.util.stream.Stream;
 public record TopicPlaces(Function<String, KeyState> keys, long window, long windowMillis) {
     private static final String LATER_REACH = "-later-reach";
     private static final String LATER_STAMPS = "-later-stamps";
+    private static final String STAMPS = "-stamps";
 
     /**
      * This prefix plus a topic's id is the entry that names the writer of the newest group that has read that
@@ -50,6 +52,7 @@ public record TopicPlaces(Function<String, KeyState> keys, long window, long win
     private static final String TOPIC = "kafka-topic-";
 
     private static final Pattern WRITER_OF_A_GROUP = Pattern.compile("kafka-[\\w-]+\\.[\\w-]{22}");
+    private static final Pattern LAST_STAMP = Pattern.compile("(\\d+)=[^;]*;$");
     private static final int BATCH_KEYS = 32;
     static final int MILESTONE_KEYS = 1 << 17;
     private static final int REACH_KEYS = 1 << 12;
@@ -73,6 +76,11 @@ public record TopicPlaces(Function<String, KeyState> keys, long window, long win
      * stored with each batch, which has no room for more.
      */
     private static final int MAX_LATER_REACHES = 8;
+
+    /** The most milestones after the backup's window that are saved, for all partitions together and for each. */
+    private static final int MAX_STAMPS = 24_000;
+
+    private static final int MAX_STAMPS_OF_PARTITION = 6_000;
 
     private record Reader(String entry, long partitions, boolean readsTags) {
         String prefix() {
@@ -111,8 +119,10 @@ public record TopicPlaces(Function<String, KeyState> keys, long window, long win
                 .limit(MAX_PARTITIONS)
                 .toList();
         Map<String, Saved> all = new LinkedHashMap<>();
+        int mostStamps = Math.min(MAX_STAMPS_OF_PARTITION, MAX_STAMPS / Math.max(1, partitions.size()));
         partitions.stream()
-                .gather(Gatherers.mapConcurrent(PARTITIONS_AT_ONCE, this::savedOf))
+                .gather(Gatherers.mapConcurrent(
+                        PARTITIONS_AT_ONCE, partition -> savedOf(partition, mostStamps, inherited)))
                 .flatMap(List::stream)
                 .forEach(saved -> all.put(saved.name(), saved));
         for (Reader reader : readers.reversed()) {
@@ -139,11 +149,11 @@ public record TopicPlaces(Function<String, KeyState> keys, long window, long win
                 .forEach(saved -> all.putIfAbsent(saved.name(), saved));
         List<Saved> fitting = new ArrayList<>();
         long chars = 0;
-        // If not all entries fit, drop the LATER_REACH and LATER_STAMPS ones first, since no record is lost without
+        // If not all entries fit, drop those about later windows first, since no record is lost without
         // them.
         Map<Boolean, List<Saved>> byNeed = all.values().stream()
                 .collect(Collectors.partitioningBy(saved ->
-                        !saved.name().endsWith(LATER_REACH) && !saved.name().endsWith(LATER_STAMPS)));
+                        !saved.name().endsWith(LATER_REACH) && !saved.name().endsWith(STAMPS)));
         List<Saved> needed = byNeed.getOrDefault(true, List.of());
         for (Saved saved : Stream.concat(needed.stream(), byNeed.getOrDefault(false, List.of()).stream())
                 .toList()) {
@@ -183,7 +193,7 @@ public record TopicPlaces(Function<String, KeyState> keys, long window, long win
      * Returns the reading positions to save for one Kafka partition. It reads the batches' keys before the
      * milestones, which record where the window changed, since a batch's milestone is stored before the next batch.
      */
-    private List<Saved> savedOf(Partition partition) {
+    private List<Saved> savedOf(Partition partition, int mostStamps, SavedTurns inherited) {
         Ring batches = new Ring(partition, "-", BATCH_KEYS);
         int last = batches.last();
         KeyState latest = batches.at(last);
@@ -214,7 +224,23 @@ public record TopicPlaces(Function<String, KeyState> keys, long window, long win
                         partition.name() + LATER_STAMPS,
                         window + 1,
                         stamps.windowsBefore(settled) + stamps.lastWindow(lastOpen) + "=" + placeOf(latest.turn())
-                                + ";"));
+                                + ";"),
+                new Saved(
+                        partition.name() + STAMPS,
+                        window + 1,
+                        stamps.exactly(
+                                mostStamps,
+                                settled,
+                                stamps.lastWindow(lastOpen),
+                                placeOf(latest.turn()),
+                                stillAhead(partition, inherited))));
+    }
+
+    /** Returns the stamps that this cluster's own backup had, unless all are of windows up to this backup's. */
+    private String stillAhead(Partition partition, SavedTurns inherited) {
+        Turn stamps = inherited.turnOf(partition.name() + STAMPS);
+        Matcher last = LAST_STAMP.matcher(stamps.memo());
+        return last.find() && Long.parseLong(last.group(1)) > window ? stamps.memo() : "";
     }
 
     private static String placeOf(Turn batch) {
@@ -269,6 +295,37 @@ public record TopicPlaces(Function<String, KeyState> keys, long window, long win
                     .append(settled)
                     .append(';')
                     .toString();
+        }
+
+        /**
+         * Returns {@code WINDOW=POSITION;} for each stretch of the partition, as far as it can tell. Each link of that stretch which was
+         * earlier than that window was restamped to it, and no other link was.
+         *
+         * @param latestWindow that of the latest batch, which lies between the places {@code settled} and {@code latest}
+         * @param further what is known of the records after that batch
+         */
+        String exactly(int most, String settled, long latestWindow, String latest, String further) {
+            StringBuilder words = new StringBuilder();
+            long stamp = window;
+            for (int index = 0; index < count; index++) {
+                Turn milestone = at(index);
+                if (index == most || mayLackSome() || !append(words, stamp, milestone.memo())) {
+                    return words.toString();
+                }
+                stamp = milestone.number();
+            }
+            return append(words, stamp, settled) && append(words, latestWindow, latest)
+                    ? words + further
+                    : words.toString();
+        }
+
+        /** Tells whether the place is known. Its second part is the position. */
+        private static boolean append(StringBuilder words, long stamp, String place) {
+            String[] parts = place.split("/", 3);
+            if (parts.length > 1) {
+                words.append(stamp).append('=').append(parts[1]).append(';');
+            }
+            return parts.length > 1;
         }
 
         /** Returns the latest window among these entries, or {@code other} if that is later or there are no entries. */

@@ -1,7 +1,6 @@
 package dev.windlass.cli.remote.kafka;
 
 import dev.windlass.cli.remote.RemoteCommand;
-import dev.windlass.cli.remote.ingest.sending.LateRows;
 import dev.windlass.cli.remote.kafka.fields.RecordFields;
 import dev.windlass.client.ClientOptions;
 import dev.windlass.client.WindlassClient;
@@ -13,6 +12,7 @@ import dev.windlass.kafka.source.parsing.RecordParser;
 import dev.windlass.text.CommandFailure;
 import dev.windlass.text.Times;
 import java.time.Duration;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -80,8 +80,9 @@ public final class KafkaCommand extends RemoteCommand {
             names = "--late",
             paramLabel = "HOW",
             description =
-                    "What becomes of a late link: reject, or restamp it to the first open window. Default: reject.")
-    private LateRows.Choice late = LateRows.Choice.REJECT;
+                    "What becomes of a late link: reject, or restamp it to the first open window. With restamp-all, a new group"
+                            + " also restamps the links from before it began. Default: reject.")
+    private String late = "reject";
 
     @Option(
             names = "--grace",
@@ -160,6 +161,15 @@ public final class KafkaCommand extends RemoteCommand {
         };
     }
 
+    private static SourceSettings.Late lateOf(String how) {
+        return switch (how.toLowerCase(Locale.ROOT)) {
+            case "reject" -> SourceSettings.Late.REJECT;
+            case "restamp" -> SourceSettings.Late.RESTAMP;
+            case "restamp-all" -> SourceSettings.Late.RESTAMP_ALL;
+            default -> throw new IllegalArgumentException("--late takes reject, restamp or restamp-all");
+        };
+    }
+
     private static long pastTime(String text) {
         String rule = "--from takes earliest, latest or a time in the past";
         long time;
@@ -190,7 +200,7 @@ public final class KafkaCommand extends RemoteCommand {
                 idleAfter,
                 maxHold,
                 live,
-                late == LateRows.Choice.RESTAMP,
+                lateOf(late),
                 from.equals("offsets"));
     }
 }

@@ -45,6 +45,18 @@ class KafkaCommandTest {
     }
 
     @Test
+    void idsInBase64AreSpelledAsInFilesOnRequest() {
+        assertThat(parse("{'src': 'Emc=', 'dst': 'q80B'}", "--decimal=src", "--hex=dst"))
+                .isEqualTo(new Link("4711", "abcd01", TIMESTAMP));
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> parse("{'src': 'card:1', 'dst': 2}", "--hex=src"))
+                .withMessageContaining("src is not bytes in base64");
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> parser("--hex=scr"))
+                .withMessageContaining("none of");
+    }
+
+    @Test
     void aLinkWithNoTimeHasTheRecordsTimestampIfThereIsOne() {
         assertThat(parse("{'src': '007', 'dst': -0, 'time': null, 'kind': null}"))
                 .isEqualTo(new Link("007", "0", TIMESTAMP));

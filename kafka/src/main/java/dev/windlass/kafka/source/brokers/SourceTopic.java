@@ -49,13 +49,15 @@ public final class SourceTopic implements AutoCloseable {
     public static final Duration END_OFFSET_PATIENCE = Duration.ofSeconds(1);
 
     /** The value of min.insync.replicas that the manual advises. It is assumed if the source has no right to read the setting. */
-    private static final int USUAL_MIN_IN_SYNC = 2;
+    static final int USUAL_MIN_IN_SYNC = 2;
 
     private final SourceSettings settings;
     private volatile Admin admin;
 
     /** The partitions seen so far. The set only grows, since the next broker that is asked may not know of a new partition yet. */
     private final Set<TopicPartition> sighted = new HashSet<>();
+
+    private final TransactionCoordinators coordinators = new TransactionCoordinators(this);
 
     private int minInSync = USUAL_MIN_IN_SYNC;
     private long minInSyncReadNanos;
@@ -109,6 +111,17 @@ public final class SourceTopic implements AutoCloseable {
         }
     }
 
+    /** Tells whether any broker answers promptly. */
+    public boolean hasAnsweringBroker() throws InterruptedException {
+        try {
+            var options = new DescribeClusterOptions().timeoutMs((int) END_OFFSET_PATIENCE.toMillis());
+            var _ = admin.describeCluster(options).clusterId().get();
+            return true;
+        } catch (ExecutionException e) {
+            return !(e.getCause() instanceof RetriableException);
+        }
+    }
+
     /**
      * Wraps the failure of a call, as a {@link RetriableException} if its cause is one. If the admin client has died, it is replaced
      * for the next call.
@@ -145,7 +158,7 @@ public final class SourceTopic implements AutoCloseable {
      * has missed.
      */
     private void warnIfCompacted() throws InterruptedException {
-        if (setting(TopicConfig.CLEANUP_POLICY_CONFIG, Clients.ANSWER_PATIENCE)
+        if (setting(settings.topic(), TopicConfig.CLEANUP_POLICY_CONFIG, Clients.ANSWER_PATIENCE)
                 .orElse("")
                 .contains("compact")) {
             LOG.warn(
@@ -154,9 +167,9 @@ public final class SourceTopic implements AutoCloseable {
         }
     }
 
-    private Optional<String> setting(String name, Duration patience) throws InterruptedException {
+    private Optional<String> setting(String topicName, String name, Duration patience) throws InterruptedException {
         try {
-            ConfigResource topic = new ConfigResource(ConfigResource.Type.TOPIC, settings.topic());
+            ConfigResource topic = new ConfigResource(ConfigResource.Type.TOPIC, topicName);
             var options = new DescribeConfigsOptions().timeoutMs((int) patience.toMillis());
             return admin.describeConfigs(List.of(topic), options).all().get().values().stream()
                     .findFirst()
@@ -169,10 +182,12 @@ public final class SourceTopic implements AutoCloseable {
     }
 
     private void readMinInSync(Duration patience) throws InterruptedException {
-        minInSync = setting(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG, patience)
-                .map(Integer::parseInt)
-                .orElse(minInSync);
+        minInSync = minInSyncOf(settings.topic(), patience).orElse(minInSync);
         minInSyncReadNanos = System.nanoTime();
+    }
+
+    Optional<Integer> minInSyncOf(String topic, Duration patience) throws InterruptedException {
+        return setting(topic, TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG, patience).map(Integer::parseInt);
     }
 
     /** Returns the partitions whose leaders refuse producers that wait for all replicas. */
@@ -259,11 +274,13 @@ public final class SourceTopic implements AutoCloseable {
             throw failure("look up the offsets of group '" + settings.group() + "'", e);
         }
         Map<TopicPartition, Future<Position>> ends = ends(partitions, END_OFFSET_PATIENCE);
+        TransactionCoordinators.Check check = coordinators.check(partitions);
         List<TopicPartitionInfo> described = partitionsOf(commits);
         if (sighted.addAll(namesOf(described))) {
             return sightings(commits);
         }
         Set<Integer> refusing = refusingWrites(described);
+        boolean holdsUpTransactions = check.findsFailure();
 
         List<PartitionSighting> sightings = new ArrayList<>();
         for (TopicPartition partition : partitions) {
@@ -278,7 +295,7 @@ public final class SourceTopic implements AutoCloseable {
                     end.orElse(null),
                     /* hidesRecords= */ false,
                     sending,
-                    refusing.contains(partition.partition())));
+                    holdsUpTransactions || refusing.contains(partition.partition())));
         }
         return sightings;
     }

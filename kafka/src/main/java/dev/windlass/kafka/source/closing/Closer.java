@@ -2,6 +2,7 @@ package dev.windlass.kafka.source.closing;
 
 import dev.windlass.client.Status;
 import dev.windlass.client.WindlassClient;
+import dev.windlass.client.WindlassException;
 import dev.windlass.kafka.Futures;
 import dev.windlass.kafka.SourceSettings;
 import dev.windlass.kafka.source.brokers.LogProbe;
@@ -37,6 +38,8 @@ public final class Closer {
      * checks to see that a partition has passed a window.
      */
     private static final Duration HASTY_LOOK_INTERVAL = Duration.ofMillis(10);
+
+    private static final Duration RENEWAL_CHECK_INTERVAL = Duration.ofMillis(500);
 
     private static final Duration HASTE = Duration.ofMillis(500);
 
@@ -344,6 +347,28 @@ public final class Closer {
     public void noteOutage() {
         countedFromNanos = System.nanoTime();
         statusDueNanos = countedFromNanos;
+    }
+
+    /**
+     * Keeps the group's writer from lapsing while no broker at all answers, until it is interrupted. Looks renew it otherwise, but they
+     * then hang or fail, and so does the source's main loop.
+     */
+    public Void outlastKafkaOutages() throws InterruptedException {
+        while (true) {
+            Thread.sleep(RENEWAL_CHECK_INTERVAL);
+            try {
+                if (writer.isOverdue() && !topics.hasAnsweringBroker()) {
+                    writer.renew(cluster);
+                }
+            } catch (WindlassException _) {
+                // Looks call the cluster too, and report its failures.
+            }
+        }
+    }
+
+    /** Returns the cluster's own grace, once a look has ended. */
+    public Duration clusterGrace() {
+        return writer.clusterGrace();
     }
 
     private List<PartitionSighting> sightings() throws InterruptedException {

@@ -32,7 +32,7 @@ public final class GroupWriter {
     private final String earlierHold;
     private final Duration timeout;
 
-    private @Nullable Receipt last;
+    private volatile @Nullable Receipt last;
     private boolean hasEnded;
     private long sentMark;
     private boolean hasSucceeded;
@@ -55,7 +55,26 @@ public final class GroupWriter {
 
     /** Tells whether the group is sending a restored cluster what its backup lacks, as of the last mark. */
     boolean isReplaying() {
-        return last != null && last.replaying();
+        Receipt receipt = last;
+        return receipt != null && receipt.replaying();
+    }
+
+    /** Returns the cluster's own grace, or zero before the first mark. */
+    Duration clusterGrace() {
+        Receipt receipt = last;
+        return Duration.ofMillis(receipt == null ? 0 : receipt.graceMs());
+    }
+
+    /** Tells whether the writer is registered, and has missed its renewal. */
+    synchronized boolean isOverdue() {
+        return last != null && !hasEnded && System.nanoTime() - renewAtNanos >= 0;
+    }
+
+    /** Repeats the last mark, so that the writer's time-out begins anew. */
+    synchronized void renew(Status cluster) {
+        if (isOverdue()) {
+            markAt(cluster.windowOf(sentMark), /* isCaughtUp= */ false, cluster);
+        }
     }
 
     /**
@@ -64,7 +83,7 @@ public final class GroupWriter {
      *
      * @param isCaughtUp whether every partition has just been read to its end
      */
-    public void markAt(long window, boolean isCaughtUp, Status cluster) {
+    public synchronized void markAt(long window, boolean isCaughtUp, Status cluster) {
         long mark = cluster.startOf(window);
         // Outside a replay marks are not stored. So if a window that the mark allows is overdue, send it again, since a
         // new coordinator may not know it.
@@ -101,7 +120,7 @@ public final class GroupWriter {
      * Says that the group has nothing more to replay, and that its links end in {@code window}. That ends the writer until its next
      * mark. While the cluster still waits for an admin to confirm the senders, the writer stays, so that the admin sees it.
      */
-    void restAt(long window, Status cluster) {
+    synchronized void restAt(long window, Status cluster) {
         if (!hasEnded || cluster.startOf(window) > sentMark) {
             markAt(window, /* isCaughtUp= */ true, cluster);
         } else if (System.nanoTime() - renewAtNanos < 0) {

@@ -1,9 +1,11 @@
 package dev.windlass.kafka.source.delivery;
 
 import dev.windlass.client.Status;
+import dev.windlass.client.Turn;
 import dev.windlass.kafka.source.log.Position;
 import dev.windlass.kafka.source.log.RecordChecksum;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +25,13 @@ public record BackupPlace(Position position, @Nullable RecordChecksum mark, Time
         return memo.contains(SIGN) ? memo.substring(memo.indexOf(SIGN) + 1) : UNKNOWN;
     }
 
+    /** Returns the place in a backup's entry, unless that is empty or unknown. */
+    public static Optional<BackupPlace> in(Turn saved) {
+        return Optional.of(saved.memo())
+                .filter(word -> !word.isEmpty() && !word.equals(UNKNOWN))
+                .map(BackupPlace::parse);
+    }
+
     /** A place in a partition, and a window. No link before that place counts in a later window. */
     public record OfWindow(long window, BackupPlace place) {
         public TimeBounds.BackedUp asBound(Status cluster) {
@@ -40,7 +49,8 @@ public record BackupPlace(Position position, @Nullable RecordChecksum mark, Time
     }
 
     String word() {
-        return String.join("/", Bookmark.FORMAT, position.word(), mark == null ? "" : mark.word(), floors.word());
+        return String.join(
+                "/", Bookmark.FORMAT_WITH_PLACE, position.word(), mark == null ? "" : mark.word(), floors.word());
     }
 
     public static BackupPlace parse(String word) {

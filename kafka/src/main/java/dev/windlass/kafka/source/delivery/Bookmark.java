@@ -17,10 +17,10 @@ import org.jspecify.annotations.Nullable;
  * As a memo it is these words, with slashes between them, and then its {@link BackupPlace}:
  *
  * <pre>
- * windlass 7 KNOWN_FROM LATEST_TIMESTAMP ASKED_AT MILESTONES [REACHED,]... REACH [BATCH_FROM:RECORDS] TIMES PAGES SPANS
+ * windlass 8 KNOWN_FROM LATEST_TIMESTAMP ASKED_AT MILESTONES [REACHED,]... REACH [BATCH_FROM:RECORDS] TIMES PAGES SPANS
  * </pre>
  *
- * <p>Format 6 has no place. It has the beginning, the position and the mark where this has the timestamp and the milestones.
+ * <p>Format 7 has fewer {@linkplain Rejections#REASONS reasons}. Format 6 also has no place. It has the beginning, the position and the mark where this has the timestamp and the milestones.
  *
  * @param turn how many bookmarks the partition has had
  * @param progress the records that have their verdicts
@@ -47,7 +47,11 @@ public record Bookmark(
         Milestones reach) {
     public static final long NOT_ASKED = Long.MAX_VALUE;
     static final long ANY_TIMESTAMP = Long.MAX_VALUE;
-    public static final String FORMAT = "7";
+    static final String FORMAT = "8";
+
+    /** Places, and the lists of a group's fields, have not changed since this format, and still carry its number. */
+    public static final String FORMAT_WITH_PLACE = "7";
+
     static final String FORMAT_WITHOUT_PLACE = "6";
 
     /**
@@ -78,6 +82,11 @@ public record Bookmark(
 
     public long offset() {
         return position().offset();
+    }
+
+    /** Tells whether a record is yet to be read, and all its links will then be sent. */
+    public boolean willSend(ParsedRecord entry) {
+        return entry.record().offset() >= offset() && entry.links() != null && entry.time() >= floors.of(entry);
     }
 
     public BackupPlace place() {
@@ -271,7 +280,7 @@ public record Bookmark(
     }
 
     static void requireCurrent(String format) {
-        if (!format.equals(FORMAT)) {
+        if (!format.equals(FORMAT) && !format.equals(FORMAT_WITH_PLACE)) {
             throw new KafkaException("The group's progress is in format " + format + ", which needs a newer Windlass");
         }
     }

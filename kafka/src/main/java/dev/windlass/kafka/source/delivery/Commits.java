@@ -13,7 +13,7 @@ import org.apache.kafka.common.TopicPartition;
  * the partition has come, and a tool that sets the offset removes it or leaves it behind.
  *
  * <pre>
- * windlass 7 TOPIC_ID COMMITTED_OFFSET CLUSTER_ID LEADER_EPOCH:READ_OFFSET IS_SENDING TIMES
+ * windlass 8 TOPIC_ID COMMITTED_OFFSET CLUSTER_ID LEADER_EPOCH:READ_OFFSET IS_SENDING TIMES
  * </pre>
  *
  * @param topicId tells the topic from others that have had its name
@@ -76,7 +76,12 @@ public record Commits(String topic, String topicId, String group, String cluster
         }
         switch (words[1]) {
             case "1", "2" -> throw withoutAccount(partition, offset);
-            case "3", "4", EarlierBookmark.FORMAT, Bookmark.FORMAT_WITHOUT_PLACE, Bookmark.FORMAT -> {}
+            case "3",
+                    "4",
+                    EarlierBookmark.FORMAT,
+                    Bookmark.FORMAT_WITHOUT_PLACE,
+                    Bookmark.FORMAT_WITH_PLACE,
+                    Bookmark.FORMAT -> {}
             default ->
                 throw new KafkaException(
                         "The group's offsets are in format " + words[1] + ", which needs a newer Windlass");

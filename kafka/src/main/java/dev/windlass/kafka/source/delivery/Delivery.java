@@ -9,7 +9,7 @@ import dev.windlass.client.Status;
 import dev.windlass.client.Turn;
 import dev.windlass.client.Verdict.Rejection;
 import dev.windlass.client.WindlassException;
-import dev.windlass.kafka.source.delivery.RestoredRetractions.Doubt;
+import dev.windlass.kafka.source.delivery.Doubts.Doubt;
 import dev.windlass.kafka.source.parsing.CountedLinks;
 import dev.windlass.kafka.source.parsing.LetterHeaders;
 import dev.windlass.kafka.source.parsing.RecordParser;
@@ -25,6 +25,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -41,10 +42,13 @@ public record Delivery(
         ClusterClock clock,
         boolean isLive,
         boolean restamps,
-        RestoredRetractions retractions,
+        ReplayedStamps stamps,
         long heldTime) {
     /** The most records in one batch. A partition sends one batch at a time and each has a fixed delay, so this limits its rate. */
     public static final int MAX_BATCH_RECORDS = 64_000;
+
+    public static final String BACKED_UP_DETAIL =
+            "it had its verdict before the backup that this cluster was restored from";
 
     private static final int KEY_REUSED = 422;
     private static final Set<String> SHOWING_TIME = Set.of("late", LetterHeaders.PARTIAL);
@@ -84,18 +88,25 @@ public record Delivery(
         return failure instanceof WindlassException call && call.status() == HttpURLConnection.HTTP_ENTITY_TOO_LARGE;
     }
 
+    /** Tells whether a batch's late links are restamped. A letter that is tried again keeps its old time, and would always be late. */
+    public static boolean restamps(boolean isAskedFor, List<ParsedRecord> entries) {
+        return isAskedFor || (!entries.isEmpty() && entries.stream().allMatch(ParsedRecord::isLetter));
+    }
+
     public Judgement judge(Bookmark bookmark, List<ParsedRecord> entries) {
+        boolean isRestamping = restamps(restamps, entries);
         return judge(
                 bookmark.asTurn(),
                 entries,
-                restamps ? bookmark.floors() : bookmark.floors().withoutBeginning(),
-                restamps,
-                cluster.startOf(bookmark.milestones().window()));
+                isRestamping ? bookmark.floors() : bookmark.floors().withoutBeginning(),
+                isRestamping,
+                cluster.startOf(bookmark.milestones().window()),
+                bookmark.times());
     }
 
     /** Sends a batch and returns its verdict, with no bounds on the links' times and without restamping late links. */
     Judgement judge(Turn turn, List<ParsedRecord> entries) {
-        return judge(turn, entries, TimeBounds.UNKNOWN, /* isRestamping= */ false, 0);
+        return judge(turn, entries, TimeBounds.UNKNOWN, /* isRestamping= */ false, 0, LinkTimes.NONE);
     }
 
     /**
@@ -104,9 +115,15 @@ public record Delivery(
      *
      * @param lastStamp the time to which links were last restamped. A node that lags could choose an earlier one,
      *     but the {@link Milestones} can record only rising windows.
+     * @param before what the partition's earlier links have shown
      */
     private Judgement judge(
-            Turn turn, List<ParsedRecord> entries, TimeBounds floors, boolean isRestamping, long lastStamp) {
+            Turn turn,
+            List<ParsedRecord> entries,
+            TimeBounds floors,
+            boolean isRestamping,
+            long lastStamp,
+            LinkTimes before) {
         List<CompactLinks> links = new ArrayList<>(entries.size());
         List<TagChange> changes = new ArrayList<>();
         List<Letter> letters = new ArrayList<>();
@@ -121,10 +138,11 @@ public record Delivery(
             } else if (entry.links() == null) {
                 letters.add(new Letter(entry.record(), Letter.INVALID, String.valueOf(entry.fault())));
             } else if (entry.time() < floors.of(entry)) {
-                String detail = entry.time() < floors.beginning()
-                        ? "its window had closed before this group began"
-                        : "it had its verdict before the backup that this cluster was restored from";
-                letters.add(new Letter(entry.record(), "late", detail));
+                letters.add(
+                        entry.time() < floors.beginning()
+                                ? new Letter(
+                                        entry.record(), Letter.LATE, "its window had closed before this group began")
+                                : new Letter(entry.record(), Letter.BACKED_UP, BACKED_UP_DETAIL));
             } else {
                 links.add(isRestamping && entry.time() < lastStamp ? entry.linksAt(lastStamp, parser) : entry.links());
                 sent += entry.linkCount();
@@ -133,6 +151,8 @@ public record Delivery(
         }
         LastingKeys.Reply reply = bookmarkStore.send(turn, links, changes, batch -> placed(batch, isRestamping));
         Deque<Rejection> rejections = new ArrayDeque<>(reply.rejected());
+        long reached = Math.max(before.firm(), before.tip());
+        long previous = before.last();
         for (int place = 0; place < entries.size(); place++) {
             List<Rejection> own = new ArrayList<>();
             while (!rejections.isEmpty() && rejections.getFirst().index() < ends[place]) {
@@ -141,15 +161,22 @@ public record Delivery(
             boolean wasSent = ends[place] > (place == 0 ? 0 : ends[place - 1]);
             ParsedRecord entry = entries.get(place);
             long time = Math.max(entry.time(), Math.max(lastStamp, reply.restampedTo()));
+            long reachedBefore = reached;
+            Function<Supplier<List<Link>>, Optional<Doubt>> doubting = accepted -> isRestamping
+                    ? stamps.doubts().about(entry, time, reachedBefore, accepted, cluster)
+                    : Optional.empty();
             if (!own.isEmpty() || (wasSent && entry.fault() != null)) {
-                letters.add(letterFor(entry, own, ends[place], time));
+                letters.add(letterFor(entry, own, ends[place], doubting));
                 // Keep the time only for some reasons, such as late. If late links were dropped, the few links from
                 // fast clocks among them would seem to come in a row.
                 times[place] = SHOWING_TIME.contains(letters.getLast().reason()) ? times[place] : LinkTimes.UNKNOWN;
-            } else if (wasSent && isRestamping) {
-                retractions
-                        .doubtAbout(entry, time, () -> entry.sentLinks(parser), cluster)
-                        .ifPresent(doubt -> letters.add(letterFor(entry, doubt)));
+            } else if (wasSent) {
+                doubting.apply(() -> entry.sentLinks(parser)).ifPresent(doubt -> letters.add(letterFor(entry, doubt)));
+            }
+            if (times[place] != LinkTimes.UNKNOWN) {
+                // As for the partition's tip, it takes two links in a row to reach a time.
+                reached = Math.max(reached, Math.min(previous, times[place]));
+                previous = times[place];
             }
         }
         letters.sort(Comparator.comparingLong(letter -> letter.record().offset()));
@@ -181,7 +208,11 @@ public record Delivery(
     }
 
     /** Returns the dead letter for a record. It gets one, however many of its links are rejected. */
-    private Letter letterFor(ParsedRecord entry, List<Rejection> rejected, int end, long time) {
+    private Letter letterFor(
+            ParsedRecord entry,
+            List<Rejection> rejected,
+            int end,
+            Function<Supplier<List<Link>>, Optional<Doubt>> doubting) {
         if (rejected.size() == entry.linkCount()) {
             return new Letter(
                     entry.record(),
@@ -198,7 +229,7 @@ public record Delivery(
                 .filter(place -> rejected.stream().noneMatch(link -> link.index() == first + place))
                 .mapToObj(links::get)
                 .toList();
-        Optional<Doubt> doubt = retractions.doubtAbout(entry, time, () -> accepted, cluster);
+        Optional<Doubt> doubt = doubting.apply(() -> accepted);
         return new Letter(
                 entry.record(),
                 LetterHeaders.PARTIAL,
@@ -208,10 +239,10 @@ public record Delivery(
 
     private static Letter letterFor(ParsedRecord entry, Doubt doubt) {
         return doubt.counting().isEmpty()
-                ? new Letter(entry.record(), Letter.UNCONFIRMED, doubt.detail())
+                ? new Letter(entry.record(), Letter.REMOVED, doubt.detail())
                 : new Letter(
                         entry.record(),
-                        Letter.UNCONFIRMED,
+                        doubt.counting().size() == entry.linkCount() ? Letter.COUNTS : Letter.UNCONFIRMED,
                         doubt.detail(),
                         CountedLinks.with(entry.record(), doubt.counting().stream()));
     }

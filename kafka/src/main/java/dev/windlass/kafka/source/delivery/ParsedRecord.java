@@ -4,6 +4,7 @@ import dev.windlass.client.CompactLinks;
 import dev.windlass.client.Link;
 import dev.windlass.kafka.source.log.Position;
 import dev.windlass.kafka.source.parsing.CountedLinks;
+import dev.windlass.kafka.source.parsing.LetterHeaders;
 import dev.windlass.kafka.source.parsing.RecordParser;
 import dev.windlass.kafka.source.parsing.RecordParser.Links;
 import dev.windlass.kafka.source.parsing.RecordParser.TagChange;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param sentBytes the most bytes that it takes in a batch, and never 0
  * @param heldBytes the record's size in memory. It is copied here, like the epoch and the timestamp, to spare the one thread that
  *     cuts all batches several cache misses.
+ * @param isLetter whether it is a dead letter that is being tried again
  */
 public record ParsedRecord(
         ConsumerRecord<byte[], byte[]> record,
@@ -35,7 +37,8 @@ public record ParsedRecord(
         int sentBytes,
         int epoch,
         long heldBytes,
-        long timestamp) {
+        long timestamp,
+        boolean isLetter) {
     private static final int BYTES_OF_ESCAPED_CHAR = 6;
     private static final long HEAP_PER_HEADER = 100;
 
@@ -43,6 +46,7 @@ public record ParsedRecord(
         int epoch = Position.after(record).epoch();
         long held = bytesOf(record);
         long timestamp = record.timestamp();
+        boolean isLetter = LetterHeaders.isLetter(record);
         try {
             return switch (parser.parse(record)) {
                 case Links links -> {
@@ -59,7 +63,8 @@ public record ParsedRecord(
                             encoded.bytes(),
                             epoch,
                             held,
-                            timestamp);
+                            timestamp,
+                            isLetter);
                 }
                 case TagChange change -> {
                     int bytes = BYTES_OF_ESCAPED_CHAR * (change.account().length() + 1);
@@ -73,7 +78,8 @@ public record ParsedRecord(
                             bytes,
                             epoch,
                             held,
-                            timestamp);
+                            timestamp,
+                            isLetter);
                 }
             };
         } catch (IllegalArgumentException e) {
@@ -87,7 +93,8 @@ public record ParsedRecord(
                     1,
                     epoch,
                     held,
-                    timestamp);
+                    timestamp,
+                    isLetter);
         }
     }
 

@@ -22,9 +22,17 @@ public record Rejections(long pages, List<Span> latest) {
      */
     public static final int SPANS_PER_PAGE = 128;
 
-    /** The reasons for a rejection. Each is stored as its index in this list. */
-    public static final List<String> REASONS =
-            List.of(Letter.INVALID, "late", "future", "denied", Letter.UNCONFIRMED, LetterHeaders.PARTIAL);
+    /** The {@linkplain Letter#cause causes} of a rejection. Each is stored as its index in this list. */
+    public static final List<String> REASONS = List.of(
+            Letter.INVALID,
+            "late",
+            "future",
+            "denied",
+            Letter.UNCONFIRMED,
+            LetterHeaders.PARTIAL,
+            Letter.REMOVED,
+            Letter.COUNTS,
+            Letter.BACKED_UP);
 
     /** Offsets of one leader epoch, or of {@linkplain Position#NO_EPOCH any}, whose records were rejected for one reason. */
     public record Span(int epoch, long from, long until, String reason) {
@@ -40,10 +48,10 @@ public record Rejections(long pages, List<Span> latest) {
             long from = end.offset() - 1;
             if (!spans.isEmpty()
                     && spans.getLast().until() == from
-                    && spans.getLast().reason().equals(letter.reason())) {
+                    && spans.getLast().reason().equals(letter.cause())) {
                 from = spans.removeLast().from();
             }
-            spans.add(new Span(end.epoch(), from, end.offset(), letter.reason()));
+            spans.add(new Span(end.epoch(), from, end.offset(), letter.cause()));
         }
         return spans;
     }

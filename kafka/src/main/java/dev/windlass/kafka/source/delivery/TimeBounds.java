@@ -17,6 +17,9 @@ import java.util.stream.Stream;
 public record TimeBounds(long beginning, List<BackedUp> backups, List<BackedUp> ceilings) {
     public static final TimeBounds UNKNOWN = new TimeBounds(LinkTimes.UNKNOWN, List.of());
 
+    /** A bookmark has room for as many as one backup brings. */
+    private static final int MAX_CEILINGS = 8;
+
     public TimeBounds(long beginning, List<BackedUp> backups) {
         this(beginning, backups, List.of());
     }
@@ -28,19 +31,28 @@ public record TimeBounds(long beginning, List<BackedUp> backups, List<BackedUp> 
          * record that was lost.
          */
         boolean covers(ParsedRecord entry) {
-            return entry.record().offset() < until.offset() && entry.epoch() <= until.epoch();
+            return covers(entry.record().offset(), entry.epoch());
+        }
+
+        boolean covers(long offset, int epoch) {
+            return offset < until.offset() && epoch <= until.epoch();
         }
     }
 
     long of(ParsedRecord entry) {
+        return of(entry.record().offset(), entry.epoch(), entry.time());
+    }
+
+    /** Returns the earliest time that a record's links must have in order to be sent. */
+    long of(long offset, int epoch, long time) {
         for (BackedUp ceiling : ceilings) {
-            if (ceiling.covers(entry) && entry.time() >= ceiling.time()) {
+            if (ceiling.covers(offset, epoch) && time >= ceiling.time()) {
                 return Long.MAX_VALUE;
             }
         }
         long floor = beginning;
         for (BackedUp backup : backups) {
-            floor = backup.covers(entry) ? Math.max(floor, backup.time()) : floor;
+            floor = backup.covers(offset, epoch) ? Math.max(floor, backup.time()) : floor;
         }
         return floor;
     }
@@ -58,8 +70,15 @@ public record TimeBounds(long beginning, List<BackedUp> backups, List<BackedUp> 
                 beginning, Stream.concat(backups.stream(), Stream.of(backup)).toList(), ceilings);
     }
 
-    public TimeBounds under(List<BackedUp> otherCeilings) {
-        return new TimeBounds(beginning, backups, otherCeilings);
+    /**
+     * Returns these bounds with the ceilings of a later backup. Its cluster may not have read as far as the earlier ceilings reach, so
+     * those stay beyond that. A ceiling also covers the records of earlier ones, only less tightly, so the first are dropped if need be.
+     */
+    public TimeBounds under(List<BackedUp> newer) {
+        long covered = newer.isEmpty() ? 0 : newer.getLast().until().offset();
+        List<BackedUp> all =
+                Stream.concat(newer.stream(), past(covered, ceilings).stream()).toList();
+        return new TimeBounds(beginning, backups, all.subList(Math.max(0, all.size() - MAX_CEILINGS), all.size()));
     }
 
     /** Returns these bounds without those that concern only records before an offset. */

@@ -9,7 +9,7 @@ import dev.windlass.kafka.source.delivery.Commits.Commit;
 import dev.windlass.kafka.source.delivery.Delivery;
 import dev.windlass.kafka.source.delivery.ParsedRecord;
 import dev.windlass.kafka.source.delivery.Rejections;
-import dev.windlass.kafka.source.delivery.RestoredRetractions;
+import dev.windlass.kafka.source.delivery.ReplayedStamps;
 import dev.windlass.kafka.source.letters.DeadLetters;
 import dev.windlass.kafka.source.letters.LostRejections;
 import dev.windlass.kafka.source.letters.OwedLetterWriter;
@@ -81,7 +81,8 @@ public final class Feed implements OwnPartition {
     private final FirmTime firmTime;
     private final OwedLetters owed;
     private final LostRejections lost;
-    private final RestoredRetractions retractions;
+    private final ReplayedStamps stamps;
+    private final boolean restamps;
     private final long maxBytes;
 
     /** The parsed records from the bookmark on. Those of the batch that is being sent come first. */
@@ -110,9 +111,11 @@ public final class Feed implements OwnPartition {
             TopicPartition partition,
             Takeover.Start start,
             Duration grace,
-            RestoredRetractions retractions,
+            boolean restamps,
+            ReplayedStamps stamps,
             long maxBytes) {
-        this.retractions = retractions;
+        this.stamps = stamps;
+        this.restamps = restamps;
         this.maxBytes = maxBytes;
         this.partition = partition;
         log = start.log();
@@ -305,8 +308,10 @@ public final class Feed implements OwnPartition {
         if (pendingBatch != null || !hasCommitted() || owed.fills(bookmark.rejections())) {
             return;
         }
-        RestoredRetractions.Cut cut =
-                retractions.cut(bookmark, parsed.subList(0, recordsOfNextBatch(share, cluster, isDue)), cluster);
+        List<ParsedRecord> fitting = parsed.subList(0, recordsOfNextBatch(share, cluster, isDue));
+        ReplayedStamps.Cut cut = Delivery.restamps(restamps, fitting)
+                ? stamps.cut(bookmark, fitting, cluster)
+                : new ReplayedStamps.Cut(fitting.size(), 0);
         List<ParsedRecord> batch = List.copyOf(parsed.subList(0, cut.records()));
         Position end = batch.isEmpty()
                 ? bookmark.position()
@@ -322,7 +327,7 @@ public final class Feed implements OwnPartition {
     /**
      * Returns how many records go into the next batch. A batch stays within one leader epoch, so that its records can be recognised
      * in any later log. It exceeds {@code share} only while all its links are for one window, since a window needs room for whatever
-     * later links its batches bring along. It adds a tag or removes it, never both.
+     * later links its batches bring along. It adds a tag or removes it, never both. It is restamped as a whole or not at all.
      */
     private int recordsOfNextBatch(int share, Status cluster, Predicate<ParsedRecord> isDue) {
         int count = 0;
@@ -339,6 +344,7 @@ public final class Feed implements OwnPartition {
             TagChange change = entry.change();
             first = first == null ? change : first;
             if (entry.epoch() != parsed.getFirst().epoch()
+                    || (!restamps && entry.isLetter() != parsed.getFirst().isLetter())
                     || (change != null && !isDue.test(entry))
                     || (first != null && change != null && first.isAdded() != change.isAdded())
                     || (links >= share && cluster.windowOf(earliest) < cluster.windowOf(latest))) {

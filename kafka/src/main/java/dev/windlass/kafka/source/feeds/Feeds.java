@@ -252,7 +252,13 @@ public final class Feeds implements ConsumerRebalanceListener {
                 losses.incrementAndGet();
             }
             consumer.seek(partition, start.bookmark().offset());
-            Feed feed = new Feed(partition, start, means.settings().grace(), means.retractions(), bytesPerFeed);
+            Feed feed = new Feed(
+                    partition,
+                    start,
+                    means.settings().grace(),
+                    means.settings().restamps(),
+                    means.stamps(),
+                    bytesPerFeed);
             if (means.closer().cluster().restored()) {
                 feed.firmTime().replayFrom(means.closer().openFrom());
             }

@@ -6,7 +6,6 @@ import dev.windlass.kafka.source.log.Rereading;
 import dev.windlass.kafka.source.takeover.Takeover;
 import dev.windlass.kafka.source.time.Leap;
 import dev.windlass.kafka.source.time.RecordsAfterLeap;
-import dev.windlass.kafka.source.time.ShownTimes;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -57,8 +56,9 @@ public final class LeapChecks {
         RecordsAfterLeap afterLeap = new RecordsAfterLeap(
                 feed.firmTime(),
                 feed.bookmark().offset(),
-                new ShownTimes(means.parser(), closer.openFrom(), closer.clock().millis()),
+                means.shownTimesAt(closer.clock().millis()),
                 closer.cluster(),
+                closer.clusterGrace(),
                 means.settings());
         return background.submit(() -> {
             try (Rereading log = new Rereading(means.settings(), feed.topicPartition())) {

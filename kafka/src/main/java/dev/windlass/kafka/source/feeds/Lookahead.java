@@ -8,7 +8,6 @@ import dev.windlass.kafka.source.takeover.Takeover;
 import dev.windlass.kafka.source.time.LinkTimes;
 import dev.windlass.kafka.source.time.PartitionSighting;
 import dev.windlass.kafka.source.time.PartitionTime;
-import dev.windlass.kafka.source.time.ShownTimes;
 import dev.windlass.kafka.source.time.TimePreview;
 import java.time.Duration;
 import java.util.Collection;
@@ -107,7 +106,7 @@ public final class Lookahead {
             return null;
         }
         TimePreview preview = new TimePreview(
-                new ShownTimes(means.parser(), closer.openFrom(), partitionTime.seenAt()),
+                means.shownTimesAt(partitionTime.seenAt()),
                 feed.firmTime(),
                 means.settings().grace().toMillis());
         long from = feed.bookmark().offset();

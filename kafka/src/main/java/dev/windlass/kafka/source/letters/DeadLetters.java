@@ -50,10 +50,13 @@ public final class DeadLetters implements AutoCloseable {
 
     private final Producer<byte[], byte[]> producer;
     private final String topic;
+    private final String clusterId;
     private final ExecutorService background = Executors.newVirtualThreadPerTaskExecutor();
     private volatile boolean isStalled;
 
-    public DeadLetters(SourceSettings settings) {
+    /** The letters name the cluster whose verdicts they tell. */
+    public DeadLetters(SourceSettings settings, String clusterId) {
+        this.clusterId = clusterId;
         producer = Clients.producer(settings.kafka());
         topic = settings.deadLetterTopic();
     }
@@ -171,7 +174,9 @@ public final class DeadLetters implements AutoCloseable {
         encoded.headers()
                 .add(LetterHeaders.REASON, letter.reason().getBytes(UTF_8))
                 .add("windlass-detail", cut(detail, limit))
-                .add("windlass-origin", letter.origin().getBytes(UTF_8));
+                .add(LetterHeaders.ORIGIN, letter.origin().getBytes(UTF_8))
+                .add(LetterHeaders.CLUSTER, clusterId.getBytes(UTF_8))
+                .add(LetterHeaders.CHECKSUM, LetterHeaders.checksumOf(value).getBytes(UTF_8));
         if (!headersFit || Stream.of(key, value, detail).anyMatch(part -> part != null && part.length > limit)) {
             encoded.headers().add("windlass-cut", Integer.toString(limit).getBytes(UTF_8));
         }

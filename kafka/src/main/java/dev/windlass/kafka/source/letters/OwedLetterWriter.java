@@ -3,6 +3,7 @@ package dev.windlass.kafka.source.letters;
 import dev.windlass.client.Verdict;
 import dev.windlass.kafka.SourceSettings;
 import dev.windlass.kafka.source.delivery.BookmarkStore;
+import dev.windlass.kafka.source.delivery.Delivery;
 import dev.windlass.kafka.source.delivery.Letter;
 import dev.windlass.kafka.source.delivery.ParsedRecord;
 import dev.windlass.kafka.source.delivery.Rejections;
@@ -133,7 +134,12 @@ public record OwedLetterWriter(SourceSettings settings, RecordParser parser, Dea
         private String detailOf(ConsumerRecord<byte[], byte[]> record, String reason) {
             return switch (reason) {
                 case Letter.UNCONFIRMED ->
-                    "It may or may not count: its batch has changed since the cluster judged it, or a retraction from the cluster's backup concerns it";
+                    "Some of its links may count: its batch has changed since the cluster judged it, or a retraction from before the restore removes only some";
+                case Letter.REMOVED ->
+                    "A retraction removes its links here. If they came after it, they counted in the cluster that was backed up: try it again once the retraction is applied";
+                case Letter.COUNTS ->
+                    "It counts here, but the cluster that was backed up may have given it another time, which matters to a cap or a retraction";
+                case Letter.BACKED_UP -> Delivery.BACKED_UP_DETAIL;
                 case Letter.INVALID ->
                     Objects.requireNonNullElse(
                             ParsedRecord.of(record, parser).fault(),

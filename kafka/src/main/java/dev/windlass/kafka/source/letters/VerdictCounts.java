@@ -32,7 +32,7 @@ public final class VerdictCounts {
         this.deadLetterTopic = deadLetterTopic;
         // A count that starts at zero lets an alert see its first increase.
         records.put(SourceStats.ACCEPTED, 0L);
-        Rejections.REASONS.forEach(reason -> records.put(reason, 0L));
+        Rejections.REASONS.forEach(cause -> records.put(Letter.reasonOf(cause), 0L));
     }
 
     public void count(long accepted, List<Letter> letters, long nowNanos) {

@@ -12,7 +12,6 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.common.header.Header;
 
 /** The header of a dead letter that tells which of its record's links count, so that they do not count again if it is tried again. */
 public final class CountedLinks {
@@ -40,8 +39,8 @@ public final class CountedLinks {
      * letters of release 0.5.0 lack the header.
      */
     public static Optional<String> in(ConsumerRecord<?, ?> record) {
-        return textOf(record, HEADER)
-                .or(() -> textOf(record, LetterHeaders.REASON)
+        return LetterHeaders.textOf(record, HEADER)
+                .or(() -> LetterHeaders.textOf(record, LetterHeaders.REASON)
                         .filter(LetterHeaders.PARTIAL::equals)
                         .map(_ -> UNKNOWN));
     }
@@ -75,11 +74,5 @@ public final class CountedLinks {
         String words = String.join("\0", link.src(), link.dst(), Objects.requireNonNullElse(link.kind(), ""));
         return HexFormat.of()
                 .toHexDigits(UUID.nameUUIDFromBytes(words.getBytes(UTF_8)).getLeastSignificantBits());
-    }
-
-    private static Optional<String> textOf(ConsumerRecord<?, ?> record, String name) {
-        return Optional.ofNullable(record.headers().lastHeader(name))
-                .map(Header::value)
-                .map(value -> new String(value, UTF_8));
     }
 }

@@ -152,7 +152,7 @@ public final class FieldSearch {
                             Stream.of(digestOf(field)),
                             Stream.of(seen.memo().split("/", -1)).skip(1))
                     .limit(MAX_REMEMBERED)
-                    .collect(Collectors.joining("/", Bookmark.FORMAT + "/", ""));
+                    .collect(Collectors.joining("/", Bookmark.FORMAT_WITH_PLACE + "/", ""));
             keys.offer(key, new Turn(seen.number() + 1, memo));
         }
     }

@@ -6,6 +6,7 @@ import dev.windlass.client.Turn;
 import dev.windlass.client.WindlassClient;
 import dev.windlass.client.WindlassException;
 import dev.windlass.kafka.Clients;
+import dev.windlass.kafka.SourceSettings;
 import dev.windlass.kafka.source.closing.Closer;
 import dev.windlass.kafka.source.delivery.BackupPlace;
 import dev.windlass.kafka.source.delivery.Bookmark;
@@ -116,11 +117,11 @@ public final class FirstBookmark {
             return new Start(offset, floorsFrom(0));
         }
         long lackedFrom = cluster.startOf(saved.number());
-        Optional<BackupPlace> place = placeIn(saved);
+        Optional<BackupPlace> place = BackupPlace.in(saved);
         long logStart = records.logStart();
         // A link for a later window may have been read long before the backup's window closed.
         Turn savedReach = keys.backedUp(keys.prefix() + partition.partition() + "-reach");
-        Optional<BackupPlace> reach = placeIn(savedReach);
+        Optional<BackupPlace> reach = BackupPlace.in(savedReach);
         boolean readsLinks = means.parser().tag() == null;
         boolean mayLackAny = readsLinks && savedReach.memo().equals(BackupPlace.UNKNOWN);
         Optional<BackupPlace> hasAll = Stream.concat(place.stream(), reach.stream())
@@ -214,7 +215,12 @@ public final class FirstBookmark {
 
     /** Returns the start of the first window that the backup lacks. Other groups may have closed windows since. */
     private long endOfBackup() {
-        return cluster.startOf(restoredWindow(means.client().backups())
+        return endOfBackup(means.client(), cluster);
+    }
+
+    /** Returns the start of the first window that a restored cluster's backup lacks. */
+    public static long endOfBackup(WindlassClient client, Status cluster) {
+        return cluster.startOf(restoredWindow(client.backups())
                         .orElseThrow(() -> new TimeoutException("The cluster does not tell its backup's window"))
                 + 1);
     }
@@ -355,7 +361,10 @@ public final class FirstBookmark {
             long time = placeOfFirstPartition()
                     .map(place -> place.floors().beginning())
                     .filter(beginning -> beginning != LinkTimes.UNKNOWN)
-                    .orElse(cluster.startOf(Objects.requireNonNull(cluster.firstOpenWindow())));
+                    .orElse(
+                            means.settings().late() == SourceSettings.Late.RESTAMP_ALL
+                                    ? 0
+                                    : cluster.startOf(Objects.requireNonNull(cluster.firstOpenWindow())));
             keys.offer(key, new Turn(1, Long.toString(time)));
             began = keys.get(key);
         }
@@ -370,7 +379,7 @@ public final class FirstBookmark {
         Turn latest = new BookmarkStore(keys, 0).latest();
         return latest.number() > 0 && !EarlierBookmark.isOne(latest.memo())
                 ? Optional.of(Bookmark.of(latest).place())
-                : placeIn(backedUp(0));
+                : BackupPlace.in(backedUp(0));
     }
 
     /**
@@ -379,11 +388,5 @@ public final class FirstBookmark {
      */
     private Turn backedUp(int number) {
         return cluster.restored() ? keys.backedUp(keys.prefix() + number) : new Turn(0, "");
-    }
-
-    private static Optional<BackupPlace> placeIn(Turn saved) {
-        return Optional.of(saved.memo())
-                .filter(word -> !word.isEmpty() && !word.equals(BackupPlace.UNKNOWN))
-                .map(BackupPlace::parse);
     }
 }

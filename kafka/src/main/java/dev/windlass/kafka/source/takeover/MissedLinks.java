@@ -10,6 +10,7 @@ import dev.windlass.kafka.source.delivery.Bookmark;
 import dev.windlass.kafka.source.delivery.BookmarkStore;
 import dev.windlass.kafka.source.delivery.LastingKeys;
 import dev.windlass.kafka.source.delivery.Letter;
+import dev.windlass.kafka.source.delivery.ParsedRecord;
 import dev.windlass.kafka.source.delivery.Rejections.Span;
 import dev.windlass.kafka.source.letters.DeadLetters;
 import dev.windlass.kafka.source.letters.VerdictCounts;
@@ -167,14 +168,16 @@ record MissedLinks(Takeover.Means means, TopicPartition partition, BookmarkStore
                 .mapToObj(page -> bookmarkStore.page(read.rejections(), page))
                 .flatMap(List::stream)
                 .takeWhile(span -> span.from() < until)
-                .filter(span -> !(isOfBackup && span.reason().equals("late")))
+                .filter(span -> !(isOfBackup && Letter.reasonOf(span.reason()).equals(Letter.LATE)))
                 .toList();
         VerdictCounts verdictCounts = new VerdictCounts(LOG, means.settings().deadLetterTopic());
-        try (DeadLetters deadLetters = new DeadLetters(means.settings())) {
+        try (DeadLetters deadLetters =
+                new DeadLetters(means.settings(), means.commits().clusterId())) {
             records.read(from, until, some -> {
                 List<Letter> letters = some.stream()
                         .filter(record -> rejected.stream()
                                 .noneMatch(span -> span.from() <= record.offset() && record.offset() < span.until()))
+                        .filter(record -> !read.willSend(ParsedRecord.of(record, means.parser())))
                         .flatMap(record -> letterFor(record, stretch).stream())
                         .toList();
                 deadLetters.write(letters);
@@ -220,7 +223,7 @@ record MissedLinks(Takeover.Means means, TopicPartition partition, BookmarkStore
         return parser.parts().keySet().stream()
                 .map(MissedLinks::digestOf)
                 .sorted()
-                .collect(joining("/", Bookmark.FORMAT + "/", ""));
+                .collect(joining("/", Bookmark.FORMAT_WITH_PLACE + "/", ""));
     }
 
     private static String keyOfProof(String parts, LastingKeys keys) {

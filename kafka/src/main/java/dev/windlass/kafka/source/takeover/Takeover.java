@@ -16,7 +16,7 @@ import dev.windlass.kafka.source.delivery.EarlierBookmark;
 import dev.windlass.kafka.source.delivery.LastingKeys;
 import dev.windlass.kafka.source.delivery.ReadingGroups;
 import dev.windlass.kafka.source.delivery.Rejections;
-import dev.windlass.kafka.source.delivery.RestoredRetractions;
+import dev.windlass.kafka.source.delivery.ReplayedStamps;
 import dev.windlass.kafka.source.delivery.TimeBounds;
 import dev.windlass.kafka.source.letters.LostRejections;
 import dev.windlass.kafka.source.letters.OwedLetters;
@@ -25,8 +25,10 @@ import dev.windlass.kafka.source.log.Position;
 import dev.windlass.kafka.source.log.ReadProgress;
 import dev.windlass.kafka.source.log.RecordChecksum;
 import dev.windlass.kafka.source.log.Rereading;
+import dev.windlass.kafka.source.parsing.LetterHeaders;
 import dev.windlass.kafka.source.parsing.RecordParser;
 import dev.windlass.kafka.source.time.LinkTimes;
+import dev.windlass.kafka.source.time.ShownTimes;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -76,8 +78,19 @@ public final class Takeover {
             SourceTopic topics,
             Commits commits,
             RecordParser parser,
-            RestoredRetractions retractions,
+            ReplayedStamps stamps,
             SourceSettings settings) {
+        /** Returns how to judge unread records' times, ignoring those after {@code nowMillis}. */
+        public ShownTimes shownTimesAt(long nowMillis) {
+            return new ShownTimes(
+                    parser,
+                    record -> settings.restamps() || LetterHeaders.isLetter(record)
+                            ? stamps.first().leastStampOf(record)
+                            : 0,
+                    closer.openFrom(),
+                    nowMillis);
+        }
+
         public Delivery deliveryOf(BookmarkStore bookmarkStore, int partition) {
             long heldTime = closer.watermark().timeHeldBy(partition);
             return new Delivery(
@@ -87,7 +100,7 @@ public final class Takeover {
                     closer.clock(),
                     closer.isLive(),
                     settings.restamps(),
-                    retractions,
+                    stamps,
                     heldTime);
         }
     }
@@ -133,6 +146,7 @@ public final class Takeover {
      */
     public Start start(@Nullable Bookmark known, @Nullable Long firstOffset) throws InterruptedException {
         means.readers().enter(partition.partition());
+        means.stamps().first().noteTakeover(partition.partition(), bookmarkStore, records::logEnd, delivery.cluster());
         Optional<Bookmark> stored = known == null ? recall() : Optional.of(known);
         if (stored.isPresent()) {
             return resume(

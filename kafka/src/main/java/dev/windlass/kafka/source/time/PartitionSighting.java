@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  *     them
  * @param sending whether its next records are delayed only by the cluster's verdict, by the check of a
  *     {@link Leap}, or by earlier records that a backup has or that a check has read
- * @param refusesWrites whether too few of its replicas are in sync, so that producers must buffer their records
+ * @param refusesWrites whether producers may have to buffer their records, since too few of its replicas are in sync or a coordinator of
+ *     transactions has failed
  */
 public record PartitionSighting(
         int partition,

@@ -52,11 +52,8 @@ public final class RecordsAfterLeap {
      */
     private static final Duration MAX_UNSEEN_LEAP = Duration.ofHours(1);
 
-    /**
-     * The grace that the backed-up cluster is assumed to have had, since a source cannot know it. This is far more
-     * than any cluster has that publishes in time.
-     */
-    private static final Duration CLUSTER_GRACE = Duration.ofMinutes(5);
+    /** The backed-up cluster's windows are taken to have stayed open for its grace, and at least for this long. */
+    private static final Duration LEAST_CLUSTER_GRACE = Duration.ofMinutes(5);
 
     /**
      * What the records after a jump in time have shown.
@@ -98,13 +95,22 @@ public final class RecordsAfterLeap {
     private boolean isProven;
 
     /** Begins to check the jump in time of a partition whose records are delivered up to the offset {@code from}. */
-    public RecordsAfterLeap(FirmTime firm, long from, ShownTimes shownTimes, Status cluster, SourceSettings settings) {
+    public RecordsAfterLeap(
+            FirmTime firm,
+            long from,
+            ShownTimes shownTimes,
+            Status cluster,
+            Duration clusterGrace,
+            SourceSettings settings) {
         this.from = from;
         this.shownTimes = shownTimes;
         this.cluster = cluster;
         graceMillis = settings.grace().toMillis();
-        straggleMillis =
-                cluster.restored() ? settings.maxHold().plus(CLUSTER_GRACE).toMillis() + cluster.windowMs() : 0;
+        straggleMillis = cluster.restored()
+                ? settings.maxHold().toMillis()
+                        + Math.max(clusterGrace.toMillis(), LEAST_CLUSTER_GRACE.toMillis())
+                        + cluster.windowMs()
+                : 0;
         Leap leap = firm.beginCheck();
         recent = firm.recent();
         lowestTime = Math.max(shownTimes.openFromMillis(), Math.max(0, leap.from()) - graceMillis);

@@ -60,7 +60,7 @@ class CommitsTest {
 
     @Test
     void aNewerFormatIsRefused() {
-        assertThatThrownBy(() -> commits.read(PARTITION, new OffsetAndMetadata(4, "windlass 8 x")))
+        assertThatThrownBy(() -> commits.read(PARTITION, new OffsetAndMetadata(4, "windlass 9 x")))
                 .hasMessageContaining("newer");
     }
 }

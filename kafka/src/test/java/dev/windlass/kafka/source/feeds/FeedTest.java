@@ -13,7 +13,7 @@ import dev.windlass.kafka.source.delivery.Commits;
 import dev.windlass.kafka.source.delivery.Delivery;
 import dev.windlass.kafka.source.delivery.LastingKeys;
 import dev.windlass.kafka.source.delivery.ParsedRecord;
-import dev.windlass.kafka.source.delivery.RestoredRetractions;
+import dev.windlass.kafka.source.delivery.ReplayedStamps;
 import dev.windlass.kafka.source.letters.DeadLetters;
 import dev.windlass.kafka.source.letters.LostRejections;
 import dev.windlass.kafka.source.letters.OwedLetters;
@@ -51,7 +51,13 @@ class FeedTest {
                 new OwedLetters(0, 0, 0),
                 new LostRejections(bookmarkStore),
                 /* hasLostRecords= */ false);
-        feed = new Feed(new TopicPartition("links", 0), taken, Duration.ZERO, RestoredRetractions.NONE, 1 << 20);
+        feed = new Feed(
+                new TopicPartition("links", 0),
+                taken,
+                Duration.ZERO,
+                /* restamps= */ false,
+                ReplayedStamps.NONE,
+                1 << 20);
         var empty = new Delivery.Judgement(new long[0], 0, 0, List.of(), 0, 0);
         feed.settle(new PendingBatch.Outcome(taken.bookmark(), empty, new DeadLetters.Posting(false, null)), 0);
     }

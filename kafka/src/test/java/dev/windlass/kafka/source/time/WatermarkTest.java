@@ -342,7 +342,7 @@ class WatermarkTest {
                 Duration.ofSeconds(5),
                 Duration.ofSeconds(60),
                 live,
-                false,
+                SourceSettings.Late.REJECT,
                 /* believesOffsets= */ false));
     }
 

@@ -9,11 +9,14 @@ import dev.windlass.server.input.JsonValues;
 import dev.windlass.service.links.LinkFields;
 import dev.windlass.text.Prefixes;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -78,6 +81,19 @@ public final class RecordFields {
     private Map<String, String> prefixes = new HashMap<>();
 
     @Option(
+            names = "--hex",
+            paramLabel = "F",
+            description = "A field whose ids are bytes in base64, to be spelled in hexadecimal. It may be repeated.")
+    private List<String> hexFields = new ArrayList<>();
+
+    @Option(
+            names = "--decimal",
+            paramLabel = "F",
+            description =
+                    "A field whose ids are whole decimals in base64, in records without a schema. It may be repeated.")
+    private List<String> decimalFields = new ArrayList<>();
+
+    @Option(
             names = "--tag",
             paramLabel = "NAME",
             description =
@@ -101,7 +117,7 @@ public final class RecordFields {
                     !namesOneLink && links.isEmpty() && time == null && timeUnit == null,
                     "--tag reads no links, so it takes none of their fields");
             String end = Objects.requireNonNullElse(account, "key");
-            requireEnds(prefixes, List.of(end));
+            requireEnds(List.of(end));
             return new RecordTags(tag, account, idsOf(end));
         }
         require(account == null, "--account needs --tag");
@@ -113,13 +129,14 @@ public final class RecordFields {
             return oneLink(timeField, requiresTime);
         }
         RecordLinks several = new RecordLinks(links, this::idsOf, timeField, requiresTime, this::timeOf, rareFields);
-        requireEnds(prefixes, several.ends());
+        requireEnds(several.ends());
         return several;
     }
 
     /** Returns the options that decide what a valid record gives, which must not depend on the source that reads it. */
     public List<String> reading() {
-        String allPrefixes = new TreeMap<>(prefixes).toString();
+        String allPrefixes = new TreeMap<>(prefixes)
+                + (spellings().isEmpty() ? "" : spellings().toString());
         if (tag != null) {
             return List.of(Objects.requireNonNullElse(account, "key"), allPrefixes);
         }
@@ -134,15 +151,33 @@ public final class RecordFields {
     }
 
     private FieldIds idsOf(String field) {
-        return new FieldIds(field, prefixes.getOrDefault(field, ""), literal);
+        return new FieldIds(
+                field,
+                prefixes.getOrDefault(field, ""),
+                spellings().getOrDefault(field, FieldIds.Spelling.AS_IT_IS),
+                literal);
     }
 
-    private static void requireEnds(Map<String, String> prefixes, List<String> ends) {
+    private SortedMap<String, FieldIds.Spelling> spellings() {
+        require(Collections.disjoint(hexFields, decimalFields), "--hex and --decimal name the same field");
+        SortedMap<String, FieldIds.Spelling> spellings = new TreeMap<>();
+        hexFields.forEach(field -> spellings.put(field, FieldIds.Spelling.HEX));
+        decimalFields.forEach(field -> spellings.put(field, FieldIds.Spelling.DECIMAL));
+        return spellings;
+    }
+
+    private void requireEnds(List<String> ends) {
         prefixes.values().forEach(prefix -> Prefixes.requireOne("--id-prefix", prefix));
-        for (String field : prefixes.keySet()) {
+        requireAmong(ends, "--id-prefix", prefixes.keySet());
+        requireAmong(ends, "--hex", hexFields);
+        requireAmong(ends, "--decimal", decimalFields);
+    }
+
+    private static void requireAmong(List<String> ends, String option, Collection<String> fields) {
+        for (String field : fields) {
             require(
                     ends.contains(field),
-                    "--id-prefix names '" + field + "', which is none of " + String.join(", ", ends));
+                    option + " names '" + field + "', which is none of " + String.join(", ", ends));
         }
     }
 
@@ -154,7 +189,7 @@ public final class RecordFields {
 
     private LinkParser oneLink(String timeField, boolean requiresTime) {
         LinkFields fields = new LinkFields(src, dst, timeField, kindField(), this::timeOf);
-        requireEnds(prefixes, List.of(src, dst));
+        requireEnds(List.of(src, dst));
         List<NamedField> named = kind == null || rareFields ? List.of() : List.of(new NamedField("--kind", kind));
         return new RecordLink(
                 fields, new ConnectSchemas(List.of(src, dst, timeField)), idsOf(src), idsOf(dst), requiresTime, named);

@@ -1,0 +1,26 @@
+# Which time did the first cluster give to a late link?
+
+**Problem.** A restamped link's time is the first open window at the moment when it was read. A replay reads it at another moment, and [retractions and caps made the difference last](../../bugs/kafka/replay-restamps-to-other-times.md).
+
+## Before the backup it can be known
+
+A source already stores a milestone whenever the stamp rises. Between two milestones, exactly the links that are earlier than the stamp get it. So the milestones give every link's time, but a backup kept only eight of them, as bounds. It now keeps up to 6,000 for a partition.
+
+| How to apply them | Result |
+|---|---|
+| Change the link's time in the parser | The restored cluster would store no milestone, so its own backups would lose such links. The ceilings for `future` links would also have hit them. |
+| **Cut the batch, and store a milestone first** | Chosen. The guess for corrections already worked so. Reading ahead uses the stamp too, so that its window stays open. |
+
+## After the backup it cannot
+
+Take one backup and one log. In the first history, a record with a time before `until` is read at once, while another writer holds the windows, and its link is removed. In the second, the source is down until they have closed, and the link is restamped and stays.
+The restored cluster sees the same in both, whatever the record's timestamp. So 0.7.0's two bounds by timestamp were both wrong.
+
+It could be known if sources wrote their milestones to Kafka. That needs another topic and its permissions, and a crash between the verdict and that write would still leave the last batch unknown. I did not build it.
+
+So these links are reported. Strictly, any record may have been restamped, and with caps that would be a letter for nearly every one. The line is drawn so:
+
+- A retraction from the backup matches few links that were read after it, so all of those get letters.
+- For caps, and for retractions that are made again, only a record that shows signs of lateness does. The range of a bad feed would otherwise give a letter to each of its links, with the advice to send it again.
+
+That misses punctual links which the first cluster restamped because it had given the group up. The manual says so.

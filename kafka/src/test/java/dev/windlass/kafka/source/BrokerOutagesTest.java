@@ -1,0 +1,71 @@
+package dev.windlass.kafka.source;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.windlass.kafka.Broker;
+import dev.windlass.kafka.source.brokers.SourceTopic;
+import dev.windlass.kafka.source.delivery.Commits;
+import dev.windlass.kafka.source.time.PartitionSighting;
+import java.time.Duration;
+import java.util.Map;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.Test;
+
+/** Failures of Kafka that the topic's own partitions do not show. */
+class BrokerOutagesTest extends SourceFixture {
+    @Test
+    void theGroupsWriterIsRenewedWhileNoBrokerAnswers() throws Exception {
+        produce(0, 0, 1, 0);
+        start(Duration.ZERO, NEVER);
+        await(() -> committedOffsets() == 1);
+
+        broker.stop();
+        try {
+            long before = cluster.marks.get();
+            await(() -> cluster.marks.get() >= before + 3);
+        } finally {
+            broker.start();
+        }
+    }
+
+    @Test
+    void anotherBrokersFailureHoldsUpATopicOnceItHasHadATransaction() throws Exception {
+        // Kafka's own topics are created while they can only go to the broker that stays up.
+        admin.listConsumerGroupOffsets(group).all().get();
+        try (var transactional = new KafkaProducer<>(
+                        Map.of("bootstrap.servers", broker.bootstrapServers(), "transactional.id", topic),
+                        new StringSerializer(),
+                        new StringSerializer());
+                SourceTopic topics = new SourceTopic(settings(NEVER, NEVER))) {
+            transactional.initTransactions();
+            Commits commits = topics.prepare(cluster.id);
+            try (Broker other = new Broker(2, broker)) {
+                assertThat(showsFailureOf(other, topics, commits)).isFalse();
+
+                transactional.beginTransaction();
+                transactional
+                        .send(new ProducerRecord<>(topic, 0, null, link(0, 0)))
+                        .get();
+                transactional.commitTransaction();
+
+                // The source learns of the transaction a moment later.
+                await(() -> showsFailureOf(other, topics, commits));
+                await(() -> !showsFailure(topics, commits));
+            }
+        }
+    }
+
+    private boolean showsFailureOf(Broker other, SourceTopic topics, Commits commits) throws Exception {
+        other.start();
+        await(() -> admin.describeCluster().nodes().get().size() == 2);
+        await(() -> !showsFailure(topics, commits));
+        other.stop();
+        return showsFailure(topics, commits);
+    }
+
+    private static boolean showsFailure(SourceTopic topics, Commits commits) throws InterruptedException {
+        return topics.sightings(commits).stream().anyMatch(PartitionSighting::refusesWrites);
+    }
+}
