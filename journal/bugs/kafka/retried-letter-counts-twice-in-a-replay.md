@@ -6,7 +6,7 @@
 
 **Cause.** A replay judges records anew, and nothing connected a letter with its record's new verdict.
 
-**Fix.** Letters name their cluster and have a checksum of the value. An unchanged letter of another cluster is `invalid` if the replay sends its record (`EarlierLetters`). [The decision](../../decisions/restores/letters-through-a-restore.md) has the options.
+**Fix.** Letters name their cluster and have a checksum of the value. An unchanged letter of another cluster is `invalid` if the replay sends its record (`RetriedLetters`). [The decision](../../decisions/restores/letters-through-a-restore.md) has the options.
 
 **Test.** Six in `RetriedLettersTest`.
 

@@ -19,6 +19,9 @@ final class NumericTimes {
     private static final int MAX_SAFE_DIGITS = 15;
     private static final int MAX_CHARS = 40;
 
+    /** Rounding takes a power of ten with as many digits as the exponent says. */
+    private static final int MAX_EXPONENT = 1_000;
+
     private final TimeScale scale;
     private final ZoneId zone;
 
@@ -68,6 +71,9 @@ final class NumericTimes {
         }
         try {
             BigDecimal millis = new BigDecimal(number.replace(',', '.')).multiply(scale.millis);
+            if (Math.abs((long) millis.scale()) > MAX_EXPONENT) {
+                throw refusal(number, "is out of range");
+            }
             if (scale != TimeScale.EXCEL) {
                 return millis.setScale(0, RoundingMode.FLOOR).longValueExact();
             }

@@ -2,6 +2,7 @@ package dev.windlass.server.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.windlass.api.Rows;
@@ -96,6 +97,27 @@ class BackupFolderTest {
         assertThat(verify().err()).contains("partition-00001.pages does not match SHA256SUMS");
         Files.delete(folder.pages(1).path());
         assertThat(verify().err()).contains("partition-00001.pages: no such file");
+    }
+
+    @Test
+    void aBackupWhoseClusterHasChangedMeanwhileStaysUnfinished(@TempDir Path directory) {
+        folder = new BackupFolder(directory.resolve("changed"));
+        BackupFolder.Source changed = new BackupFolder.Source() {
+            @Override
+            public byte[] page(int partition, long position) {
+                return BackupFolderTest.page(partition, position);
+            }
+
+            @Override
+            public void requireUnchanged() {
+                throw new IllegalStateException("changed");
+            }
+        };
+
+        assertThatIllegalStateException()
+                .isThrownBy(() -> folder.write(DESCRIPTION, changed, BackupFolderTest::watchlist, PARTITIONS));
+
+        assertThat(verify().err()).contains("never finished");
     }
 
     @Test

@@ -6,6 +6,7 @@ import dev.windlass.api.Rows;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.InputWindows;
 import dev.windlass.engine.backup.BackupCalls;
+import dev.windlass.engine.backup.LayoutMark;
 import dev.windlass.engine.backup.Page;
 import dev.windlass.engine.backup.Pager;
 import dev.windlass.engine.fiber.Permits;
@@ -26,6 +27,7 @@ import dev.windlass.engine.memory.Use;
 import dev.windlass.engine.protocol.ClusterView;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Origin;
+import dev.windlass.engine.protocol.Shape;
 import dev.windlass.engine.protocol.TimeLimits;
 import dev.windlass.engine.read.AnswerSizes;
 import dev.windlass.engine.read.Ask;
@@ -192,7 +194,9 @@ final class OwnerHandlers {
         CarriedState state = partitions
                 .restored(request.partition(), owned -> owned.stateAsOf(request.window()))
                 .state();
-        return node.fibers().compute(() -> Pager.read(node, state, request.window(), request.position()));
+        LayoutMark mark = LayoutMark.of(Shape.of(node.settings(), node.catalog().job()));
+        long position = mark.removedFrom(request.position());
+        return mark.addedTo(node.fibers().compute(() -> Pager.read(node, state, request.window(), position)));
     }
 
     /**

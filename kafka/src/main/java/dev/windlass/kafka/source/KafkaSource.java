@@ -18,11 +18,11 @@ import dev.windlass.kafka.source.closing.GroupWriter;
 import dev.windlass.kafka.source.delivery.BookmarkStore;
 import dev.windlass.kafka.source.delivery.Commits;
 import dev.windlass.kafka.source.delivery.Delivery;
-import dev.windlass.kafka.source.delivery.EarlierLetters;
 import dev.windlass.kafka.source.delivery.FirstCluster;
 import dev.windlass.kafka.source.delivery.LastingKeys;
 import dev.windlass.kafka.source.delivery.ReadingGroups;
 import dev.windlass.kafka.source.delivery.ReplayedStamps;
+import dev.windlass.kafka.source.delivery.RetriedLetters;
 import dev.windlass.kafka.source.feeds.Feed;
 import dev.windlass.kafka.source.feeds.Feeds;
 import dev.windlass.kafka.source.feeds.LeapChecks;
@@ -208,8 +208,7 @@ public final class KafkaSource {
         try (Consumer<byte[], byte[]> consumer = newConsumer(feedBytes / Feed.FETCHES);
                 LogProbe probe = new LogProbe(settings, topics, commits);
                 DeadLetters deadLetters = new DeadLetters(settings, commits.clusterId())) {
-            RecordParser reading =
-                    EarlierLetters.refusedBy(parser, start.stamps().first(), commits.clusterId(), settings);
+            RecordParser reading = new RetriedLetters(parser, start.stamps().first(), commits.clusterId(), settings);
             Closer closer = new Closer(settings, client, topics, probe, commits, start.cluster(), parser.tag() == null);
             OwedLetterWriter letterWriter = new OwedLetterWriter(settings, reading, deadLetters, LOG);
             LastingKeys keys = new LastingKeys(client, commits, parser.tag());

@@ -46,6 +46,15 @@ class DeadLettersTest extends SourceFixture {
     }
 
     @Test
+    void aLargeLetterThatFitsStaysWhole() throws Exception {
+        String value = "v".repeat(700_000);
+        producer.send(new ProducerRecord<>(topic, 0, null, value)).get();
+        start(NEVER, NEVER);
+
+        assertThat(letters(1).getFirst().value()).hasSameSizeAs(value);
+    }
+
+    @Test
     void aRecordWithNoValueGetsALetter() throws Exception {
         producer.send(new ProducerRecord<>(topic, 0, "gone", null)).get();
         start(NEVER, NEVER);

@@ -91,6 +91,7 @@ public final class ModelCluster implements AutoCloseable {
     volatile boolean isDown;
     volatile boolean hasRunRelease5;
     volatile long clockLeadMillis;
+    volatile long graceMillis;
     public volatile String id = "first";
 
     /** How long after its window's end a writer would have lapsed, at the least. */
@@ -187,7 +188,7 @@ public final class ModelCluster implements AutoCloseable {
                 0,
                 time(),
                 WINDOW_MILLIS,
-                0,
+                graceMillis,
                 replaying.contains(writer),
                 isReplaying() && awaitsSenders);
     }

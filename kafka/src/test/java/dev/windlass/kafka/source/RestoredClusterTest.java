@@ -443,6 +443,33 @@ class RestoredClusterTest extends SourceFixture {
     }
 
     @Test
+    void aLongGraceOfTheClusterLengthensThatWait() throws Exception {
+        int part = 2 * RecentTimes.WITNESSES;
+        long step = Duration.ofMinutes(10).toMillis();
+        for (int index = 0; index < 4; index++) {
+            produce(0, index * part, (index + 1) * part, (index + 1) * step);
+        }
+        long straggler = step + 5_000;
+        produce(0, 4 * part, 4 * part + 1, straggler);
+        produce(0, 4 * part + 1, 5 * part, 5 * step);
+        cluster.restore(0, SavedTurns.NONE);
+        cluster.graceMillis = 4 * step;
+        believesOffsets = true;
+        cluster.refusesTime = time -> time == straggler;
+
+        start(Duration.ZERO, Duration.ofSeconds(1));
+        await(() -> cluster.lastRefused != null
+                && committedOffsets() == cluster.accepted().size()
+                && cluster.firstOpenWindow() >= straggler / ModelCluster.WINDOW_MILLIS);
+
+        assertThat(commits()
+                        .read(new TopicPartition(topic, 0), firstCommit())
+                        .times()
+                        .firm())
+                .isLessThanOrEqualTo(straggler);
+    }
+
+    @Test
     void aLinkThatWasRejectedAsFutureBeforeTheBackupStaysOutOnceItsTimeHasCome() throws Exception {
         long lead = Duration.ofHours(1).toMillis();
         produce(0, 0, 1, System.currentTimeMillis() + lead);

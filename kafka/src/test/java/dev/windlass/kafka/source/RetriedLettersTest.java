@@ -137,6 +137,18 @@ class RetriedLettersTest extends SourceFixture {
         assertThat(cluster.accepted()).containsExactly("2");
     }
 
+    @Test
+    void anotherGroupPassesALetterOver() throws Exception {
+        var letter = denyAndAllow();
+        retry(letter, 0);
+
+        group = "other";
+        read();
+
+        assertThat(cluster.accepted()).containsExactly("0", "1");
+        assertThat(deadLetters((int) letterCount())).noneMatch(each -> each.contains("/0/2 "));
+    }
+
     /** Returns the letter of link 1, which was denied by mistake. */
     private ConsumerRecord<String, String> denyAndAllow() throws Exception {
         cluster.denied = "1";

@@ -24,6 +24,9 @@ public record BackupFolder(Path root) {
     /** Fetches the pages of a backup's partitions from the cluster. */
     public interface Source {
         byte[] page(int partition, long position);
+
+        /** Is called after the last page, and throws if the pages may not fit the description. */
+        default void requireUnchanged() {}
     }
 
     /** A backup of which every byte has been checked. {@code id} tells it from any other. */
@@ -56,6 +59,7 @@ public record BackupFolder(Path root) {
             // disk.
             DurableFiles.sync(file.path());
         });
+        source.requireUnchanged();
         DurableFiles.syncTree(root);
         DurableFiles.replace(root.resolve(CHECKSUMS), new Checksums(sums).toText());
     }

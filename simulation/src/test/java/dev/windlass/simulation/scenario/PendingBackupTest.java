@@ -20,6 +20,17 @@ class PendingBackupTest {
         assertThat(bytesReadToBackUp(160)).isLessThan(6 * bytesReadToBackUp(40));
     }
 
+    @Test
+    void aBackupThatAnEarlierReleaseBeganGetsNoFurtherPage() {
+        Scenario s = BackupTest.scenario(1, new RetractedLinks(20, 0, Map.of()));
+        s.run(() -> {
+            BackupTest.publish(s, 0);
+            long thirdSection = 2L << Integer.SIZE;
+
+            BackupTest.assertRefused(s, "take a new one", node -> node.backups().page(0, 1, thirdSection));
+        });
+    }
+
     private static long bytesReadToBackUp(int retractions) {
         RetractedLinks workload = new RetractedLinks(20, 0, Map.of());
         Scenario s = new Scenario(1);

@@ -5,6 +5,7 @@ import dev.windlass.cli.remote.RemoteCommand;
 import dev.windlass.client.BackupClient;
 import dev.windlass.client.WindlassClient;
 import dev.windlass.client.WindlassException;
+import dev.windlass.engine.backup.LayoutMark;
 import dev.windlass.server.backup.BackupFolder;
 import dev.windlass.server.backup.Description;
 import dev.windlass.server.backup.Partitions;
@@ -82,11 +83,28 @@ public final class BackupCommands {
             new BackupFolder(folder)
                     .write(
                             description,
-                            (partition, position) -> cluster.page(description.window(), partition, position),
+                            new Pages(cluster, description),
                             name -> unlessDeleted(cluster, name),
                             partitions(nodes, "Copied"));
             System.out.println("Backed up window " + description.window() + " to " + folder);
             warnOfSettings(description, err());
+        }
+
+        private record Pages(BackupClient cluster, Description description) implements BackupFolder.Source {
+            @Override
+            public byte[] page(int partition, long position) {
+                return cluster.page(description.window(), partition, position);
+            }
+
+            /** The nodes notice a change within a partition, but not one that comes before its first page. */
+            @Override
+            public void requireUnchanged() {
+                Description now =
+                        CommandFailure.onBadInput(() -> Description.fromJson(cluster.describe(description.window())));
+                if (!now.shape().equals(description.shape())) {
+                    throw new CommandFailure(LayoutMark.CHANGED);
+                }
+            }
         }
 
         private static Optional<byte[]> unlessDeleted(BackupClient cluster, String watchlist) {

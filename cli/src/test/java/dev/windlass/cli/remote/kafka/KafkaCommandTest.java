@@ -24,6 +24,7 @@ import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -54,6 +55,23 @@ class KafkaCommandTest {
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> parser("--hex=scr"))
                 .withMessageContaining("none of");
+    }
+
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void aTimeWithAHugeExponentIsInvalid() {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> parse("{'src': 1, 'dst': 2, 'time': 1e-99999999}", "--time-unit=S"))
+                .withMessageContaining("out of range");
+    }
+
+    @Test
+    void aLinkIsNotLeftOutBecauseItsPathLeadsIntoAnArray() {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> contentOf(null, "{'payer': 1, 'payee': 2, 'card': [{'id': 3}]}", PAYMENT))
+                .withMessageContaining("card is no object");
+        assertThat(contentOf(null, "{'card': [], 'payer': 1, 'payee': 2, 'time': 0}", PAYMENT))
+                .isEqualTo(new RecordParser.Links(List.of(new Link("1", "2", 0))));
     }
 
     @Test

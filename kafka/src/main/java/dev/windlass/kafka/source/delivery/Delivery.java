@@ -130,10 +130,13 @@ public record Delivery(
         long[] times = new long[entries.size()];
         // For each entry, the index in the batch after its last link.
         int[] ends = new int[entries.size()];
+        int passedOver = 0;
         for (int place = 0, sent = 0; place < entries.size(); place++) {
             ParsedRecord entry = entries.get(place);
             times[place] = entry.shownTime();
-            if (entry.change() != null) {
+            if (entry.isForOthers()) {
+                passedOver++;
+            } else if (entry.change() != null) {
                 changes.add(entry.change());
             } else if (entry.links() == null) {
                 letters.add(new Letter(entry.record(), Letter.INVALID, String.valueOf(entry.fault())));
@@ -186,8 +189,8 @@ public record Delivery(
                 .count();
         return new Judgement(
                 Arrays.stream(times).filter(time -> time != LinkTimes.UNKNOWN).toArray(),
-                entries.size() - letters.size(),
-                entries.size() - rejected,
+                entries.size() - passedOver - letters.size(),
+                entries.size() - passedOver - rejected,
                 letters,
                 reply.chosenWindow(cluster),
                 cluster.windowOf(latestCountedTime(entries, letters)));

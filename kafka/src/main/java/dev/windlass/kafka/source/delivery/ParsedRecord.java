@@ -66,6 +66,7 @@ public record ParsedRecord(
                             timestamp,
                             isLetter);
                 }
+                case RecordParser.ForOthers _ -> without(record, null);
                 case TagChange change -> {
                     int bytes = BYTES_OF_ESCAPED_CHAR * (change.account().length() + 1);
                     yield new ParsedRecord(
@@ -83,19 +84,28 @@ public record ParsedRecord(
                 }
             };
         } catch (IllegalArgumentException e) {
-            return new ParsedRecord(
-                    record,
-                    null,
-                    null,
-                    String.valueOf(e.getMessage()),
-                    LinkTimes.UNKNOWN,
-                    LinkTimes.UNKNOWN,
-                    1,
-                    epoch,
-                    held,
-                    timestamp,
-                    isLetter);
+            return without(record, String.valueOf(e.getMessage()));
         }
+    }
+
+    private static ParsedRecord without(ConsumerRecord<byte[], byte[]> record, @Nullable String fault) {
+        return new ParsedRecord(
+                record,
+                null,
+                null,
+                fault,
+                LinkTimes.UNKNOWN,
+                LinkTimes.UNKNOWN,
+                1,
+                Position.after(record).epoch(),
+                bytesOf(record),
+                record.timestamp(),
+                LetterHeaders.isLetter(record));
+    }
+
+    /** Tells whether it is passed over, with no letter. */
+    boolean isForOthers() {
+        return links == null && change == null && fault == null;
     }
 
     public static List<ParsedRecord> of(List<ConsumerRecord<byte[], byte[]>> records, RecordParser parser) {

@@ -34,8 +34,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes rejected records to the dead-letter topic, with their reason and origin in headers. For any thread. */
 public final class DeadLetters implements AutoCloseable {
-    /** A letter keeps at most this much of the key, of the value and of the detail, so that it fits Kafka's default limits. */
+    /** A letter that is too large keeps at most this much of the key, of the value and of the detail, which fits Kafka's default limits. */
     private static final int MAX_PART_BYTES = 256 << 10;
+
+    private static final int UNCUT = Integer.MAX_VALUE;
 
     private static final int MAX_HEADER_BYTES = 64 << 10;
 
@@ -50,13 +52,15 @@ public final class DeadLetters implements AutoCloseable {
 
     private final Producer<byte[], byte[]> producer;
     private final String topic;
+    private final String group;
     private final String clusterId;
     private final ExecutorService background = Executors.newVirtualThreadPerTaskExecutor();
     private volatile boolean isStalled;
 
-    /** The letters name the cluster whose verdicts they tell. */
+    /** The letters name the group and the cluster whose verdicts they tell. */
     public DeadLetters(SourceSettings settings, String clusterId) {
         this.clusterId = clusterId;
+        group = settings.group();
         producer = Clients.producer(settings.kafka());
         topic = settings.deadLetterTopic();
     }
@@ -101,7 +105,7 @@ public final class DeadLetters implements AutoCloseable {
      */
     public void write(List<Letter> letters) throws InterruptedException {
         List<Letter> unwritten = letters;
-        for (int limit = MAX_PART_BYTES; !unwritten.isEmpty(); limit /= 2) {
+        for (int limit = UNCUT; !unwritten.isEmpty(); limit = Math.min(MAX_PART_BYTES, limit / 2)) {
             unwritten = writeThoseThatFit(unwritten, limit);
             isStalled = false;
         }
@@ -152,8 +156,8 @@ public final class DeadLetters implements AutoCloseable {
         List<Header> headers = Stream.of(letter.record().headers().toArray())
                 .filter(header -> !header.key().startsWith("windlass-"))
                 .toList();
-        boolean headersFit =
-                headers.stream().mapToLong(ParsedRecord::bytesOf).sum() <= Math.min(limit, MAX_HEADER_BYTES);
+        boolean headersFit = limit == UNCUT
+                || headers.stream().mapToLong(ParsedRecord::bytesOf).sum() <= Math.min(limit, MAX_HEADER_BYTES);
         if (headersFit) {
             headers.forEach(encoded.headers()::add);
         }
@@ -175,6 +179,7 @@ public final class DeadLetters implements AutoCloseable {
                 .add(LetterHeaders.REASON, letter.reason().getBytes(UTF_8))
                 .add("windlass-detail", cut(detail, limit))
                 .add(LetterHeaders.ORIGIN, letter.origin().getBytes(UTF_8))
+                .add(LetterHeaders.GROUP, group.getBytes(UTF_8))
                 .add(LetterHeaders.CLUSTER, clusterId.getBytes(UTF_8))
                 .add(LetterHeaders.CHECKSUM, LetterHeaders.checksumOf(value).getBytes(UTF_8));
         if (!headersFit || Stream.of(key, value, detail).anyMatch(part -> part != null && part.length > limit)) {

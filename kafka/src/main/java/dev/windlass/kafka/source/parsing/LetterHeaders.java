@@ -24,6 +24,9 @@ public final class LetterHeaders {
     /** The header with the original record's topic, partition and offset. */
     public static final String ORIGIN = "windlass-origin";
 
+    /** The header with the group that rejected the record. Other groups that read the topic have had their own verdicts. */
+    public static final String GROUP = "windlass-group";
+
     /** The header with the id of the cluster whose verdict the letter tells. */
     public static final String CLUSTER = "windlass-cluster";
 

@@ -31,6 +31,9 @@ public interface RecordParser {
     /** An account gets the parser's {@link #tag}, or loses it. */
     record TagChange(String account, boolean isAdded) implements Content {}
 
+    /** The record is another group's dead letter, which is being tried again for that group alone. */
+    record ForOthers() implements Content {}
+
     /** Throws an {@link IllegalArgumentException} with the detail for a dead letter, if the record is invalid. */
     Content parse(ConsumerRecord<byte[], byte[]> record);
 

@@ -80,8 +80,7 @@ final class JsonFields {
         return deletions.isEmpty() ? Optional.empty() : Optional.of(deletions.getFirst());
     }
 
-    private static void read(
-            Map<String, Place> object, String name, JsonParser value, Reader reader, List<String> deletions) {
+    private void read(Map<String, Place> object, String name, JsonParser value, Reader reader, List<String> deletions) {
         Place place = object.get(name);
         if (place == null) {
             Deletions.refusalOf(name, value).ifPresent(deletions::add);
@@ -93,7 +92,23 @@ final class JsonFields {
                 read(place.inner(), inner, value, reader, deletions);
                 value.skipChildren();
             }
+        } else if (!isEmpty(value)) {
+            // Leaving the field out would lose its link without a letter.
+            throw new IllegalArgumentException(
+                    names.get(anyFieldIn(place)) + " is missing, since " + name + " is no object");
         }
+    }
+
+    private static boolean isEmpty(JsonParser value) {
+        return value.currentToken() == JsonToken.VALUE_NULL
+                || (value.currentToken() == JsonToken.VALUE_STRING && value.getStringLength() == 0)
+                || (value.currentToken() == JsonToken.START_ARRAY && value.nextToken() == JsonToken.END_ARRAY);
+    }
+
+    private static int anyFieldIn(Place place) {
+        return place.field() != NO_FIELD
+                ? place.field()
+                : anyFieldIn(place.inner().values().iterator().next());
     }
 
     /**

@@ -7,29 +7,37 @@ import dev.windlass.kafka.source.parsing.NamedField;
 import dev.windlass.kafka.source.parsing.RecordParser;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a record from counting twice in a restored cluster: once itself, since the replay judges it anew, and once by the dead letter
- * that the {@link FirstCluster} gave it, and that somebody tried again. Such a letter is invalid. Its record either counts here or gets
- * a new letter, so nothing is lost. That follows from the letter and the backup alone, so partitions need not wait for each other.
+ * Reads as another parser does, but keeps the dead letters that are tried again from counting twice.
+ *
+ * <ul>
+ *   <li>Every group that reads the topic sees such a letter, but only the one that wrote it had rejected the record.
+ *   <li>A replay judges records anew, so a letter of the {@link FirstCluster} is invalid if its record is among those. That record either
+ *       counts here or gets a new letter, so nothing is lost. It follows from the letter and the backup alone, so partitions need not
+ *       wait for each other.
+ * </ul>
  */
-public record EarlierLetters(RecordParser parser, FirstCluster first, String clusterId, SourceSettings settings)
+public record RetriedLetters(RecordParser parser, FirstCluster first, String clusterId, SourceSettings settings)
         implements RecordParser {
+    private static final Set<String> REASONS_OF_TAGS = Set.of(Letter.INVALID, Letter.UNCONFIRMED);
     private static final Pattern ORIGIN = Pattern.compile("(.+)/(\\d{1,9})/(\\d{1,18})");
-
-    /** Returns a parser that reads as the given one does, but refuses such letters. */
-    public static RecordParser refusedBy(
-            RecordParser parser, FirstCluster first, String clusterId, SourceSettings settings) {
-        return first.exists() ? new EarlierLetters(parser, first, clusterId, settings) : parser;
-    }
 
     @Override
     public Content parse(ConsumerRecord<byte[], byte[]> record) {
+        if (!LetterHeaders.isLetter(record)) {
+            return parser.parse(record);
+        }
+        if (isOfOtherGroup(record)) {
+            return new ForOthers();
+        }
         Content content = parser.parse(record);
-        if (content instanceof Links links && LetterHeaders.isLetter(record) && isUnchangedOfOtherCluster(record)) {
+        if (content instanceof Links links && first.exists() && isUnchangedOfOtherCluster(record)) {
             Matcher origin = ORIGIN.matcher(
                     LetterHeaders.textOf(record, LetterHeaders.ORIGIN).orElse(""));
             if (origin.matches()
@@ -41,6 +49,15 @@ public record EarlierLetters(RecordParser parser, FirstCluster first, String clu
             }
         }
         return content;
+    }
+
+    /** Letters of 0.7.0 and earlier releases name no group, but a source of tags never rejects a record for its time or its account. */
+    private boolean isOfOtherGroup(ConsumerRecord<byte[], byte[]> letter) {
+        return LetterHeaders.textOf(letter, LetterHeaders.GROUP)
+                .map(group -> !group.equals(settings.group()))
+                .orElseGet(() -> tag() != null
+                        && !REASONS_OF_TAGS.contains(LetterHeaders.textOf(letter, LetterHeaders.REASON)
+                                .orElse("")));
     }
 
     private boolean isUnchangedOfOtherCluster(ConsumerRecord<byte[], byte[]> letter) {
@@ -62,6 +79,11 @@ public record EarlierLetters(RecordParser parser, FirstCluster first, String clu
     private boolean isJudgedAnew(int partition, long offset, long time) {
         return (settings.restamps() || time >= first.backupEnd())
                 && time >= first.readingOf(partition).had().of(offset, Position.NO_EPOCH, time);
+    }
+
+    @Override
+    public @Nullable String tag() {
+        return parser.tag();
     }
 
     @Override
