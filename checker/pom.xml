@@ -58,6 +58,12 @@
       <artifactId>slf4j-simple</artifactId>
       <scope>runtime</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.windlass</groupId>
+      <artifactId>windlass-fixtures</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
     <!-- Brings no class. It makes the reactor package the product before the tests here start it. -->
     <dependency>
       <groupId>dev.windlass</groupId>

@@ -4,6 +4,7 @@ import dev.windlass.checker.faults.Backup;
 import dev.windlass.checker.faults.Injector;
 import dev.windlass.checker.faults.LocalKafka;
 import dev.windlass.checker.faults.Scenario;
+import dev.windlass.checker.faults.Stalls;
 import dev.windlass.checker.history.Event;
 import dev.windlass.checker.history.HistoryFile;
 import dev.windlass.checker.history.Run;
@@ -42,8 +43,9 @@ final class LocalCommand implements Callable<Integer> {
     @Parameters(
             paramLabel = "SCENARIO",
             showDefaultValue = Visibility.NEVER,
-            description = "none, brief, mixed, disks, copies, slow, in-grace, resize, brief-resize, zones, pairs,"
-                    + " kill-every-window, pause-every-window, lost-node or outage.")
+            description =
+                    "none, brief, mixed, disks, copies, slow, stalls, in-grace, resize, brief-resize, zones, pairs,"
+                            + " kill-every-window, pause-every-window, lost-node or outage.")
     private Scenario scenario = Scenario.NONE;
 
     @Option(
@@ -108,6 +110,9 @@ final class LocalCommand implements Callable<Integer> {
             // registered writers.
             start.add("--max-retry-wait=0s");
         }
+        if (scenario == Scenario.STALLS) {
+            start.addAll(0, Stalls.prepare(directory));
+        }
         try (var cluster = LocalCluster.keptIn(directory, start)) {
             Run run = load.run(cluster.urls());
             try (var history = new HistoryFile(historyFile(), run);
@@ -131,6 +136,9 @@ final class LocalCommand implements Callable<Integer> {
         }
         if (scenario == Scenario.SLOW && nodeCount < 3) {
             throw new IllegalArgumentException("a slow node is excluded only with --nodes of 3 or more");
+        }
+        if (scenario == Scenario.STALLS && nodeCount < 4) {
+            throw new IllegalArgumentException("a cluster goes on beside a hung disk only with --nodes of 4 or more");
         }
         if ((scenario == Scenario.ZONES || scenario == Scenario.PAIRS) && nodeCount < 5) {
             throw new IllegalArgumentException(

@@ -89,6 +89,10 @@ public final class Processes {
         return programs.get(number).command();
     }
 
+    public long pid(int number) {
+        return latest.get(number).pid();
+    }
+
     public boolean isAlive(int number) {
         return latest.get(number).isAlive();
     }
@@ -158,7 +162,7 @@ public final class Processes {
 
     private void signal(int number, String name) throws IOException, InterruptedException {
         if (isAlive(number)) {
-            String command = "kill -s " + name + " " + latest.get(number).pid();
+            String command = "kill -s " + name + " " + pid(number);
             if (builder(List.of("sh", "-c", command), "signals").start().waitFor() != 0 && isAlive(number)) {
                 throw new IOException("'" + command + "' failed: see " + logs);
             }

@@ -141,7 +141,7 @@ public final class Injector {
     }
 
     /** Waits for a window that was still taking links after the fault. */
-    private void awaitWindowsWithout(List<Integer> victims) throws IOException, InterruptedException, StalledException {
+    void awaitWindowsWithout(List<Integer> victims) throws IOException, InterruptedException, StalledException {
         int witness = allNodes().stream()
                 .filter(node -> !victims.contains(node))
                 .findFirst()
@@ -212,17 +212,22 @@ public final class Injector {
         int witness = another(node);
         JsonNode excluded = await("the exclusion of slow node " + node, () -> {
             stutter(node);
-            return status(witness).stream()
-                    .flatMap(json -> json.path("nodes").valueStream())
-                    .filter(entry -> entry.path("id").asInt(-1) == cluster.id(node)
-                            && entry.path("state").asString("").equals("excluded"))
-                    .findAny();
+            return exclusionOf(node, witness);
         });
         say("excluded: " + excluded);
         for (long endMs = Clock.nowMs() + afterExclusionMs; Clock.nowMs() < endMs; ) {
             stutter(node);
         }
         say("fast again [" + node + "]");
+    }
+
+    /** Returns a node's entry in another's status, if that shows it as excluded. */
+    Optional<JsonNode> exclusionOf(int node, int witness) throws InterruptedException {
+        return status(witness).stream()
+                .flatMap(json -> json.path("nodes").valueStream())
+                .filter(entry -> entry.path("id").asInt(-1) == cluster.id(node)
+                        && entry.path("state").asString("").equals("excluded"))
+                .findAny();
     }
 
     private void stutter(int node) throws IOException, InterruptedException {

@@ -33,6 +33,8 @@ public enum Scenario {
     BRIEF_RESIZE,
     /** A node is made slow until it is excluded, and must come back by itself. Kills and pauses come in between. */
     SLOW,
+    /** Whole rounds of hung reads, hung growth of files and hung syncs on one node, with resets of connections in between. */
+    STALLS,
     /** Pauses and kills of one node or all, each while a window is in its grace, where links are most easily made late. */
     IN_GRACE,
     /** A whole zone is killed or paused, until the others have published without it. One node may come back with an empty disk. */
@@ -124,6 +126,7 @@ public enum Scenario {
                 resizer.retire(added, Leaver.RUNNING);
             }
             case SLOW -> inRounds(slowFaults(faults), faults.random(), endMs);
+            case STALLS -> stallInRounds(faults, endMs);
             case IN_GRACE -> inRounds(faultsInGrace(faults, traffic), faults.random(), endMs);
             case ZONES ->
                 inRounds(
@@ -176,6 +179,17 @@ public enum Scenario {
             resizer.restartInTurn();
             resizer.retire(added.get(added.size() - 2), leavers.get(turn++ % leavers.size()));
             between.get(random.nextInt(between.size())).run();
+        } while (Clock.nowMs() < endMs);
+    }
+
+    private static void stallInRounds(Injector faults, long endMs)
+            throws IOException, InterruptedException, StalledException {
+        var stalls = new Stalls(faults);
+        do {
+            for (String kind : List.of("hung-reads", "hung-growth", "hung-syncs")) {
+                stalls.resetConnections(faults.victim());
+                stalls.hang(kind, faults.victim());
+            }
         } while (Clock.nowMs() < endMs);
     }
 
