@@ -19,7 +19,7 @@ Only the last was built, so the others have no numbers.
 
 ## The design
 
-Every call of the local copies, scratch space, ledgers, metadata and audit log is entered in one set while it runs. Whoever makes the node's report looks at that set, so the watcher is never the waiting thread.
+Every call of the local copies, scratch space, ledgers, metadata, audit log and log file is entered in one set while it runs. Whoever makes the node's report looks at that set, so the watcher is never the waiting thread.
 Its clock advances by at most a second between two looks, so a paused process is not taken for a hung disk.
 
 The verdict goes the way of all slow nodes, which already lose their partitions, ledgers and leading roles, and are named in the status. That way also keeps its brake: if many nodes report hung calls, as under an overload that they share, none is dropped.

@@ -1,5 +1,8 @@
 package dev.windlass.cluster.disk;
 
+import java.io.FilterOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -47,6 +50,18 @@ public final class DiskCalls {
         Call call = new Call();
         running.add(call);
         return call;
+    }
+
+    /** Returns a stream whose writes to a file are watched. */
+    public OutputStream watching(OutputStream file) {
+        return new FilterOutputStream(file) {
+            @Override
+            public void write(byte[] bytes, int offset, int length) throws IOException {
+                try (var _ = begin()) {
+                    out.write(bytes, offset, length);
+                }
+            }
+        };
     }
 
     /** Tells whether some call has not returned for seconds. Call it at least once a second. */

@@ -147,9 +147,9 @@ final class LedgerWriter extends LedgerReader implements Ledgers.Writer, StallWa
     public void giveUp() {
         givenUp = true;
         IOException failure = lostAppend();
-        LOG.warn("{}, so its writer goes on in another ledger", failure.getMessage());
         unfinished.forEach(outcome -> outcome.future().completeExceptionally(failure));
         close();
+        LOG.warn("{}, so its writer goes on in another ledger", failure.getMessage());
     }
 
     private IOException lostAppend() {

@@ -3,9 +3,15 @@ package dev.windlass.cluster.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.engine.platform.Folder;
+import java.io.ByteArrayOutputStream;
+import java.io.OutputStream;
+import java.io.PrintStream;
 import java.lang.foreign.MemorySegment;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -38,6 +44,22 @@ class DiskCallsTest {
         try (var _ = calls.begin()) {
             assertThat(isHungAfter(1, Duration.ofHours(1))).isFalse();
         }
+    }
+
+    @Test
+    void aLineOfTheLogIsACallToo() {
+        List<Boolean> seen = new ArrayList<>();
+        OutputStream slowFile = new ByteArrayOutputStream() {
+            @Override
+            public synchronized void write(byte[] bytes, int offset, int length) {
+                seen.add(isHungAfter(5, Duration.ofSeconds(1)));
+            }
+        };
+
+        new PrintStream(calls.watching(slowFile), true, StandardCharsets.UTF_8).print("a line");
+
+        assertThat(seen).containsExactly(true);
+        assertThat(calls.isAnyHung()).isFalse();
     }
 
     @Test

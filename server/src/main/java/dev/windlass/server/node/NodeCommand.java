@@ -9,6 +9,7 @@ import dev.windlass.cluster.NodeConfig;
 import dev.windlass.cluster.NodeTls;
 import dev.windlass.cluster.Port;
 import dev.windlass.cluster.Release;
+import dev.windlass.cluster.disk.DiskCalls;
 import dev.windlass.cluster.disk.OwnerOnly;
 import dev.windlass.cluster.host.ClusterPlatform;
 import dev.windlass.cluster.host.LookupPriority;
@@ -208,7 +209,8 @@ public final class NodeCommand implements Callable<Integer> {
             security.ifPresent(secured -> departOnExpiry(config, secured));
             if (log != null) {
                 Files.createDirectories(log.toAbsolutePath().resolveSibling(""));
-                System.setErr(new PrintStream(new FileOutputStream(log.toFile(), true), true, UTF_8));
+                System.setErr(new PrintStream(
+                        DiskCalls.OF_PROCESS.watching(new FileOutputStream(log.toFile(), true)), true, UTF_8));
             }
             LoggerFactory.getLogger(NodeCommand.class)
                     .info("Node {} of {} is starting, with Windlass {}", id, nodes.size(), Release.NAME);
