@@ -23,3 +23,13 @@ In the last rerun of the script, one try still had no link in after 60 s. Twelve
 The cause is a guess: `connectedToPeer` may stay true for a connection whose packets are dropped, so that the cut-off voter believes that it reaches a majority.
 
 Another 56 tries at `f88371e1` all elected a leader. So it has shown in one of 70, and the cause is still not known.
+
+## A second try
+
+The guess can be made true. With silent connections that stay open, and without the supervisor that renews them, four real voters elected nobody for the 60 s that `PartlyCutVoterTest.soDoTheyIf…` waits.
+The cut-off voter never leaves the election. It joins each new round of the others, believes in its majority, and bids again.
+
+My first explanation was that it won each round, and so kept restarting its supervisor's count. The logs refuted that, and a fix at the start of each round changed nothing.
+
+A voter now makes its connections anew before it first trusts them, 2 s after it has lost its leader, and the test passes. Before, that was left to the supervisor, whose 2 s become up to 32 s in a process that is short of processor time.
+That may be what happened in the one failing run, but it left no logs, and it has not been repeated. So the entry stays among the known issues.

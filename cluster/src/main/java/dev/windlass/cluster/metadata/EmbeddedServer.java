@@ -57,6 +57,9 @@ final class EmbeddedServer extends QuorumPeer {
     /** Whether this server has cast a vote for a leader. Until it has, the election knows of no voter to connect to. */
     private boolean hasBid;
 
+    /** Whether the election's connections have been made anew since this server last had a leader. */
+    private boolean hasReconnected;
+
     private Set<Integer> knownDown = Set.of();
     private long leaderlessSinceMillis = Time.currentElapsedTime();
 
@@ -152,8 +155,9 @@ final class EmbeddedServer extends QuorumPeer {
                 Time.currentElapsedTime(),
                 leading.getLastProposed(),
                 database.getDataTreeLastProcessedZxid())) {
-            LOG.warn("Node {} is slow, so it lets another voter lead", getMyId() % IDS_PER_ELECTORATE);
+            // Step down first, since the log may be on the disk that hangs.
             stepDown();
+            LOG.warn("Node {} is slow, so it lets another voter lead", getMyId() % IDS_PER_ELECTORATE);
         }
     }
 
@@ -175,6 +179,7 @@ final class EmbeddedServer extends QuorumPeer {
     public void setZabState(ZabState state) {
         if (getZabState() == ZabState.BROADCAST) {
             leaderlessSinceMillis = Time.currentElapsedTime();
+            hasReconnected = false;
         } else if (state == ZabState.BROADCAST) {
             pace.noteElection(Time.currentElapsedTime());
             LOG.info(
@@ -290,11 +295,12 @@ final class EmbeddedServer extends QuorumPeer {
      * any slow process may do the same.
      */
     private void awaitMajorityInReach() {
-        while (hasBid
-                && Time.currentElapsedTime() - leaderlessSinceMillis > USUAL_ELECTION.toMillis()
-                && isRunning()
-                && !isActive()
-                && !reachesMajority()) {
+        if (hasLongBeenLeaderless() && !hasReconnected) {
+            // A connection whose packets are dropped stays open, so only new ones show who is in reach.
+            hasReconnected = true;
+            reconnectElection();
+        }
+        while (hasLongBeenLeaderless() && isRunning() && !isActive() && !reachesMajority()) {
             getQuorumCnxManager().connectAll();
             try {
                 Thread.sleep(CONNECT_INTERVAL.multipliedBy(Starvation.factorOfProcess()));
@@ -303,6 +309,10 @@ final class EmbeddedServer extends QuorumPeer {
                 return;
             }
         }
+    }
+
+    private boolean hasLongBeenLeaderless() {
+        return hasBid && Time.currentElapsedTime() - leaderlessSinceMillis > USUAL_ELECTION.toMillis();
     }
 
     private boolean reachesMajority() {

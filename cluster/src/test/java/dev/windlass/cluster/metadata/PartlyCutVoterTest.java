@@ -4,9 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.cluster.Electorate;
 import dev.windlass.cluster.NodeAddress;
+import dev.windlass.cluster.Port;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.zookeeper.common.IOUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -25,6 +29,29 @@ class PartlyCutVoterTest {
             voters.awaitServing(0, 1, 2);
 
             assertThat(voters.leader()).isIn(0, 1, 2);
+        }
+    }
+
+    /** The cut drops packets, so the connections that voter 4 had before it stay open. */
+    @Test
+    void soDoTheyIfThatOneStillHasItsOldConnections(@TempDir Path root) throws Exception {
+        List<Socket> silent = new ArrayList<>();
+        try (Voters voters = new Voters(root, 5)) {
+            try (ServerSocket beforeTheCut = voters.config(DEAD).listen(Port.ZOOKEEPER_ELECTION)) {
+                startCutOff(voters, 4, 1, 2);
+                while (silent.size() < 3) {
+                    silent.add(beforeTheCut.accept());
+                }
+            }
+            startCutOff(voters, 0);
+            startCutOff(voters, 1, 4);
+            startCutOff(voters, 2, 4);
+
+            voters.awaitServing(0, 1, 2);
+
+            assertThat(voters.leader()).isIn(0, 1, 2);
+        } finally {
+            silent.forEach(IOUtils::closeStream);
         }
     }
 
