@@ -199,6 +199,12 @@ def test_tags_caps_and_retractions(client: Client) -> None:
     assert list(client.export_frame("merges", shown, splits_known=True)) == ["old_label", "label", "size"]
 
 
+def test_the_manual_clock_takes_links_and_tags_from_a_clock_that_is_a_little_ahead(client: Client) -> None:
+    soon = client.status()["time"] + 30_000
+    assert client.writer().send([("fast", "clock", soon)]).accepted == 1
+    assert client.tag("fraud", ["fast"], [soon]).future == []
+
+
 def test_a_wrong_role_token_or_authority_fails_at_once(cluster: Cluster) -> None:
     with pytest.raises(Refused, match="403"):
         client_of(cluster, "read").writer()

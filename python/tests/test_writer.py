@@ -252,3 +252,19 @@ def go_on():
 threading.Thread(target=go_on).start()
 """
     assert subprocess.check_output([sys.executable, "-c", program, node.url], text=True) == "1 0\n1\n"
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        lambda client: client.retract(accounts=["ann"], seen=(0, DAY)),
+        lambda client: client.retract(links=[("ann", "bob")], seen=(0, DAY)),
+        lambda client: client.retract(accounts=["ann"], kind="card"),
+        lambda client: client.publish(now() + DAY),
+    ],
+)
+def test_a_likely_mistake_that_cannot_be_undone_is_not_sent(node: StandIn, call: Any) -> None:
+    node.clock, node.status_of = "manual", lambda _: 400
+    with Client(node.url) as client, pytest.raises(ValueError):
+        call(client)
+    assert node.requests == []

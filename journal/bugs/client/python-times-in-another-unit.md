@@ -1,6 +1,6 @@
 # Python dated tags in 1970, and cut timestamps to their day
 
-**Found by** testers of tables and libraries (models), with `python-tags-go-to-1970.py` and `python-date-drops-later-times.py`.
+**Found by** testers of tables and libraries (models), with `python-tags-go-to-1970.py` and `python-date-drops-later-times.py`. A third found the mixed units, with `python-mixed-units-go-to-1970.py`.
 
 **How it showed.** A chargeback of 20 March showed in the features of 5 March, when its Unix seconds came in a NumPy array. A link of noon was stored at midnight, when its column began with a plain date.
 

@@ -15,7 +15,7 @@ from ._units import TimeUnit
 from ._values import Id, Time, id_text, id_texts, millis, millis_of_all
 from .errors import NoAnswer, Refused
 from .results import Account, Link, Lookup, Near, Neighbour, Retraction, TagChange, Window
-from .writer import OpenWriters, Writer
+from .writer import STILL_THE_PRESENT, OpenWriters, Writer
 
 if TYPE_CHECKING:
     import pandas as pd
@@ -209,11 +209,15 @@ class Client:
 
         It needs the role admin, and cannot be undone. A repeat with the same `key` removes nothing more.
         """
-        pairs = list(links)
+        ids, pairs = id_texts(accounts), list(links)
         if any(isinstance(pair, str) or len(pair) not in (2, 3) for pair in pairs):
             raise TypeError('links must be a list such as [("ann", "bob"), ("ann", "card:7", "card")]')
+        if seen is not None and (ids or pairs):
+            raise ValueError("seen removes everybody's links of that period, so it does not go with accounts or links")
+        if kind is not None and seen is None:
+            raise ValueError('kind goes only with seen. A pair in links may have its own, as in ("ann", "7", "card")')
         removal = {
-            "accounts": id_texts(accounts),
+            "accounts": ids,
             "links": [
                 dict(zip(("src", "dst", "kind"), (id_text(pair[0]), id_text(pair[1]), *pair[2:]))) for pair in pairs
             ],
@@ -244,12 +248,20 @@ class Client:
                 if refusal.status != NOT_FOUND or clock.monotonic() >= gives_up_at:
                     raise
 
-    def publish(self, time: Time) -> Window:
-        """Waits until the window that holds a time is published. On the manual clock it first closes that window."""
+    def publish(self, time: Time, *, past_the_present: bool = False) -> Window:
+        """Waits until the window that holds a time is published. On the manual clock it first closes that window.
+
+        A window that has not ended is closed only with `past_the_present`, since the cluster cannot go live until it has.
+        """
         status = self._transport.status()
         number = millis(time) // status["window_ms"]
-        if status["clock"] == "manual" and not status["replaying"]:
+        if status["clock"] == "manual" and not status["replaying"] and number >= status["first_open_window"]:
             end = (number + 1) * status["window_ms"]
+            if end > status["time"] + STILL_THE_PRESENT and not past_the_present:
+                raise ValueError(
+                    f"The window of {time} has not ended. If it were closed, all links would be late and the cluster "
+                    "could not go live until it has. Give an earlier time, or past_the_present=True"
+                )
             self._transport.json(Call("POST", "/v1/watermark", body=json_bytes({"time": end})))
         try:
             return self.window(number, wait=self._transport.patience)
@@ -313,7 +325,7 @@ class Client:
                 raise ValueError(f"There are {len(columns['accounts'])} accounts, but {len(dates)} times")
             status = self._transport.status(role="scoring")
             # Otherwise the manual clock takes only the next few windows.
-            query["until"] = status["time"] if status["clock"] == "manual" else None
+            query["until"] = status["time"] + STILL_THE_PRESENT if status["clock"] == "manual" else None
         window, late, future = 0, [], []
         for start in range(0, max(1, len(columns["accounts"])), ACCOUNTS_IN_A_CHANGE):
             part = slice(start, start + ACCOUNTS_IN_A_CHANGE)

@@ -26,6 +26,8 @@ if TYPE_CHECKING:
     from ._doubts import AllowedIds
 
 BATCHES_AT_ONCE = 4
+STILL_THE_PRESENT = 60_000
+"""Clocks differ, so a time counts as the present up to so many milliseconds ahead. `go-live` allows as much."""
 WRITER_HEADER = "Windlass-Writer"
 
 
@@ -188,7 +190,7 @@ class Writer:
         query: dict[str, object] = {"late": "restamp" if restamp else None}
         if self._marks.began_on_manual_clock and not self._marks.replay.is_replaying:
             # Otherwise that clock takes only the next few windows, and history would be rejected as `future`.
-            query["until"] = self._marks.now()
+            query["until"] = self._marks.now() + STILL_THE_PRESENT
         return Call("POST", "/v1/links", query, batch.body, headers)
 
 
