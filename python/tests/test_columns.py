@@ -149,3 +149,9 @@ def test_a_unit_holds_for_numbers_and_not_for_datetimes() -> None:
 def test_a_frame_of_another_library_is_named() -> None:
     with pytest.raises(TypeError, match="pyarrow.Table.*to_pandas"):
         links_of(pa.table({"src": [1], "dst": [2], "time": [3]}))
+
+
+@pytest.mark.xfail(strict=True, reason="A known issue: these look like made-up milliseconds")
+def test_seconds_of_the_1990s_are_refused() -> None:
+    with pytest.raises(ValueError, match="seconds"):
+        links_of(pd.DataFrame({"time": [900_000_000], "src": 1, "dst": 2}))

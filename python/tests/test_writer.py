@@ -42,6 +42,7 @@ class StandIn:
         self.url = ""
         self.clock, self.is_replaying = "wall", False
         self.marks: list[int] = []
+        self.rejected: list[dict[str, Any]] = []
         self.requests: list[Request] = []
         self.status_of: Callable[[Request], int] = lambda _: 200
 
@@ -49,7 +50,7 @@ class StandIn:
         reply = {
             **{"clock": self.clock, "replaying": self.is_replaying, "nodes": [], "time": now(), "cluster_time": now()},
             **{"window_ms": WINDOW, "grace_ms": 0, "first_open_window": 0, "promised_from_window": 0},
-            **{"registered": False, "tags": [], "window": 0, "as_of": 0, "results": [], "rejected": []},
+            **{"registered": False, "tags": [], "window": 0, "as_of": 0, "results": [], "rejected": self.rejected},
             "accepted": request.body.count(b"\n") - 1,
         }
         if request.path.startswith("/v1/writers/"):
@@ -220,7 +221,17 @@ def test_the_same_links_under_a_key_make_the_same_batches(node: StandIn) -> None
         writer.send_frame(frame, key="monday")
         writer.send_frame(frame.astype({"src": str}), key="monday")
         writer.send(frame.itertuples(index=False), key="monday")
+        writer.send_frame(frame[::-1], key="monday")
+        writer.send(frame[::-1].itertuples(index=False), key="monday")
     assert len({(batch.headers["Idempotency-Key"], batch.body) for batch in node.batches()}) == 3
+
+
+def test_a_rejection_under_a_key_has_the_link_s_own_position(node: StandIn) -> None:
+    node.rejected = [{"index": 0, "reason": "late"}]
+    frame = pd.DataFrame({"src": ["b", "c", "a"], "dst": "z", "time": 5})
+    with Client(node.url) as client, client.writer() as writer:
+        assert writer.send_frame(frame, key="monday").rejected[0].index == 2
+        assert writer.send(frame.itertuples(index=False), key="monday").rejected[0].index == 2
 
 
 def test_a_key_that_was_used_for_other_links_adds_none(node: StandIn) -> None:

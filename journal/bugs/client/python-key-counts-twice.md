@@ -6,10 +6,10 @@
 
 **Cause.** A batch's key was the call's key and its number. Integers went 50,000 to a batch and texts 10,000, and four batches left at once. So three had new keys.
 
-**Fix.** A call with a key always sends the same text for the same links, from a frame of any types or from tuples, so the repeat gets the first verdicts. Its first batch goes alone. So other links, or another order, are refused before any of them counts.
+**Fix.** A call with a key sorts its links and always sends the same text for them, from a frame of any types or from tuples, so the repeat gets the first verdicts. Its first batch goes alone. So if other links differ there, they are refused before any of them counts.
+
+Without the sorting, a call that had failed half-way could still count links twice, if its repeat began alike and went on in another order.
 
 **Tests.** `test_writer.py`, `test_the_same_links_under_a_key…` and `test_a_key_that_was_used_for_other_links_adds_none`.
 
-**Cost.** With a key, integer links go as text, which was measured at a third of the speed when the package was built. A call that 0.7.0 began under a key is refused if 0.8.0 repeats it within the hour.
-
-**Left.** If a call failed half-way, and its repeat has the same first 10,000 links but the rest in another order, some can still count twice. The manual asks for the same order.
+**Cost.** With a key, links are sorted, and integers go as text, which was measured at a third of the speed when the package was built. A call that 0.7.0 began under a key is refused if 0.8.0 repeats it within the hour.

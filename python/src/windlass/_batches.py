@@ -49,12 +49,17 @@ def _row_of(link: LinkTuple) -> tuple[str, str, Time, str]:
     return id_text(link[0]), id_text(link[1]), link[2], kind or ""
 
 
-def batches_of(rows: Sequence[tuple[str, str, int, str]]) -> list[Batch]:
+def batches_of(rows: Sequence[tuple[str, str, int, str]], is_keyed: bool) -> list[Batch]:
+    """Under a caller's key, the links are sorted, so that the same ones in any order give the same batches."""
+    order: Sequence[int] = range(len(rows))
+    if is_keyed:
+        order = sorted(order, key=lambda position: (rows[position][2], rows[position]))
     batches = []
     for start in range(0, len(rows), LINKS_IN_A_BATCH):
-        some = rows[start : start + LINKS_IN_A_BATCH]
+        positions = order[start : start + LINKS_IN_A_BATCH]
+        some = [rows[position] for position in positions]
         text = io.StringIO()
         csv.writer(text, quoting=csv.QUOTE_NONNUMERIC, lineterminator="\n").writerows(some)
         body = (CSV_HEADER + text.getvalue()).encode()
-        batches.append(Batch(body, "text/csv", range(start, start + len(some)), span_of(row[2] for row in some)))
+        batches.append(Batch(body, "text/csv", positions, span_of(row[2] for row in some)))
     return batches

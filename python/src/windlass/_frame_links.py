@@ -80,12 +80,13 @@ class FrameLinks:
         count = np.searchsorted(self._times, time, side="right")
         return max(0, int(self._times[count - 1])) if count else 0
 
-    def batches(self, only_text: bool = False) -> Iterator[Batch]:
-        """With `only_text`, the batches depend on the links alone: they are those that `batches_of` would give."""
-        is_binary = self._is_binary and not only_text
+    def batches(self, is_keyed: bool = False) -> Iterator[Batch]:
+        """Under a caller's key, the batches depend on the links alone: they are those that `batches_of` would give."""
+        is_binary = self._is_binary and not is_keyed
         size = INTEGER_LINKS_IN_A_BATCH if is_binary else LINKS_IN_A_BATCH
+        order = self._sorted() if is_keyed else None
         for start in range(0, len(self), size):
-            part = slice(start, start + size)
+            part = slice(start, start + size) if order is None else order[start : start + size]
             places, times = self._places[part], self._times[part]
             src, dst = self._src.take(places), self._dst.take(places)
             if is_binary:
@@ -94,6 +95,11 @@ class FrameLinks:
                 body = _csv_of([as_text(src), as_text(dst), times, self._kinds.take(places)])
             content_type = "application/octet-stream" if is_binary else "text/csv"
             yield Batch(body, content_type, cast(list[int], self._rows[part]), _span_of(times))
+
+    def _sorted(self) -> NDArray[np.uint64]:
+        texts = [as_text(column.take(self._places)) for column in (self._src, self._dst, self._kinds)]
+        table = pa.table([self._times, *texts], ["time", "src", "dst", "kind"])
+        return np.asarray(pc.sort_indices(table, [(name, "ascending") for name in table.column_names]))
 
 
 def _checked(rules: list[tuple[str, ...]], prefixes: Mapping[str, str]) -> list[tuple[str, ...]]:

@@ -65,7 +65,7 @@ class Writer:
             if not rows:
                 return Verdict()
             note_links(span_of(row[2] for row in rows))
-            return _reported(self._send(batches_of(rows), key, restamp))
+            return _reported(self._send(batches_of(rows, is_keyed=key is not None), key, restamp))
 
     def send_frame(
         self,
@@ -99,7 +99,7 @@ class Writer:
             if len(table):
                 note_links(table.span())
                 order = self._order_of(table.newest_until) if in_order else None
-                verdict = self._send(table.batches(only_text=key is not None), key, restamp, order)
+                verdict = self._send(table.batches(is_keyed=key is not None), key, restamp, order)
         verdict.skipped = table.skipped
         verdict.rejected += table.rejected
         return _reported(verdict)
