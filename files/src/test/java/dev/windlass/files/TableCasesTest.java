@@ -52,7 +52,7 @@ class TableCasesTest {
 
         List<String> links() {
             return List.of(
-                    said("gives").getFirst().replace("|T|", "|" + NOON + "|").split(" "));
+                    said("gives").getFirst().replace("|T|", "|" + NOON + "|").split(" ", -1));
         }
 
         @Override
@@ -63,7 +63,7 @@ class TableCasesTest {
 
     static Stream<Case> cases() throws IOException {
         try (InputStream file = TableCasesTest.class.getResourceAsStream("/table-cases.txt")) {
-            return Stream.of(new String(file.readAllBytes(), UTF_8).split("\n\n"))
+            return Stream.of(new String(file.readAllBytes(), UTF_8).split("\n\n", -1))
                     .filter(block -> block.startsWith("case "))
                     .map(block -> new Case(block.lines().toList()));
         }
