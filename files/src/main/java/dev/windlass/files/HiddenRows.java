@@ -78,8 +78,9 @@ final class HiddenRows {
     private void checkQuoted(Row row) {
         List<String> lines = row.joined(separator.character).lines().toList();
         // One line of an address may have just enough commas by chance.
-        boolean areAllWhole = (separator != Separator.COMMA || lines.size() > 2) &&
-                lines.stream().allMatch(text -> separator.line(0, text, false).length() == length);
+        boolean areAllWhole = (separator != Separator.COMMA || lines.size() > 2)
+                && lines.stream()
+                        .allMatch(text -> separator.line(0, text, false).length() == length);
         for (int i = 1; i < lines.size(); i++) {
             Line line = separator.line(row.line() + i, lines.get(i), false);
             if (areAllWhole || (line.length() >= length && looksLikeARow(line))) {

@@ -243,8 +243,12 @@ class IngestTagsIT {
     void datedChangesOfOneWindowTakeEffectInTheOrderOfTheirTimes() throws IOException {
         try (RunningCluster cluster = start("--clock", "manual")) {
             cluster.send(0, "links", "ann,bob,1000\n");
-            cluster.node(0).post("/v1/tags/fraud/add", "{\"accounts\": [\"ann\"], \"times\": [3000]}").json();
-            cluster.node(0).post("/v1/tags/fraud/remove", "{\"accounts\": [\"ann\"], \"times\": [2000]}").json();
+            cluster.node(0)
+                    .post("/v1/tags/fraud/add", "{\"accounts\": [\"ann\"], \"times\": [3000]}")
+                    .json();
+            cluster.node(0)
+                    .post("/v1/tags/fraud/remove", "{\"accounts\": [\"ann\"], \"times\": [2000]}")
+                    .json();
             cluster.publish(0);
 
             assertThat(cluster.get(0, "/v1/accounts/ann").json().get("tags"))

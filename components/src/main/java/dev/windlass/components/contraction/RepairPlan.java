@@ -94,7 +94,8 @@ final class RepairPlan implements Stages.Plan<Repair.Stage> {
         if (next == null && repair.outcome() != Repair.Outcome.DONE) {
             leaveToRebuild(step);
         } else if (next == null && (signals & IS_UNTIDY) != 0 && !Preparation.isUnderWay(step)) {
-            Rebuild.startIfIdle(step, pass, "repairs have moved many accounts");
+            Rebuild.startIfIdle(
+                    step, pass, "repairs have moved many accounts, or have renewed a ring's heights very often");
         }
         return next;
     }

@@ -152,6 +152,50 @@ class CapsTest {
         }
     }
 
+    /** A shop that has filled a pass by itself has its links in all partitions, and otherwise in its own. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 120})
+    void manyIdsAtTheirCapAreCountedInLittleHeap(int passes) {
+        int cap = 400;
+        int shops = 120;
+        Meter meter = new Meter();
+        var rules = new BindingOracle(List.of(), Map.of("shop:", cap), WINDOW_MILLIS);
+        JobPlan plan = meter.around(JobPlan.of(new Contraction(), rules.parameters()));
+        try (RetractingRun run = new RetractingRun(plan, rules, Harness.REPEATABLE.withPartitions(3))) {
+            run.runner.setSpare(new PassHeadroom(Long.MAX_VALUE, Long.MAX_VALUE, 256 << 10, _ -> 0, false));
+            for (int shop = 0; shop < shops; shop++) {
+                int each = shop;
+                run.link(IntStream.range(0, cap)
+                        .mapToObj(customer -> purchase(run, each, customer))
+                        .toList());
+            }
+            run.close(passes);
+            meter.start();
+
+            run.link(IntStream.range(0, shops)
+                    .mapToObj(shop -> purchase(run, shop, shop % 4 == 0 ? cap : shop))
+                    .toList());
+            run.close(1);
+
+            Map<Meter.Cost, Long> costs = meter.takeCosts();
+            assertThat(costs.get(Meter.Cost.ENTRIES)).isGreaterThan((long) shops * cap / 2);
+            assertThat(costs.get(Meter.Cost.HEAP_KIB) + costs.get(Meter.Cost.MAIL_KIB))
+                    .isLessThan(3 * 256);
+            assertThat(costs.get(Meter.Cost.LARGEST_ARRAY_KIB)).isLessThan(256);
+            assertThat(run.truth(1).full()).hasSize(shops / 4);
+            SplitChecks.assertLabels(run, 1);
+            BindingChecks.assertExact(run, 1, new Random(1));
+        }
+    }
+
+    private static Link purchase(RetractingRun run, int shop, int customer) {
+        return new Link(
+                AccountId.parse("shop:" + shop),
+                AccountId.of(1_000L * shop + customer),
+                run.window() * WINDOW_MILLIS,
+                "");
+    }
+
     /** The smaller effort makes every retraction a rebuild. */
     @ParameterizedTest
     @ValueSource(ints = {1, 100_000})

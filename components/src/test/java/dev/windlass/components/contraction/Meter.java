@@ -5,6 +5,7 @@ import dev.windlass.api.ArchiveSpec;
 import dev.windlass.api.ArchiveView;
 import dev.windlass.api.Channel;
 import dev.windlass.api.Finish;
+import dev.windlass.api.HeapGate;
 import dev.windlass.api.JobPlan;
 import dev.windlass.api.KeyedRows;
 import dev.windlass.api.Loop;
@@ -37,6 +38,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Counts what a job's loops read, write and hold, by standing between them and the engine. Thread-safe. */
@@ -57,7 +59,9 @@ final class Meter {
         /** The most entries of the link store that one read returned. */
         LARGEST_READ,
         /** The most rows that one partition added to its tables in a superstep. */
-        MOST_NEW_ROWS
+        MOST_NEW_ROWS,
+        /** The largest array that a superstep made for rows, also for those that it did not keep. */
+        LARGEST_ARRAY_KIB
     }
 
     private final Map<Cost, LongAdder> counts = new ConcurrentHashMap<>();
@@ -206,7 +210,7 @@ final class Meter {
                                 (long) Long.BYTES * batch.width() * batch.size() + batch.bytesOffset(batch.size())));
             }
             Counted counted = new Counted(step);
-            call.accept(loop, counted);
+            ScopedValue.where(HeapGate.CURRENT, new Gate()).run(() -> call.accept(loop, counted));
             raise(Cost.MOST_NEW_ROWS, counted.newRows());
             heldBySuperstep
                     .computeIfAbsent(superstep, _ -> new LongAdder())
@@ -215,6 +219,14 @@ final class Meter {
                                     ? keyed.heapBytes(bytes -> bytes)
                                     : ((Rows) part).heapBytes(bytes -> bytes))
                             .sum());
+        }
+    }
+
+    private final class Gate implements HeapGate {
+        @Override
+        public <T> T admit(long bytes, Supplier<T> maker) {
+            raise(Cost.LARGEST_ARRAY_KIB, bytes >> 10);
+            return maker.get();
         }
     }
 

@@ -66,10 +66,11 @@ class MixedRunTest {
 
     /**
      * The first two seeds once found a bug: a repair ends a ring in which a suspended comparison of the two forests is looking for a
-     * root. After a change to caps, try {@code -Dbinding.seeds=1000}.
+     * root. In the third, each try of a search stops in a pass's first superstep. After a change to caps, try {@code -Dbinding.seeds=1000}.
      */
     static IntStream bindingSeeds() {
-        return IntStream.concat(IntStream.of(143, 480), IntStream.range(0, Integer.getInteger("binding.seeds", 16)));
+        return IntStream.concat(
+                IntStream.of(143, 480, 76), IntStream.range(0, Integer.getInteger("binding.seeds", 16)));
     }
 
     @ParameterizedTest

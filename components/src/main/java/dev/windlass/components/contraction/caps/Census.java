@@ -18,6 +18,7 @@ import dev.windlass.components.contraction.store.Handle;
 import dev.windlass.components.contraction.store.LinkStore;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.stream.IntStream;
 
 /**
  * Finds out which of one partition's accounts become full (get more neighbours than their cap) in a pass, and in which of its windows.
@@ -27,7 +28,8 @@ import java.util.BitSet;
  *   <li>In superstep 2, and perhaps 3, the partitions that have the links report each sighting of a capped account to its owner.
  *   <li>In the next superstep, the owner counts. Each sighting raises its account's {@linkplain NeighbourBounds bound}, unless it is
  *       known to be a repeat. Only if the bound passes the cap are the account's stored links read.
- *   <li>In the two supersteps after that, any other partitions that store links of those accounts list them.
+ *   <li>In the two supersteps after that, any other partitions that store links of those accounts list them. If their answers would
+ *       not fit the heap, this step is repeated for some accounts at a time.
  * </ol>
  *
  * <p>The owner tells the reporting partitions of each account that is full.
@@ -68,8 +70,14 @@ public final class Census {
     private static final int FIRST_TO_COUNT = 3;
     private static final int SUPERSTEPS_FOR_QUESTIONS = 2;
 
+    /** A stored neighbour may be read here and elsewhere, and is copied on its way to the count. */
+    private static final int HEAP_BYTES_PER_NEIGHBOUR = 512;
+
     private enum Progress {
-        COUNTED_IN
+        /** The superstep in which the count, or its latest round of questions, began. */
+        COUNTED_IN,
+        /** How many rows of {@link Census#doubtful} have had their accounts' links read. */
+        READ
     }
 
     private final LoopContext context;
@@ -82,12 +90,16 @@ public final class Census {
      */
     private final Rows heard;
 
+    /** The rows of {@link #heard} for the accounts whose stored links have to be read. Those of one account are adjacent. */
+    private final Rows doubtful;
+
     public Census(LoopContext context, BindingRules rules, FullAccounts full) {
         this.context = context;
         this.rules = rules;
         this.full = full;
         progress = new Variables<>(context, "census");
         heard = context.rows("heard-sightings", SIGHTINGS.width());
+        doubtful = context.rows("doubtful-sightings", SIGHTINGS.width());
     }
 
     public static void declareIn(Dataflow flow) {
@@ -119,9 +131,11 @@ public final class Census {
         if (countedIn == 0 && hasHeardAll) {
             progress.set(Progress.COUNTED_IN, step.number());
             count(step);
+            readSome(step);
         } else if (countedIn != 0 && step.number() == countedIn + SUPERSTEPS_FOR_QUESTIONS) {
             decideAll(step, heard);
             heard.clear();
+            readSome(step);
         }
         if (!heard.isEmpty()) {
             step.contribute(MORE_TO_COME, progress.get(Progress.COUNTED_IN) == 0 ? 0 : 1);
@@ -131,15 +145,12 @@ public final class Census {
     }
 
     /**
-     * Decides for each reported account whether its bound on neighbours stays within its cap, and reads its stored
-     * links if not. Accounts with links in other partitions stay in {@link #heard} until those have answered.
+     * Decides for each reported account whether its bound on neighbours stays within its cap. If not, it may be {@link #doubtful}.
      */
     private void count(Superstep step) {
         if (heard.isEmpty()) {
             return;
         }
-        Rows doubtful = new Rows(SIGHTINGS.width());
-        Rows wanted = new Rows(StoredNeighbours.WANTED_WIDTH);
         Binding binding = Binding.of(step);
         NeighbourBounds bounds = new NeighbourBounds(step, rules);
         bounds.fitMemory(step, context.partitions());
@@ -159,32 +170,67 @@ public final class Census {
                 bounds.raise(own.slot, bound + own.distinct);
             } else {
                 own.copyTo(doubtful);
-                wanted.add(own.slot, own.cap);
             }
         }
         heard.clear();
-        readStored(step, wanted, doubtful);
     }
 
-    private void readStored(Superstep step, Rows wanted, Rows doubtful) {
-        KeyedRows spread = new KeyedRows(1);
+    /**
+     * Reads the stored links of the next {@link #doubtful} accounts, as many at a time as fit the heap. It stops once that many have
+     * links in other partitions. Those stay in {@link #heard} until the others have answered.
+     */
+    private void readSome(Superstep step) {
+        long most = Math.max(1, step.headroom().heapBytes() / HEAP_BYTES_PER_NEIGHBOUR);
+        int row = (int) progress.get(Progress.READ);
+        for (long awaited = 0; row < doubtful.size() && awaited < most; ) {
+            int first = row;
+            Rows wanted = new Rows(StoredNeighbours.WANTED_WIDTH);
+            for (long neighbours = 0; row < doubtful.size() && neighbours < most; ) {
+                long account = doubtful.get(row, 0);
+                int cap = Keys.addressIndex(doubtful.get(row, SENDER_AND_CAP));
+                wanted.add(Keys.addressIndex(account), cap);
+                neighbours += cap + 1;
+                while (row < doubtful.size() && doubtful.get(row, 0) == account) {
+                    row++;
+                }
+            }
+            Rows sightings = new Rows(SIGHTINGS.width());
+            sightings.addRange(doubtful, first, row);
+            awaited += readStored(step, wanted, sightings);
+        }
+        if (row == doubtful.size()) {
+            doubtful.clear();
+            row = 0;
+        }
+        progress.set(Progress.READ, row);
+        if (!heard.isEmpty()) {
+            progress.set(Progress.COUNTED_IN, step.number());
+        }
+    }
+
+    /** Decides for some accounts, or asks other partitions about them. Returns about how many neighbours those may report. */
+    private long readStored(Superstep step, Rows wanted, Rows sightings) {
+        KeyedRows spread = new KeyedRows(2);
         StoredNeighbours.list(step, context.partition(), wanted, new StoredNeighbours.Listener() {
             @Override
             public void neighbour(long account, long neighbour) {
-                doubtful.add(account, neighbour, context.window(), STORED);
+                sightings.add(account, neighbour, context.window(), STORED);
             }
 
             @Override
             public void elsewhere(long account, int cap, int partition) {
                 step.outbox(QUESTIONS).send(Keys.address(partition, 0), account, cap);
-                spread.insert(account);
+                spread.set(spread.insert(account), 1, cap + 1L);
             }
         });
         Rows whole = new Rows(SIGHTINGS.width());
-        for (int row = 0; row < doubtful.size(); row++) {
-            (spread.find(doubtful.get(row, 0)) == KeyedRows.ABSENT ? whole : heard).addCopy(doubtful, row);
+        for (int row = 0; row < sightings.size(); row++) {
+            (spread.find(sightings.get(row, 0)) == KeyedRows.ABSENT ? whole : heard).addCopy(sightings, row);
         }
         decideAll(step, whole);
+        return IntStream.range(0, spread.size())
+                .mapToLong(row -> spread.get(row, 1))
+                .sum();
     }
 
     private void answerQuestions(Superstep step) {

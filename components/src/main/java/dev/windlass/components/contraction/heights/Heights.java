@@ -5,6 +5,7 @@ import dev.windlass.api.Keys;
 import dev.windlass.api.LoopPhase;
 import dev.windlass.api.Table;
 import dev.windlass.components.contraction.store.HeightParts;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /**
@@ -64,13 +65,27 @@ public final class Heights {
         codes = phase.table(HeightParts.CODES);
     }
 
-    /** Forgets all trees of a forest that is built anew. */
+    /**
+     * Erases a range of rows in the tables of a forest that is built anew. Its next trees may then have the ids of earlier ones. A row
+     * with a code can stay, since {@link #dropAll} clears the code.
+     */
+    public static void reset(LoopPhase phase, int from, int to) {
+        for (Table table : List.of(phase.table(HeightParts.ROWS), phase.table(HeightParts.SPARSE_ROWS))) {
+            for (int row = from; row < Math.min(to, table.size()); row++) {
+                if (table.get(row, TREE) != Tree.NONE && !isCode(table.get(row, TREE))) {
+                    table.setPair(row, TREE, Tree.NONE, 0);
+                }
+            }
+        }
+        new Plantings(phase).reset(from, to);
+    }
+
+    /** Forgets all trees of a forest that is built anew, once all its rows have been {@linkplain #reset reset}. */
     public static void dropAll(LoopPhase phase) {
         Table codes = phase.table(HeightParts.CODES);
         for (int code = 0; code < codes.size(); code++) {
             codes.set(code, TREE, Tree.NONE);
         }
-        new Plantings(phase).dropAll();
         Flood.dropAll(phase);
         HeightKeeper.dropUnsent(phase);
     }

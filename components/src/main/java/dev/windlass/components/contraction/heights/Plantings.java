@@ -5,6 +5,7 @@ import dev.windlass.api.Keys;
 import dev.windlass.api.LoopPhase;
 import dev.windlass.api.Table;
 import dev.windlass.components.contraction.store.HeightParts;
+import dev.windlass.components.contraction.store.Register;
 
 /**
  * Stores which {@link Trees} of heights are valid in the ring of each of one partition's roots. An instance lasts for one call of a
@@ -31,9 +32,11 @@ final class Plantings {
      */
     private static final int WEAR = 6;
 
+    private final LoopPhase phase;
     private final Table rows;
 
     Plantings(LoopPhase phase) {
+        this.phase = phase;
         rows = phase.table(HeightParts.PLANTINGS);
     }
 
@@ -71,6 +74,9 @@ final class Plantings {
         rows.setPair(row, CURRENT, tree, rows.get(row, CURRENT));
         rows.setPair(row, ANCHOR, anchor, rows.get(row, ANCHOR));
         rows.setPair(row, RANK, Tree.rank(tree), 0);
+        if (Tree.isWorn(tree)) {
+            Register.HAS_WORN_RANKS.set(phase, 1);
+        }
         return tree;
     }
 
@@ -96,10 +102,12 @@ final class Plantings {
         }
     }
 
-    void dropAll() {
-        for (int row = 0; row < rows.size(); row++) {
-            if (rows.get(row, CURRENT) != Tree.NONE) {
+    /** Forgets the trees and the ranks in a range of rows. */
+    void reset(int from, int to) {
+        for (int row = from; row < Math.min(to, rows.size()); row++) {
+            if (rows.get(row, RANK) != 0) {
                 rows.setPair(row, CURRENT, Tree.NONE, Tree.NONE);
+                rows.set(row, RANK, 0);
             }
         }
     }

@@ -447,7 +447,10 @@ final class Searches {
             stop(search, Ends.State.PARKED);
         } else if (awaitsFlood
                 && ((isMostOfRing && !keeper.lacksMemory()) || seen > (isRanked ? reach.mostVisits() : waitsFrom))) {
-            awaitFlood(search, coverage);
+            // In a pass's first superstep every tree seems to be flooded. With short passes, each try might stop there.
+            if (keeper.knowsOthers()) {
+                awaitFlood(search, coverage);
+            }
         } else if (hasNoTree
                 && !choosesAnchor
                 && !isMostOfRing

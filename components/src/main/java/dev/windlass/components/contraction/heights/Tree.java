@@ -3,8 +3,8 @@ package dev.windlass.components.contraction.heights;
 import dev.windlass.api.Keys;
 
 /**
- * The id of a tree of heights, in one long: a rank, and the root of the ring in which the tree was started. No two trees ever share
- * an id.
+ * The id of a tree of heights, in one long: a rank, and the root of the ring in which the tree was started. No two trees share an id, until a
+ * rebuild has erased all heights.
  *
  * <p>A tree with a greater id is <em>stronger</em>. All of its accounts count as lower than all of a weaker tree's, so it may take
  * those over. The rank's high bits are the bit length of the ring's size, so a huge ring's tree is stronger than those of the small
@@ -27,6 +27,9 @@ final class Tree {
      */
     private static final int SERIAL_BITS = 12;
 
+    /** No ring is this large, so only very many successive trees lead to this class. It leaves ranks for 98,000 more. */
+    private static final int WORN_CLASS = 40;
+
     private Tree() {}
 
     /** Returns the id for a ring's next tree, whose rank is higher than {@code aboveRank}. */
@@ -35,6 +38,11 @@ final class Tree {
         return Math.multiplyExact(rank, 1L << RANK_SHIFT)
                 | (long) Keys.addressPartition(root) << NODE_BITS
                 | Keys.addressIndex(root);
+    }
+
+    /** Tells whether the ranks above a tree's are running out. Only a rebuild makes them start again. */
+    static boolean isWorn(long tree) {
+        return sizeClass(tree) >= WORN_CLASS;
     }
 
     static long rank(long tree) {

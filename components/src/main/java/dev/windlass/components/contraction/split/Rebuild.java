@@ -13,6 +13,7 @@ import dev.windlass.api.Rows;
 import dev.windlass.api.SetsView;
 import dev.windlass.api.Superstep;
 import dev.windlass.api.Table;
+import dev.windlass.components.contraction.heights.Heights;
 import dev.windlass.components.contraction.removal.Cut;
 import dev.windlass.components.contraction.removal.Expired;
 import dev.windlass.components.contraction.removal.FiledHooks;
@@ -27,6 +28,7 @@ import dev.windlass.components.contraction.store.ForestPhase;
 import dev.windlass.components.contraction.store.ForestWriter;
 import dev.windlass.components.contraction.store.Generation;
 import dev.windlass.components.contraction.store.HeapCosts;
+import dev.windlass.components.contraction.store.HeightParts;
 import dev.windlass.components.contraction.store.Kinds;
 import dev.windlass.components.contraction.store.LinkStore;
 import dev.windlass.components.contraction.store.MainParts;
@@ -320,10 +322,10 @@ public final class Rebuild {
 
     /**
      * Tells whether this partition wants a rebuild to free the memory of the extra nodes of accounts that removals have
-     * moved, and has the room for one.
+     * moved, or to let the ranks of trees start again, and has the room for one.
      */
     public static boolean wouldTidy(Superstep step, ForestPhase live, Effort effort) {
-        return isUntidy(step, live, effort) && wouldFit(step);
+        return (isUntidy(step, live, effort) || Register.HAS_WORN_RANKS.get(step) != 0) && wouldFit(step);
     }
 
     private static boolean isUntidy(Superstep step, ForestPhase live, Effort effort) {
@@ -343,8 +345,16 @@ public final class Rebuild {
     /** Resets the next range of rows in each of the second forest's tables. */
     public void clear(Superstep building) {
         NodeTable nodes = ForestPhase.nodes(building);
-        int from = (int) Register.BUILD_CURSOR.get(building);
-        int end = Stream.of(Forest.ACCOUNTS, SizeIndex.SIZES, MainParts.TAKEOVERS, Forest.TAG_COUNTS)
+        int from = Register.RESETS_RANKS.get(building) == 0 ? 0 : (int) Register.BUILD_CURSOR.get(building);
+        Register.RESETS_RANKS.set(building, 1);
+        int end = Stream.of(
+                        Forest.ACCOUNTS,
+                        SizeIndex.SIZES,
+                        MainParts.TAKEOVERS,
+                        Forest.TAG_COUNTS,
+                        HeightParts.ROWS,
+                        HeightParts.SPARSE_ROWS,
+                        HeightParts.PLANTINGS)
                 .mapToInt(spec -> building.table(spec).size())
                 .max()
                 .orElseThrow();
@@ -358,6 +368,7 @@ public final class Rebuild {
         fill(building.table(Forest.TAG_COUNTS), from, to, TagBook.COUNT, 0);
         fill(building.table(MainParts.TAKEOVERS), from, to, MainParts.TAKEN_OVER, Forest.NONE);
         fill(building.table(MainParts.TAKEOVERS), from, to, MainParts.OWN_FORMER_RING, Forest.NONE);
+        Heights.reset(building, from, to);
         Register.BUILD_CURSOR.set(building, to);
         // A Sweep, which frees gone accounts' slots, cannot run in later phases. So stay in this phase until it is
         // done, or back-to-back rebuilds would starve it.
@@ -629,6 +640,7 @@ public final class Rebuild {
         Preparation.end(phase);
         Removed.forgetUsed(phase);
         Register.LIVE.set(phase, 1 - Register.LIVE.get(phase));
+        Register.HAS_WORN_RANKS.set(phase, 0);
         Register.REBUILT_IN.set(phase, context.window());
         Register.REBUILT_SLOTS.set(phase, phase.table(Forest.ACCOUNTS).size());
         end(phase);

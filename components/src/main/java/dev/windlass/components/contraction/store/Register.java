@@ -193,7 +193,13 @@ public enum Register {
     /** How many {@code Setbacks} there have lately been, the window of the last, and the first window in which work may go on. */
     SETBACKS,
     SETBACK_WINDOW,
-    RESTS_UNTIL;
+    RESTS_UNTIL,
+
+    /** 1 if a ring of this partition has had so many trees of heights that their ranks are running out. */
+    HAS_WORN_RANKS,
+
+    /** 1 once a rebuild has reset the ranks of trees from the first row on. Releases up to 0.7.0 did not reset them. */
+    RESETS_RANKS;
 
     /** The table of all registers. A row has a register's ordinal, which is also its slot, and its value. */
     static final TableSpec TABLE = new TableSpec("forest-registers", 2).startingEmpty();
