@@ -7,15 +7,13 @@ import dev.windlass.engine.protocol.NodeContext;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Supplier;
 
 /**
  * Looks through one node's waiting input for the last window with a record that a {@linkplain CoveringInput covering}
  * submission applies to, such as a link that a retraction takes back.
  */
 final class CoverScan {
-    private static final Supplier<String> PLACE =
-            () -> "The job failed while it looked for the records that a request covers";
+    private static final String PLACE = "The job failed while it looked for the records that a request covers";
 
     /** How many bytes are read from scratch space at a time, and handed to another thread. */
     private static final int BYTES_AT_ONCE = 1 << 20;
@@ -75,12 +73,13 @@ final class CoverScan {
         CoveringInput declared =
                 node.catalog().job().declared(CoveringInput.class).getFirst();
         return node.fibers()
-                .compute(() -> JobCode.call(PLACE, () -> declared.coverOf().apply(covering)));
+                .compute(
+                        () -> JobCode.call(() -> PLACE, () -> declared.coverOf().apply(covering)));
     }
 
     /** Returns the latest time of a covered record, or {@code known} if that is later. It does the work on another thread. */
     static long latestTimeIn(List<Rows> batches, CoveringInput.Cover cover, long known, NodeContext node) {
-        return node.fibers().compute(() -> JobCode.call(PLACE, () -> latestTimeIn(batches, cover, known)));
+        return node.fibers().compute(() -> JobCode.call(() -> PLACE, () -> latestTimeIn(batches, cover, known)));
     }
 
     private static long latestTimeIn(List<Rows> batches, CoveringInput.Cover cover, long known) {
