@@ -46,7 +46,7 @@ record Readiness(
     private static final int NODES_WITHOUT_SPARE = 3;
 
     Readiness(NodeList list, ClusterStatus status, IntPredicate takesWrites) {
-        this(list, Zones.NONE, status, takesWrites, _ -> false, _ -> 0);
+        this(list, Zones.NONE, status, takesWrites, _ -> true, _ -> 0);
     }
 
     static Readiness of(NodeConfig config, NodeList list, ClusterStatus status) {
@@ -142,7 +142,6 @@ record Readiness(
         List<Integer> going = leavers.isEmpty()
                 ? list.step().newcomers().stream().map(Newcomer::id).toList()
                 : leavers;
-        boolean stalled = list.size() == NODES_WITHOUT_SPARE && going.stream().anyMatch(this::isDown);
         boolean adding = !going.isEmpty() && going.stream().allMatch(id -> id >= list.size());
         Predicate<NodeStatus> stays = node -> !going.contains(node.id());
         boolean takingRunning = !adding && !going.stream().allMatch(this::isDown);
@@ -150,15 +149,13 @@ record Readiness(
         // Growing from three nodes restarts the voters, and all of them must then answer.
         boolean needsAllToWrite = takingRunning || (adding && list.size() == NODES_WITHOUT_SPARE);
         boolean canStore = canStore();
-        List<NodeStatus> unfit = status.nodes().stream()
-                .filter(stays)
-                .filter(node -> (stalled || adding) ? node.state() == NodeState.DOWN : !isFit(node, canStore))
-                .toList();
         boolean replacingDead = !going.isEmpty() && !adding && !takingRunning;
-        return unfit.stream()
+        List<NodeStatus> staying = status.nodes().stream().filter(stays).toList();
+        return staying.stream()
+                .filter(node -> (replacingDead || adding) ? node.state() == NodeState.DOWN : !isFit(node, canStore))
                 .findFirst()
-                .filter(_ -> !(replacingDead && leaveACopyOfEachLedger(unfit)))
                 .map(node -> "node " + node.id() + ", which " + node.detail())
+                .or(() -> replacingDead ? riskToLastCopies(staying) : Optional.empty())
                 .or(() -> fullDisks()
                         .filter(stays)
                         .skip(1)
@@ -191,17 +188,20 @@ record Readiness(
     }
 
     /**
-     * Tells whether a dead node can be replaced although some nodes have not finished checking their copies, which may
-     * be waiting for the dead one. A ledger has three copies, so the dead node has no last one while all others answer,
-     * and at most one of them has an empty or old disk.
+     * Says in words if a dead node may have a ledger's last copy. A ledger has three, so that is not so while at most one other node has
+     * an empty or old disk. The others need not have finished checking their copies, which may be waiting for the dead one.
      */
-    private boolean leaveACopyOfEachLedger(List<NodeStatus> unchecked) {
-        return unchecked.stream().noneMatch(node -> node.state() == NodeState.DOWN)
-                && unchecked.stream()
-                        .filter(node -> !hasCurrentStore.test(node.id()))
-                        .skip(1)
-                        .findAny()
-                        .isEmpty();
+    private Optional<String> riskToLastCopies(List<NodeStatus> others) {
+        List<Integer> lacking = others.stream()
+                .filter(node -> node.copies() != Copies.COMPLETE && !hasCurrentStore.test(node.id()))
+                .map(NodeStatus::id)
+                .limit(2)
+                .toList();
+        return lacking.size() < 2
+                ? Optional.empty()
+                : Optional.of(
+                        "nodes %s, which have empty or old disks, so the dead node may have the last copy of some data"
+                                .formatted(lacking));
     }
 
     /** Returns how full the fullest node would be without some others, if writes would then be refused. Dead nodes have left already. */

@@ -219,6 +219,37 @@ class StepsTest {
                 .isPresent();
     }
 
+    @Test
+    void oneOfThreeNodesThatIsDeadIsNotReplacedWhileItMayHaveTheLastCopy() {
+        NodeList replacing = Steps.replace(listOf(3), 2, SPARE);
+        ClusterStatus status =
+                readiness(replacing, checking(0), checking(1), down(2)).status();
+
+        assertThat(obstacleWithEmptyDisks(replacing, status, 0, 1))
+                .get()
+                .asString()
+                .contains("empty or old");
+        assertThat(obstacleWithEmptyDisks(replacing, status, 0)).isEmpty();
+    }
+
+    @Test
+    void aDiskThatIsFullMayLackItsCopiesToo() {
+        NodeList replacing = Steps.replace(listOf(5), 2, SPARE);
+
+        assertThat(obstacleWithEmptyDisks(
+                        replacing,
+                        readiness(replacing, full(0), checking(1), down(2)).status(),
+                        0,
+                        1))
+                .isPresent();
+        assertThat(obstacleWithEmptyDisks(
+                        replacing,
+                        readiness(replacing, full(0), full(1), down(2)).status(),
+                        0,
+                        1))
+                .isPresent();
+    }
+
     private static Optional<String> obstacleWithEmptyDisks(NodeList list, ClusterStatus status, Integer... empty) {
         return new Readiness(
                         list,
