@@ -131,7 +131,7 @@ final class Quarantine {
                 keepScore(
                         node,
                         known,
-                        node != self || doOthersStall(live) ? roster.patience().factor() : 1,
+                        toleratedRounds(node, own, live),
                         !excused.contains(node) && suspects.containsKey(node) && canSpare(node, live.keySet()));
             }
         }
@@ -161,12 +161,21 @@ final class Quarantine {
      * Raises or lowers a node's score, and finds the node slow once that is too high. The coordinator's own score moves
      * by elapsed time and not by rounds, since a slow coordinator makes few rounds.
      */
-    private void keepScore(int node, Case known, int patience, boolean looksSlow) {
+    private void keepScore(int node, Case known, long toleratedRounds, boolean looksSlow) {
         long rounds = node == self ? roundsSinceLast() : 1;
         known.score = Math.max(0, known.score + (looksSlow ? rounds : -rounds));
-        if (looksSlow && known.score > tolerance.next() * patience) {
+        if (looksSlow && known.score > toleratedRounds) {
             findSlow(suspect(node).orElseThrow());
         }
+    }
+
+    /** A hung call gets no extra time, since neither a node's work nor a lack of processor time explains one. */
+    private long toleratedRounds(int node, Timings own, Map<Integer, Timings> live) {
+        if (own.diskHangs()) {
+            return Lack.SPEED.firstRounds();
+        }
+        return tolerance.next()
+                * (node != self || doOthersStall(live) ? roster.patience().factor() : 1);
     }
 
     /**

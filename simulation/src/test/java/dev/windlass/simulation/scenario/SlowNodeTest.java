@@ -70,6 +70,25 @@ class SlowNodeTest {
         });
     }
 
+    /** A node that is fast as soon as it has lost its work makes the cluster more patient with slowness, but not with a hung call. */
+    @Test
+    void eachOfManyBriefHangsIsFoundAsSoonAsTheFirst() {
+        s.run(() -> {
+            for (int turn = 1; turn < s.nodes; turn++) {
+                int node = (s.clients.status().coordinator() + turn) % s.nodes;
+                long since = s.world.millis();
+                s.cluster.site().disk(node).setHungCall(true);
+                while (s.clients.status().nodes().get(node).slow() == null) {
+                    s.world.sleep(250);
+                }
+                assertThat(s.world.millis() - since).isLessThan(15_000);
+
+                s.cluster.site().disk(node).setHungCall(false);
+                s.clients.awaitHealth();
+            }
+        });
+    }
+
     @Test
     void aSlowNodeIsDroppedThoughAnEarlierAttemptAtTheWindowFailed() {
         s.workload = new Sums(40, 200, 2, true);
