@@ -93,6 +93,11 @@ public final class PeerCalls {
         }
     }
 
+    /** Fails unless a peer speaks this node's protocol, which the greetings of any call show. */
+    public static void requireSameProtocol(NodeConfig config, int peer) throws IOException {
+        var _ = replyOf(config, peer, config.known().list().addressOf(peer));
+    }
+
     /** Fails unless a call to this node's address reaches this very process, provided that the call would go where a peer's does. */
     static void requireOwnAddress(NodeConfig config) throws IOException {
         if (!isLocalAlias(config.self())

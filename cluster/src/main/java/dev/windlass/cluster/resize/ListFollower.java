@@ -15,12 +15,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -62,12 +64,13 @@ public final class ListFollower implements AutoCloseable {
         return follower;
     }
 
-    /** Blocks until this node has the latest list. */
+    /** Blocks until this node has the latest list, and may use the metadata. */
     public void catchUp() throws InterruptedException {
         while (true) {
             try {
-                if (register.read().version() == 0 && !config.isVoter()) {
-                    requireSameFirstList();
+                NodeList list = register.read();
+                if (!config.isVoter()) {
+                    requireConsentOfVoters(list);
                 }
                 known.noteCaughtUp();
                 return;
@@ -89,16 +92,35 @@ public final class ListFollower implements AutoCloseable {
     }
 
     /**
-     * Checks that this node was started with the same first list of nodes as the others, which the metadata does not
-     * hold. Voters compare theirs when they start, and any other node asks one of them.
+     * Checks what the metadata cannot show: that this node speaks the voters' protocol, and was started with their first list of
+     * nodes. Voters check that at the boot gate. It takes most of them, since a few may have been upgraded beside a quorum that has not.
      */
-    private void requireSameFirstList() throws IOException {
-        int voter = ThreadLocalRandom.current().nextInt(config.voters().size());
-        try {
-            PeerCalls.requireSameFirstList(config, voter);
-        } catch (IOException e) {
-            throw new IOException("node " + voter + " has not confirmed it: " + e.getMessage(), e);
+    private void requireConsentOfVoters(NodeList list) throws IOException {
+        List<Integer> voters = IntStream.range(0, list.electorate().voters().size())
+                .boxed()
+                .collect(Collectors.toCollection(ArrayList::new));
+        Collections.shuffle(voters);
+        List<String> refusals = new ArrayList<>();
+        int consents = 0;
+        for (int voter : voters) {
+            try {
+                if (list.version() == 0) {
+                    PeerCalls.requireSameFirstList(config, voter);
+                } else {
+                    PeerCalls.requireSameProtocol(config, voter);
+                }
+                if (++consents > voters.size() / 2) {
+                    return;
+                }
+            } catch (IOException e) {
+                refusals.add("node %d has not confirmed it: %s"
+                        .formatted(
+                                voter,
+                                Objects.requireNonNullElse(
+                                        e.getMessage(), "it hung up, as one of another release does")));
+            }
         }
+        throw new IOException(String.join(", and ", refusals));
     }
 
     private void follow() {
