@@ -10,4 +10,4 @@
 
 **Test.** Three new ones in `RestoredRetractionsTest`. `soDoesOneThatIsMovedPastIt…` expected no letter for a record that was written long after the retraction, which was the second bug, and now expects one.
 
-**Cost.** Backup format 8. A backup of an old window reads up to 24,000 more keys. A replay writes more `unconfirmed` letters. A source in a restored cluster makes five more calls for each partition when it starts.
+**Cost.** Backup format 8. A backup of an old window reads up to 24,000 more keys. A replay writes more `unconfirmed` letters. A source in a restored cluster makes six more calls for each partition when it starts.

@@ -11,6 +11,9 @@ A source already stores a milestone whenever the stamp rises. Between two milest
 | Change the link's time in the parser | The restored cluster would store no milestone, so its own backups would lose such links. The ceilings for `future` links would also have hit them. |
 | **Cut the batch, and store a milestone first** | Chosen. The guess for corrections already worked so. Reading ahead uses the stamp too, so that its window stays open. |
 
+The same holds for rejections. The replay had let in links that the first cluster had rejected as late, since their windows were open again. A source stores the offsets of all rejected records for its letters, so the backup now takes those after its window too.
+Both lists go by offsets, so they count only if the last record that was read is still in the log.
+
 ## After the backup it cannot
 
 Take one backup and one log. In the first history, a record with a time before `until` is read at once, while another writer holds the windows, and its link is removed. In the second, the source is down until they have closed, and the link is restamped and stays.

@@ -2,6 +2,7 @@ package dev.windlass.kafka.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.windlass.kafka.source.delivery.Rejections;
 import dev.windlass.server.backup.SavedTurns;
 import java.util.List;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -124,7 +125,26 @@ class RetriedLettersTest extends SourceFixture {
     }
 
     @Test
-    void soDoesOneThatWasCorrected() throws Exception {
+    void whatWasRejectedAfterTheBackupsWindowButBeforeTheBackupStaysOut() throws Exception {
+        int pairs = 2 * Rejections.SPANS_PER_PAGE;
+        cluster.closeBefore(3);
+        for (int id = 1; id <= pairs; id++) {
+            write(id, 3_500);
+            write(-id, 1_500);
+        }
+        read();
+        retry(letters(1).getFirst(), 1);
+        read();
+        List<String> first = cluster.stamps().stream().skip(1).toList();
+        assertThat(first).hasSize(pairs + 1).contains("-1@3000");
+
+        replayFrom(cluster.backUp(0));
+
+        assertThat(cluster.stamps()).containsExactlyInAnyOrderElementsOf(first);
+    }
+
+    @Test
+    void aLetterThatWasCorrectedCounts() throws Exception {
         SavedTurns backup = cluster.backUp(0);
         var letter = denyAndAllow();
         producer.send(new ProducerRecord<>(topic, 0, letter.key(), link(2, 1_500), letter.headers()))

@@ -33,6 +33,7 @@ import java.util.stream.Stream;
  *   <li>{@code PREFIX PARTITION-N} is a batch. Its memo ends with {@code #} and the place after that batch.
  *   <li>{@code PREFIX PARTITION-milestone-N} is a place. Its turn is the window that the cluster chose for the next records.
  *   <li>{@code PREFIX PARTITION-reach-N} is a place too. Its turn is the latest window in which the next batch had a link.
+ *   <li>{@code PREFIX PARTITION-page-N} lists {@link RejectedOffsets}.
  *   <li>{@code PREFIX fields} tells which fields the group has seen in any record.
  *   <li>{@link LinkFields} describes the keys that tell with which fields each partition was read.
  * </ul>
@@ -44,6 +45,7 @@ public record TopicPlaces(Function<String, KeyState> keys, long window, long win
     private static final String LATER_REACH = "-later-reach";
     private static final String LATER_STAMPS = "-later-stamps";
     private static final String STAMPS = "-stamps";
+    private static final String REJECTED = "-rejected";
 
     /**
      * This prefix plus a topic's id is the entry that names the writer of the newest group that has read that
@@ -53,6 +55,7 @@ public record TopicPlaces(Function<String, KeyState> keys, long window, long win
 
     private static final Pattern WRITER_OF_A_GROUP = Pattern.compile("kafka-[\\w-]+\\.[\\w-]{22}");
     private static final Pattern LAST_STAMP = Pattern.compile("(\\d+)=[^;]*;$");
+    private static final Pattern POSITION = Pattern.compile("[^/]*/(-?\\d+:(\\d+))/");
     private static final int BATCH_KEYS = 32;
     static final int MILESTONE_KEYS = 1 << 17;
     private static final int REACH_KEYS = 1 << 12;
@@ -81,6 +84,11 @@ public record TopicPlaces(Function<String, KeyState> keys, long window, long win
     private static final int MAX_STAMPS = 24_000;
 
     private static final int MAX_STAMPS_OF_PARTITION = 6_000;
+
+    /** The most characters that the lists of rejected records take, for all partitions together. */
+    private static final int MAX_REJECTED_CHARS = 200_000;
+
+    private static final int PAGE_KEYS = 4_096;
 
     private record Reader(String entry, long partitions, boolean readsTags) {
         String prefix() {
@@ -119,10 +127,9 @@ public record TopicPlaces(Function<String, KeyState> keys, long window, long win
                 .limit(MAX_PARTITIONS)
                 .toList();
         Map<String, Saved> all = new LinkedHashMap<>();
-        int mostStamps = Math.min(MAX_STAMPS_OF_PARTITION, MAX_STAMPS / Math.max(1, partitions.size()));
         partitions.stream()
                 .gather(Gatherers.mapConcurrent(
-                        PARTITIONS_AT_ONCE, partition -> savedOf(partition, mostStamps, inherited)))
+                        PARTITIONS_AT_ONCE, partition -> savedOf(partition, partitions.size(), inherited)))
                 .flatMap(List::stream)
                 .forEach(saved -> all.put(saved.name(), saved));
         for (Reader reader : readers.reversed()) {
@@ -152,8 +159,8 @@ public record TopicPlaces(Function<String, KeyState> keys, long window, long win
         // If not all entries fit, drop those about later windows first, since no record is lost without
         // them.
         Map<Boolean, List<Saved>> byNeed = all.values().stream()
-                .collect(Collectors.partitioningBy(saved ->
-                        !saved.name().endsWith(LATER_REACH) && !saved.name().endsWith(STAMPS)));
+                .collect(Collectors.partitioningBy(
+                        saved -> Stream.of(LATER_REACH, STAMPS, REJECTED).noneMatch(saved.name()::endsWith)));
         List<Saved> needed = byNeed.getOrDefault(true, List.of());
         for (Saved saved : Stream.concat(needed.stream(), byNeed.getOrDefault(false, List.of()).stream())
                 .toList()) {
@@ -193,7 +200,7 @@ public record TopicPlaces(Function<String, KeyState> keys, long window, long win
      * Returns the reading positions to save for one Kafka partition. It reads the batches' keys before the
      * milestones, which record where the window changed, since a batch's milestone is stored before the next batch.
      */
-    private List<Saved> savedOf(Partition partition, int mostStamps, SavedTurns inherited) {
+    private List<Saved> savedOf(Partition partition, int partitions, SavedTurns inherited) {
         Ring batches = new Ring(partition, "-", BATCH_KEYS);
         int last = batches.last();
         KeyState latest = batches.at(last);
@@ -213,12 +220,22 @@ public record TopicPlaces(Function<String, KeyState> keys, long window, long win
             return List.of(new Saved(partition.name() + SavedTurns.OF_TAGS, window + 1, place));
         }
         Later reach = new Later(new Ring(partition, "-reach-", REACH_KEYS));
+        String reached = reach.firstPlace().orElse(settled);
+        SavedTurns ahead = isStillAhead(partition, inherited) ? inherited : SavedTurns.NONE;
+        String rejected = RejectedOffsets.after(
+                Math.min(offsetOf(place), offsetOf(reached)),
+                latest.turn().memo(),
+                page -> keys.apply(partition.name() + "-page-" + page % PAGE_KEYS)
+                        .turn()
+                        .memo(),
+                MAX_REJECTED_CHARS / partitions);
         return List.of(
                 new Saved(partition.name(), window + 1, place),
+                new Saved(partition.name() + "-reach", window + 1, reached),
                 new Saved(
-                        partition.name() + "-reach",
+                        partition.name() + REJECTED,
                         window + 1,
-                        reach.firstPlace().orElse(settled)),
+                        ahead.turnOf(partition.name() + REJECTED).memo() + rejected),
                 new Saved(partition.name() + LATER_REACH, window + 1, reach.windowsBefore(settled)),
                 new Saved(
                         partition.name() + LATER_STAMPS,
@@ -229,18 +246,24 @@ public record TopicPlaces(Function<String, KeyState> keys, long window, long win
                         partition.name() + STAMPS,
                         window + 1,
                         stamps.exactly(
-                                mostStamps,
+                                Math.min(MAX_STAMPS_OF_PARTITION, MAX_STAMPS / partitions),
                                 settled,
                                 stamps.lastWindow(lastOpen),
                                 placeOf(latest.turn()),
-                                stillAhead(partition, inherited))));
+                                ahead.turnOf(partition.name() + STAMPS).memo())));
     }
 
-    /** Returns the stamps that this cluster's own backup had, unless all are of windows up to this backup's. */
-    private String stillAhead(Partition partition, SavedTurns inherited) {
-        Turn stamps = inherited.turnOf(partition.name() + STAMPS);
-        Matcher last = LAST_STAMP.matcher(stamps.memo());
-        return last.find() && Long.parseLong(last.group(1)) > window ? stamps.memo() : "";
+    /** Tells whether the backup that this cluster was restored from knows of records that were read after this backup's window. */
+    private boolean isStillAhead(Partition partition, SavedTurns inherited) {
+        Matcher last =
+                LAST_STAMP.matcher(inherited.turnOf(partition.name() + STAMPS).memo());
+        return last.find() && Long.parseLong(last.group(1)) > window;
+    }
+
+    /** Returns the offset in a place, or 0 if that is unknown. */
+    private static long offsetOf(String place) {
+        Matcher position = POSITION.matcher(place);
+        return position.lookingAt() ? Long.parseLong(position.group(2)) : 0;
     }
 
     private static String placeOf(Turn batch) {
@@ -319,13 +342,14 @@ public record TopicPlaces(Function<String, KeyState> keys, long window, long win
                     : words.toString();
         }
 
-        /** Tells whether the place is known. Its second part is the position. */
+        /** Tells whether the place is known. */
         private static boolean append(StringBuilder words, long stamp, String place) {
-            String[] parts = place.split("/", 3);
-            if (parts.length > 1) {
-                words.append(stamp).append('=').append(parts[1]).append(';');
+            Matcher position = POSITION.matcher(place);
+            if (!position.lookingAt()) {
+                return false;
             }
-            return parts.length > 1;
+            words.append(stamp).append('=').append(position.group(1)).append(';');
+            return true;
         }
 
         /** Returns the latest window among these entries, or {@code other} if that is later or there are no entries. */

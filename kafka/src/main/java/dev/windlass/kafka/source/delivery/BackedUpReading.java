@@ -2,6 +2,7 @@ package dev.windlass.kafka.source.delivery;
 
 import dev.windlass.client.Status;
 import dev.windlass.client.Turn;
+import dev.windlass.kafka.source.delivery.Rejections.Span;
 import dev.windlass.kafka.source.delivery.TimeBounds.BackedUp;
 import dev.windlass.kafka.source.log.Position;
 import java.util.Comparator;
@@ -10,6 +11,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -20,9 +22,20 @@ import java.util.stream.Stream;
  * @param stamps the stretches whose <em>stamps</em> are known, by the offsets at which they end. The cluster restamped exactly those of
  *     a stretch's links that were earlier than its stamp, and to that time.
  * @param stampBounds no link before such a position was restamped to that time or later. Backups before format 8 have only these.
+ * @param rejected the spans of records that the cluster had rejected for their times or their accounts, by their first offsets
+ * @param last how far it had read when the backup was taken, if that is known
  */
-record BackedUpReading(TimeBounds had, NavigableMap<Long, BackedUp> stamps, List<BackedUp> stampBounds) {
-    static final BackedUpReading UNREAD = new BackedUpReading(TimeBounds.UNKNOWN, new TreeMap<>(), List.of());
+record BackedUpReading(
+        TimeBounds had,
+        NavigableMap<Long, BackedUp> stamps,
+        List<BackedUp> stampBounds,
+        NavigableMap<Long, Span> rejected,
+        Optional<BackupPlace> last) {
+    static final BackedUpReading UNREAD =
+            new BackedUpReading(TimeBounds.UNKNOWN, new TreeMap<>(), List.of(), new TreeMap<>(), Optional.empty());
+
+    /** An invalid record is invalid again by itself, and of any other some links may have counted. */
+    private static final Set<String> WHOLLY_REJECTED = Set.of(Letter.LATE, Letter.BACKED_UP, "future", "denied");
 
     /** {@code backupEnd} is the start of the first window that the backup lacks. */
     static BackedUpReading fetch(int partition, long backupEnd, LastingKeys keys, Status cluster) {
@@ -42,10 +55,39 @@ record BackedUpReading(TimeBounds had, NavigableMap<Long, BackedUp> stamps, List
                         .and(new BackedUp(place.position(), cluster.startOf(saved.number())))
                         .under(boundsIn(keys.backedUp(name + "-later-reach"), cluster)))
                 .orElse(new TimeBounds(backupEnd, List.of()));
+        Turn laterStamps = keys.backedUp(name + "-later-stamps");
         return new BackedUpReading(
                 had,
                 stampsIn(keys.backedUp(name + "-stamps"), cluster),
-                boundsIn(keys.backedUp(name + "-later-stamps"), cluster));
+                boundsIn(laterStamps, cluster),
+                rejectedIn(keys.backedUp(name + "-rejected")),
+                BackupPlace.byWindow(laterStamps.memo()).reversed().stream()
+                        .map(BackupPlace.OfWindow::place)
+                        .findFirst());
+    }
+
+    /** Returns what is left of this if the partition's offsets no longer hold the records that were read. */
+    BackedUpReading inAnotherLog() {
+        return new BackedUpReading(had, UNREAD.stamps, List.of(), UNREAD.rejected, last);
+    }
+
+    private static NavigableMap<Long, Span> rejectedIn(Turn saved) {
+        NavigableMap<Long, Span> rejected = new TreeMap<>();
+        Stream.of(saved.memo().split(";", -1))
+                .filter(page -> !page.equals(BackupPlace.UNKNOWN))
+                .flatMap(page -> Rejections.spansOf(page).stream())
+                .filter(span -> WHOLLY_REJECTED.contains(span.reason()))
+                .forEach(span ->
+                        rejected.merge(span.from(), span, (one, other) -> one.until() > other.until() ? one : other));
+        return rejected;
+    }
+
+    /** Tells whether the cluster had rejected a record by the time of the backup. */
+    boolean hasRejected(long offset, int epoch) {
+        Map.Entry<Long, Span> span = rejected.floorEntry(offset);
+        return span != null
+                && offset < span.getValue().until()
+                && (epoch == Position.NO_EPOCH || epoch == span.getValue().epoch());
     }
 
     private static List<BackedUp> boundsIn(Turn saved, Status cluster) {

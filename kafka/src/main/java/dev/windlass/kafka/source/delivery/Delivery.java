@@ -140,7 +140,7 @@ public record Delivery(
                 changes.add(entry.change());
             } else if (entry.links() == null) {
                 letters.add(new Letter(entry.record(), Letter.INVALID, String.valueOf(entry.fault())));
-            } else if (entry.time() < floors.of(entry)) {
+            } else if (entry.time() < floors.of(entry) || stamps.first().hasRejected(entry)) {
                 letters.add(
                         entry.time() < floors.beginning()
                                 ? new Letter(

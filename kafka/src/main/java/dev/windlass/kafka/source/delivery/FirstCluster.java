@@ -6,7 +6,6 @@ import dev.windlass.kafka.source.log.Position;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.LongSupplier;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -20,14 +19,22 @@ public final class FirstCluster {
     public static final FirstCluster NONE = new FirstCluster(0, /* wasLive= */ false, List.of());
 
     private static final String REPLAY_END = "replay-end";
+    private static final String ANOTHER_LOG = "/another";
     private static final int PARTITIONS_AT_ONCE = 32;
 
     private final long backupEnd;
     private final boolean wasLive;
     private final List<BackedUpReading> readings;
 
-    /** For each partition, where it ended when the replay began. The first cluster cannot have read any later record. */
-    private final Map<Integer, Long> replayEnds = new ConcurrentHashMap<>();
+    /**
+     * A partition's log when the replay began.
+     *
+     * @param end the first cluster cannot have read any later record
+     * @param reading what the backup tells of this very log
+     */
+    private record Log(long end, BackedUpReading reading) {}
+
+    private final Map<Integer, Log> logs = new ConcurrentHashMap<>();
 
     private FirstCluster(long backupEnd, boolean wasLive, List<BackedUpReading> readings) {
         this.backupEnd = backupEnd;
@@ -48,19 +55,35 @@ public final class FirstCluster {
                         .toList());
     }
 
+    /** Looks into a partition's log. */
+    public interface LogCheck {
+        long end();
+
+        /** Tells whether the records before a place are still those that were read. */
+        boolean has(BackupPlace place) throws InterruptedException;
+    }
+
     /**
-     * Learns where a partition ended when the replay began. The first source to take it over during the replay stores that. Call it
-     * before any of its records is parsed.
+     * Learns how a partition's log was when the replay began. The first source to take it over during the replay stores that, so that
+     * all judge its records alike. Call it before any of them is parsed.
      */
-    public void noteTakeover(int partition, BookmarkStore store, LongSupplier logEnd, Status cluster) {
+    public void noteTakeover(int partition, BookmarkStore store, LogCheck log, Status cluster)
+            throws InterruptedException {
         if (!exists()) {
             return;
         }
+        BackedUpReading saved = savedOf(partition);
         if (cluster.replaying() && store.get(REPLAY_END).number() == 0) {
-            store.offer(REPLAY_END, new Turn(1, Long.toString(logEnd.getAsLong())));
+            boolean isSameLog = saved.last().isPresent() && log.has(saved.last().get());
+            store.offer(REPLAY_END, new Turn(1, log.end() + (isSameLog ? "" : ANOTHER_LOG)));
         }
         Turn stored = store.get(REPLAY_END);
-        replayEnds.put(partition, stored.number() == 0 ? 0 : Long.parseLong(stored.memo()));
+        String memo = stored.number() == 0 ? 0 + ANOTHER_LOG : stored.memo();
+        logs.put(
+                partition,
+                new Log(
+                        Long.parseLong(memo.replace(ANOTHER_LOG, "")),
+                        memo.endsWith(ANOTHER_LOG) ? saved.inAnotherLog() : saved));
     }
 
     /** Returns a time to which the first cluster restamped a record's links at the least, if they were earlier. It may be 0. */
@@ -82,10 +105,24 @@ public final class FirstCluster {
     }
 
     boolean mayHaveRead(ConsumerRecord<?, ?> record) {
-        return record.offset() < replayEnds.getOrDefault(record.partition(), 0L);
+        Log log = logs.get(record.partition());
+        return log != null && record.offset() < log.end();
     }
 
+    boolean hasRejected(ParsedRecord entry) {
+        return exists()
+                && readingOf(entry.record().partition())
+                        .hasRejected(entry.record().offset(), entry.epoch());
+    }
+
+    /** Returns what the backup tells of the log of a partition that this source has taken over. */
     BackedUpReading readingOf(int partition) {
+        Log log = logs.get(partition);
+        return log == null ? BackedUpReading.UNREAD : log.reading();
+    }
+
+    /** Returns what the backup tells of any partition, whatever has become of its log. */
+    BackedUpReading savedOf(int partition) {
         return partition < readings.size() ? readings.get(partition) : BackedUpReading.UNREAD;
     }
 }

@@ -77,8 +77,10 @@ public record RetriedLetters(RecordParser parser, FirstCluster first, String clu
 
     /** Tells whether the replay sends a record's links, and they are not bound to be late. */
     private boolean isJudgedAnew(int partition, long offset, long time) {
+        BackedUpReading saved = first.savedOf(partition);
         return (settings.restamps() || time >= first.backupEnd())
-                && time >= first.readingOf(partition).had().of(offset, Position.NO_EPOCH, time);
+                && time >= saved.had().of(offset, Position.NO_EPOCH, time)
+                && !saved.hasRejected(offset, Position.NO_EPOCH);
     }
 
     @Override

@@ -12,6 +12,7 @@ import dev.windlass.kafka.source.delivery.BackupPlace;
 import dev.windlass.kafka.source.delivery.Bookmark;
 import dev.windlass.kafka.source.delivery.BookmarkStore;
 import dev.windlass.kafka.source.delivery.EarlierBookmark;
+import dev.windlass.kafka.source.delivery.FirstCluster;
 import dev.windlass.kafka.source.delivery.LastingKeys;
 import dev.windlass.kafka.source.delivery.ParsedRecord;
 import dev.windlass.kafka.source.delivery.TimeBounds;
@@ -38,7 +39,7 @@ import org.apache.kafka.common.errors.TimeoutException;
  * Decides where to start reading a Kafka partition from which this cluster has had no batch. If the cluster was
  * restored, its backup may already have some of the records.
  */
-public final class FirstBookmark {
+public final class FirstBookmark implements FirstCluster.LogCheck {
     private static final String BEGAN = "began";
     private static final String FIRST_PARTITIONS = "first-partitions";
 
@@ -166,7 +167,7 @@ public final class FirstBookmark {
 
         TimeBounds floors = place.get().floors().and(new TimeBounds.BackedUp(unread.get(), lackedFrom));
         BackupPlace whole = hasAll.orElseThrow();
-        if (reach.isPresent() && first < hasAllBefore && isInLog(whole)) {
+        if (reach.isPresent() && first < hasAllBefore && has(whole)) {
             // The backed-up cluster had judged every record before this position. Send none of their links, whatever
             // their times: one that is dated after the backup was rejected then, though it may be valid by now.
             floors = floors.and(new TimeBounds.BackedUp(whole.position(), Long.MAX_VALUE));
@@ -185,14 +186,20 @@ public final class FirstBookmark {
         String reaches = keys.backedUp(keys.prefix() + partition.partition() + "-later-reach")
                 .memo();
         for (BackupPlace.OfWindow reach : BackupPlace.byWindow(reaches)) {
-            if (reach.place().position().offset() > offset && isInLog(reach.place())) {
+            if (reach.place().position().offset() > offset && has(reach.place())) {
                 ceilings.add(reach.asBound(cluster));
             }
         }
         return ceilings;
     }
 
-    private boolean isInLog(BackupPlace place) throws InterruptedException {
+    @Override
+    public long end() {
+        return records.logEnd();
+    }
+
+    @Override
+    public boolean has(BackupPlace place) throws InterruptedException {
         return firstUnread(place).equals(Optional.of(place.position()));
     }
 

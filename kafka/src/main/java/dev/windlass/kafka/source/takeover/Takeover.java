@@ -146,7 +146,8 @@ public final class Takeover {
      */
     public Start start(@Nullable Bookmark known, @Nullable Long firstOffset) throws InterruptedException {
         means.readers().enter(partition.partition());
-        means.stamps().first().noteTakeover(partition.partition(), bookmarkStore, records::logEnd, delivery.cluster());
+        FirstBookmark firstBookmark = new FirstBookmark(means, delivery.cluster(), partition, records);
+        means.stamps().first().noteTakeover(partition.partition(), bookmarkStore, firstBookmark, delivery.cluster());
         Optional<Bookmark> stored = known == null ? recall() : Optional.of(known);
         if (stored.isPresent()) {
             return resume(
@@ -164,8 +165,7 @@ public final class Takeover {
         }
         long offset = commit != null ? commit.offset() : firstOffset != null ? firstOffset : logStart;
         boolean isByTool = commit != null && commit.isByTool();
-        FirstBookmark.Start beginning =
-                new FirstBookmark(means, delivery.cluster(), partition, records).from(offset, isByTool);
+        FirstBookmark.Start beginning = firstBookmark.from(offset, isByTool);
         if (isByTool) {
             if (mayHaveUnaccountedLinks(delivery.cluster())
                     && !means.settings().believesOffsets()
