@@ -11,6 +11,7 @@ import dev.windlass.components.contraction.removal.Seen;
 import dev.windlass.components.contraction.split.Effort;
 import dev.windlass.components.link.LinkRows;
 import dev.windlass.engine.Submission;
+import dev.windlass.knownbugs.KnownBug;
 import dev.windlass.simulation.scenario.BackupTest.Backup;
 import dev.windlass.simulation.workload.RetractedLinks;
 import java.util.ArrayList;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -33,6 +35,17 @@ class ReplayedRemovalsTest {
     @ParameterizedTest
     @CsvSource({"true, false", "true, true", "false, false", "false, true"})
     void itTakesEffectAsEarlyAsInAClusterWithTimeToSpare(boolean isInBackup, boolean goesLive) {
+        compare(isInBackup, goesLive, UNHURRIED_MILLIS);
+    }
+
+    /** The first cluster's windows close one after another, so its retraction gets only one pass in each. */
+    @Test
+    @KnownBug(fails = "the window of the retraction")
+    void oneThatTheFirstClusterTookLongerForTakesEffectAsLate() {
+        compare(/* isInBackup= */ true, /* goesLive= */ false, 0);
+    }
+
+    private void compare(boolean isInBackup, boolean goesLive, long millisPerWindow) {
         List<Backup> backups = new ArrayList<>();
         List<Retraction> first = new ArrayList<>();
         int retractedIn = isInBackup ? 1 : 3;
@@ -46,7 +59,7 @@ class ReplayedRemovalsTest {
                 if (window == 1) {
                     backups.add(backUp());
                 }
-                s.world.sleep(UNHURRIED_MILLIS);
+                s.world.sleep(millisPerWindow);
                 BackupTest.close(s, window);
             }
             first.addAll(retractions());
@@ -73,6 +86,7 @@ class ReplayedRemovalsTest {
             }
 
             assertThat(retractions())
+                    .as("the window of the retraction")
                     .map(Retraction::window)
                     .containsExactly(first.getFirst().window());
         });
