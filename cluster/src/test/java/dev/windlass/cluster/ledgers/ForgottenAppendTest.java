@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.windlass.engine.platform.Ledgers;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.commons.lang3.reflect.FieldUtils;
 import org.apache.commons.lang3.reflect.MethodUtils;
@@ -45,7 +45,7 @@ class ForgottenAppendTest {
             Ledgers.Writer writer = Samples.write(cluster.node(0), 10);
             FieldUtils.writeField(handleOf(writer), "changingEnsemble", true, true);
 
-            Set<CompletableFuture<Void>> appends = Set.of(writer.append(new byte[1]), writer.append(new byte[1]));
+            List<CompletableFuture<Void>> appends = List.of(writer.append(new byte[1]), writer.append(new byte[2]));
 
             TestCluster.await("the appends have ended", () -> appends.stream().allMatch(CompletableFuture::isDone));
             appends.forEach(append -> assertThatThrownBy(append::join).hasMessageContaining("was not confirmed"));

@@ -10,15 +10,17 @@ import dev.windlass.cluster.disk.DataDirectory;
 import dev.windlass.cluster.ledgers.BookKeeperLedgers;
 import dev.windlass.cluster.ledgers.NodeRegister;
 import dev.windlass.cluster.resize.ListFollower;
+import java.io.DataInputStream;
 import java.net.ServerSocket;
 import java.net.Socket;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** ZooKeeper's port serves a node of any release, so a node that does not vote has to ask the voters before it uses the metadata. */
@@ -27,6 +29,7 @@ class OtherReleaseTest {
 
     /** Voters 0 to 2 are the quorum, and do not greet the node, like another release. Voters 3 and 4 have been upgraded. */
     @Test
+    @Timeout(240)
     void aNodeWaitsUntilMostVotersSpeakItsProtocolThoughTheListHasChanged(@TempDir Path root) throws Exception {
         try (Voters voters = new Voters(root, 6)) {
             voters.start(0, 1, 2, 3, 4);
@@ -37,8 +40,7 @@ class OtherReleaseTest {
             try (DataDirectory directory = DataDirectory.open(config);
                     ZooKeeperClient client = new ZooKeeperClient(config);
                     ListFollower follower =
-                            ListFollower.start(config, directory, new NodeRegister(config.known(), client));
-                    ServerSocket gate = voters.config(0).listen(Port.BOOT_GATE)) {
+                            ListFollower.start(config, directory, new NodeRegister(config.known(), client))) {
                 voters.startWithoutGate(0, 1, 2);
                 voters.awaitServing(0, 1, 2);
                 voters.start(3, 4);
@@ -48,25 +50,29 @@ class OtherReleaseTest {
                 });
                 Thread.ofPlatform().daemon().start(catchingUp);
 
-                AtomicInteger refusals = new AtomicInteger();
-                Voters.await("many refusals", () -> {
-                    try (Socket caller = gate.accept()) {
-                        byte[] greeting = caller.getInputStream().readNBytes(Greeting.BYTES);
-                        if (Greeting.read(ByteBuffer.wrap(greeting), voters.config(0), Port.BOOT_GATE)
-                                        .sender()
-                                == NON_VOTER) {
-                            refusals.incrementAndGet();
-                        }
-                    }
-                    return catchingUp.isDone() || refusals.get() >= 10;
-                });
+                refuseOften(voters.config(0), catchingUp);
                 assertThat(catchingUp).isNotDone();
 
-                gate.close();
                 voters.stop(0, 1, 2);
                 voters.start(0, 1, 2);
                 catchingUp.get(60, TimeUnit.SECONDS);
             }
+        }
+    }
+
+    /** Plays a voter's gate that hangs up, until it has done so ten times to the node, or the node has gone on. */
+    private static void refuseOften(NodeConfig voter, Future<?> catchingUp) throws Exception {
+        AtomicInteger refusals = new AtomicInteger();
+        try (ServerSocket gate = voter.listen(Port.BOOT_GATE)) {
+            Voters.await("many refusals", () -> {
+                try (Socket caller = gate.accept()) {
+                    var in = new DataInputStream(caller.getInputStream());
+                    if (Greeting.read(in, voter, Port.BOOT_GATE).sender() == NON_VOTER) {
+                        refusals.incrementAndGet();
+                    }
+                }
+                return catchingUp.isDone() || refusals.get() >= 10;
+            });
         }
     }
 
