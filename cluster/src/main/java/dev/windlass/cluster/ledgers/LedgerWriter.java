@@ -128,10 +128,10 @@ final class LedgerWriter extends LedgerReader implements Ledgers.Writer, StallWa
         CompletableFuture<Void> outcome = new CompletableFuture<>();
         unfinished.add(new Outcome(outcome));
         var _ = confirmed.whenComplete((_, failure) -> {
-            if (failure != null) {
-                outcome.completeExceptionally(failure);
-            } else if (givenUp) {
+            if (givenUp) {
                 outcome.completeExceptionally(lostAppend());
+            } else if (failure != null) {
+                outcome.completeExceptionally(failure);
             } else {
                 outcome.complete(null);
             }
