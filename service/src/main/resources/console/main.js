@@ -23,7 +23,7 @@ import * as path from './view-path.js';
 import * as retractions from './view-retractions.js';
 import * as ring from './view-ring.js';
 import * as watchlists from './view-watchlists.js';
-import { button, link, message, refill } from './widgets.js';
+import { button, link, mayPass, message, refill } from './widgets.js';
 import { hideWindowBar, holdWindow, noteLatestWindow, showWindow, whyGone } from './window-bar.js';
 
 const VIEWS = new Map(Object.entries({ overview, ring, path, watchlists, hubs, retractions, cluster }));
@@ -174,9 +174,8 @@ function explain(error) {
   if (error.status === undefined) {
     console.error(error);
   }
-  const mayPass = [0, 429, 503].includes(error.status);
   const title = PROBLEM_TITLES[error.status] ?? 'This view cannot be shown';
-  return message(title, error.message, mayPass && button('Try again', navigate));
+  return message(title, error.message, mayPass(error) && button('Try again', navigate));
 }
 
 function navigate() {

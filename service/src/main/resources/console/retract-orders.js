@@ -33,6 +33,9 @@ const unsent = new Set();
 /** The other orders, if their accounts were not denied at the last look. Another page may still be at work, so this is not stored. */
 const notDenied = new Set();
 
+/** Functions that each make a further line for the banner. */
+const otherLines = new Set();
+
 /** What the names of the orders start with. Those of another cluster or user at this address are left alone. */
 let scope = null;
 
@@ -49,6 +52,17 @@ export async function placeOrder(order) {
   localStorage.setItem(name, JSON.stringify({ ...order, confirmedAt, stopped: null }));
   showOrders();
   return run(name);
+}
+
+/** Shows a line above every view, which the function `words` fills. Returns a function that takes it away. */
+export function showAboveViews(words) {
+  const line = () => html('p', {}, words());
+  otherLines.add(line);
+  showOrders();
+  return () => {
+    otherLines.delete(line);
+    showOrders();
+  };
 }
 
 export function isUnderWay(account) {
@@ -161,7 +175,7 @@ function mayGoOn(name) {
 }
 
 function showOrders() {
-  const lines = html('div', {}, names().map(lineFor));
+  const lines = html('div', {}, names().map(lineFor), [...otherLines].map((line) => line()));
   // Buttons that are left alone keep the focus.
   if (lines.innerHTML !== banner.innerHTML) {
     banner.replaceChildren(...lines.childNodes);

@@ -3,10 +3,11 @@
 import { addressOf, go, untilAddressChanges } from './address.js';
 import { Api } from './api.js';
 import { isDenied } from './deny-list.js';
+import { html } from './dom.js';
 import { count, plural } from './format.js';
 import { describeLink } from './links.js';
 import { changeList } from './list-change.js';
-import { isUnderWay, placeOrder } from './retract-orders.js';
+import { isUnderWay, placeOrder, showAboveViews } from './retract-orders.js';
 import { askToRetract } from './retract-question.js';
 import { keyOfLink, reasonNaming, reasonNamingLink, retractionsOf, retractionsOfLink } from './retraction-names.js';
 import { accountMeantBy, spelled } from './typed-id.js';
@@ -77,10 +78,20 @@ async function retractLink(api, link) {
     return;
   }
   const address = location.hash;
-  await changeList('POST', 'v1/retractions', { ...removal, reason }, { 'Idempotency-Key': keyOfLink(link, earlier.length) }).catch((error) => {
+  const title = (state) => html('b', {}, 'The retraction of the link ', describeLink(link), ` ${state}. `);
+  const hide = showAboveViews(() => title('is not confirmed yet'));
+  try {
+    await changeList('POST', 'v1/retractions', { ...removal, reason }, { 'Idempotency-Key': keyOfLink(link, earlier.length) });
+  } catch (error) {
     // The key has a retraction with another reason, so a colleague was first.
-    throw error.status === 422 ? new Error('Somebody else has just retracted this link.') : error;
-  });
+    if (error.status === 422) {
+      throw new Error('Somebody else has just retracted this link.', { cause: error });
+    }
+    const dismiss = showAboveViews(() => [title('is not confirmed'), error.message, button('Dismiss', () => dismiss())]);
+    return;
+  } finally {
+    hide();
+  }
   toast('The link is being taken back.');
   showProgressIfAt(address);
 }

@@ -32,8 +32,12 @@ export function nearCard(api, ring, { hops, rule, reply }) {
     field('hops', 'Most links', String(hops), number),
     field('kinds', 'Kinds', paramsOf(rule).kinds, { placeholder: 'All, or card,device', spellcheck: 'false', autocapitalize: 'off' }),
     field('max_degree', 'Most neighbours', String(rule.max_degree), number));
-  const actions = exportButton(`tagged-near-window-${ring.window}`, ['account', 'tag', 'links'], async () =>
-    (await reply).accounts.flatMap(({ account, tags = [], hops: links }) => tags.map((tag) => [account, tag, links])));
+  let isCut = false;
+  const actions = exportButton(() => `tagged-near-window-${ring.window}${isCut ? '-stopped-early' : ''}`, ['account', 'tag', 'links'], async () => {
+    const { accounts, complete } = await reply;
+    isCut = !complete;
+    return accounts.flatMap(({ account, tags = [], hops: links }) => tags.map((tag) => [account, tag, links]));
+  });
   return card({ name: 'near', title: 'Nearest tagged accounts', hint: 'Whether they are in its ring or not', actions },
     bounds, later('Searching…', reply.then((near) => findings(api, ring, near, Number(hops), rule))));
 }

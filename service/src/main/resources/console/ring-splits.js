@@ -78,7 +78,7 @@ class SplitSearch {
     const { account } = this.#ring;
     const old = await this.#api.get('v1/components/members', { account, window: window - 1, limit: MAX_COMPARED_ACCOUNTS });
     const isWhole = old.members.length === old.size;
-    const [own, ...others] = await this.#api.lookUp([account, ...(isWhole ? old.members : [])], window);
+    const [own, ...others] = await this.#api.lookUp([account, ...(isWhole ? old.members.filter((member) => member !== account) : [])], window);
     const left = others.filter(({ label }) => label === null || label !== own.label).map((other) => other.account);
     const lostLink = left.length > 0 && own.label !== null ? await this.#linkLostIn(window, new Set(left)) : undefined;
     return { window, before: old.size, after: own.size, left: isWhole ? left.toSorted() : null, lostLink };

@@ -34,6 +34,11 @@ export class Ring {
     return members;
   }
 
+  async membersAmong(accounts) {
+    const found = accounts.length > 0 ? await this.#api.lookUp(accounts, this.window) : [];
+    return accounts.filter((_, index) => found[index].label === this.label);
+  }
+
   fullAmong(accounts) {
     return fullAmong(this.#api, accounts, this.window);
   }

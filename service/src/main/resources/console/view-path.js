@@ -19,14 +19,16 @@ const MAX_SHORT_LINKS = 23;
 const MAX_DRAWN_LINKS = 143;
 const MAX_LISTED_LINKS = 1000;
 
-/** The most that the cluster allows. */
+/** These are the most that the cluster allows. */
 const DEFAULT_DEGREE = 10_000;
+const MAX_HOPS = 100;
+const MAX_REACHED = 10_000;
 
 const WAYS = [[null, 'Shortest'], ['joined', 'As they joined']];
 
 export async function render({ api, params, summary }) {
   const { from, to } = params;
-  const ask = form('Find the path', (ends) => go(addressOf('path', { ...ends, by: params.by })),
+  const ask = form('Find the path', (ends) => go(addressOf('path', { ...ends, by: params.by, kinds: params.kinds, max_degree: params.max_degree })),
     idInput('from', 'From account', from), idInput('to', 'To account', to));
   const content = from && to
     ? await answer(api, params, summary)
@@ -52,8 +54,8 @@ async function answer(api, params, summary) {
   }
   const { connected, links, earliest } = await api.get('v1/path', { from, to, window });
   if (!connected) {
-    const headline = `${shortest.isApart ? 'Not linked' : 'Not in one ring'} in window ${window}`;
-    return message(headline, ends.map(whereabouts), shortest.whyNone);
+    const { verdict, why } = shortest.foundNone ? await judgeNoPath(api, { from, to, window }, rule) : { verdict: 'Not in one ring' };
+    return message(`${verdict} in window ${window}`, ends.map(whereabouts), shortest.whyNone, why);
   }
   if (links === null) {
     return message('Linked, by a path of over 10,000 links', ends.map(whereabouts), shortest.whyNone);
@@ -73,7 +75,7 @@ async function findShortest(api, ends, rule) {
     if (connected === null) {
       return { whyNone: 'The search for a shortest path gave up, because too much is in reach.' };
     }
-    return connected ? { links } : { isApart: true, whyNone: ['There is no path by ', describeRule(rule), '.'] };
+    return connected ? { links } : { foundNone: true, whyNone: ['There is no path by ', describeRule(rule), '.'] };
   } catch (error) {
     // The cluster may lack the links, or the memory.
     if (![409, 413, 429].includes(error.status)) {
@@ -81,6 +83,22 @@ async function findShortest(api, ends, rule) {
     }
     return { whyNone: `No shortest path was searched. ${error.message}` };
   }
+}
+
+/** Two accounts of different rings are not linked if every link binds, or if all that either of them can reach was searched. */
+async function judgeNoPath(api, { from, to, window }, rule) {
+  const { bind_kinds: bindKinds, caps } = await knownStatus(api);
+  if (!bindKinds && caps !== undefined && Object.keys(caps).length === 0) {
+    return { verdict: 'Not linked' };
+  }
+  const searches = rule.kind.length > 0 ? [] : await Promise.all([from, to].map((account) =>
+    api.get('v1/near', { account, window, ...rule, hops: MAX_HOPS, limit: MAX_REACHED }).catch(() => ({ accounts: [], complete: false }))));
+  const busyIn = ({ accounts }) => accounts.find((each) => each.busy);
+  if (searches.some((near) => near.complete && !busyIn(near) && near.accounts.at(-1).hops < MAX_HOPS)) {
+    return { verdict: 'Not linked' };
+  }
+  const busy = searches.map(busyIn).find(Boolean);
+  return { verdict: 'No path within these limits', why: busy && [' It did not go on from ', accountLink(busy.account), ', which has more.'] };
 }
 
 function aboutRings(ends, links) {

@@ -4,6 +4,7 @@ import { addressOf } from './address.js';
 import { html } from './dom.js';
 import { plural, time } from './format.js';
 import { describeLink } from './links.js';
+import { whileCurrent } from './liveness.js';
 import { retractTyped } from './retract.js';
 import { partsOf } from './retraction-names.js';
 import { knownStatus } from './status.js';
@@ -20,7 +21,7 @@ const LAYOUT = [
   { title: 'Takes back', cell: scopeOf },
   { title: 'Before (UTC)', minor: true, cell: ({ until }) => time(until) },
   { title: 'Reason', cell: (each) => (each.expiry ? 'Expiry' : html('bdi', {}, partsOf(each).reason)) },
-  { title: 'Progress', cell: progressOf },
+  { title: 'Progress', cell: (each) => (each.state === 'pending' ? whileCurrent(html('span', {}, progressOf(each))) : progressOf(each)) },
 ];
 
 export async function render({ api }) {

@@ -1,6 +1,6 @@
 // The parts that views are made of.
 
-import { addressOf, addressWith } from './address.js';
+import { addressOf, addressWith, go } from './address.js';
 import { html } from './dom.js';
 import { oneTabStop } from './tab-stop.js';
 import { ID_RULE, isAmbiguous, needsQuotes, visible } from './typed-id.js';
@@ -81,10 +81,16 @@ export function notice(...text) {
   return html('p', { class: 'notice' }, text);
 }
 
+/** Tells whether a call that has failed may succeed if it is made again. */
+export function mayPass({ status }) {
+  return [0, 429, 503].includes(status);
+}
+
 /** Stands in for an element that takes a while, so that the rest of a view does not wait for it. */
 export function later(text, promise) {
   const placeholder = html('p', { class: 'note', 'aria-busy': 'true' }, text);
-  promise.catch((error) => note(error.message)).then((element) => placeholder.replaceWith(element));
+  const explain = (error) => note(error.message, mayPass(error) && [' ', button('Try again', () => go(location.hash))]);
+  promise.catch(explain).then((element) => placeholder.replaceWith(element));
   return placeholder;
 }
 
