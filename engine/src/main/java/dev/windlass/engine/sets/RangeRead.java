@@ -48,6 +48,9 @@ public final class RangeRead {
         private long lastKey;
         private long lastValue;
 
+        /** The last text of {@link #lastValue} that is wanted, or null for all. Without it, every run would give the whole limit. */
+        private byte @Nullable [] lastText;
+
         public Range(SetsView.Position from, long lastKey, long lastValue, int limit) {
             if (limit < 1) {
                 throw new IllegalArgumentException("A read of sets cannot have a limit of " + limit);
@@ -65,6 +68,14 @@ public final class RangeRead {
         private void endAt(Entries entries, int index) {
             lastKey = entries.keys[index];
             lastValue = entries.values[index];
+            lastText = entries.texts.rows().copyBytes(entries.textNumbers[index]);
+        }
+
+        private boolean endsBefore(Entries entries, int index) {
+            int order = entries.compare(index, lastKey, lastValue);
+            return order != 0 || lastText == null
+                    ? order > 0
+                    : entries.texts.compare(entries.textNumbers[index], lastText, 0, lastText.length) > 0;
         }
 
         private boolean isBefore(Range next) {
@@ -118,7 +129,10 @@ public final class RangeRead {
                 next++) {
             unpack(run, reader, next, range);
             int start = Bisection.first(block.size, i -> block.compare(i, range.from) >= 0);
-            for (int i = start; i < block.size && block.compare(i, range.lastKey, range.lastValue) <= 0; i++) {
+            for (int i = start; i < block.size; i++) {
+                if (range.endsBefore(block, i)) {
+                    return;
+                }
                 if (take(i) && (values == 0 || !found.isSameValue(found.size - 2, found.size - 1))) {
                     values++;
                     if (values > range.limit) {
@@ -181,7 +195,7 @@ public final class RangeRead {
             while (next < end && found.compare(next, range.from) < 0) {
                 next++;
             }
-            for (int values = 0; next < end && found.compare(next, range.lastKey, range.lastValue) <= 0; next++) {
+            for (int values = 0; next < end && !range.endsBefore(found, next); next++) {
                 values += values == 0 || !found.isSameValue(found.size - 1, next) ? 1 : 0;
                 if (values > range.limit) {
                     break;
