@@ -217,7 +217,7 @@ class OddShapesTest {
         Map<Cost, Long> costs = meter.takeCosts();
         assertThat(costs.get(Cost.HEAP_KIB) + costs.get(Cost.MAIL_KIB))
                 .as("%s", costs)
-                .isLessThan(2 * HEAP_BYTES >> 10);
+                .isLessThan(2 * HEAP_BYTES / 1_024);
         assertThat(costs.get(Cost.LARGEST_READ)).isLessThan(MANY / 2 + 5_000);
         assertThat(costs.get(Cost.MOST_NEW_ROWS) * partitions * 32).isLessThan(HEAP_BYTES);
     }

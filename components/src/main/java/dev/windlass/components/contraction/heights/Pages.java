@@ -3,6 +3,7 @@ package dev.windlass.components.contraction.heights;
 import dev.windlass.api.LoopPhase;
 import dev.windlass.api.Rows;
 import dev.windlass.api.SetsView;
+import dev.windlass.api.SetsView.Position;
 import dev.windlass.components.contraction.removal.Cut;
 import dev.windlass.components.contraction.removal.LinksLeft;
 import dev.windlass.components.contraction.store.Binding;
@@ -196,24 +197,25 @@ final class Pages {
      * which binds if any does, or else the earliest of the others, which keeps both accounts in existence.
      */
     private Rows earliestOf(List<Long> pair) {
-        Rows best = new Rows(SetsView.WIDTH, 1);
-        Kinds.scan(links, new SetsView.Position(pair.get(0), pair.get(1), new byte[0]), entries -> {
-            for (int entry = 0; entry < entries.size(); entry++) {
-                if (entries.get(entry, SetsView.FIRST_TIME) != SetsView.REMOVED
-                        && (best.isEmpty() || isBetter(entries, entry, best))) {
-                    best.truncate(0);
-                    best.addCopy(entries, entry);
-                }
-            }
-            return needsEarliest || best.isEmpty() || !binding.mayBind(best, 0);
-        });
-        return best;
+        Rows earliest = new Rows(SetsView.WIDTH, 1);
+        List<Position> binds = binding.kinds().stream()
+                .map(kind -> new Position(pair.get(0), pair.get(1), kind))
+                .toList();
+        Kinds.find(links, binds, (_, entries, entry) -> keepIfEarlier(entries, entry, earliest));
+        if (binds.isEmpty() || (earliest.isEmpty() && needsEarliest)) {
+            Kinds.scan(links, new Position(pair.get(0), pair.get(1), new byte[0]), entries -> {
+                IntStream.range(0, entries.size()).forEach(entry -> keepIfEarlier(entries, entry, earliest));
+                return needsEarliest || earliest.isEmpty();
+            });
+        }
+        return earliest;
     }
 
-    private boolean isBetter(Rows entries, int entry, Rows best) {
-        boolean mayBind = binding.mayBind(entries, entry);
-        return mayBind == binding.mayBind(best, 0)
-                ? entries.get(entry, SetsView.FIRST_TIME) < best.get(0, SetsView.FIRST_TIME)
-                : mayBind;
+    private static void keepIfEarlier(Rows entries, int entry, Rows earliest) {
+        long time = entries.get(entry, SetsView.FIRST_TIME);
+        if (time != SetsView.REMOVED && (earliest.isEmpty() || time < earliest.get(0, SetsView.FIRST_TIME))) {
+            earliest.truncate(0);
+            earliest.addCopy(entries, entry);
+        }
     }
 }

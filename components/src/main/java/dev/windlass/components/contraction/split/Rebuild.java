@@ -628,7 +628,7 @@ public final class Rebuild {
     }
 
     /** Makes the second forest the live one, so that the rebuild's retractions take effect in this window. */
-    public void endSwitch(LoopPhase phase) {
+    public void endSwitch(Superstep phase) {
         ForestPhase old = live(phase);
         inheritance.weighEarly(Filing.heirs(ForestPhase.building(phase)));
         Filing.end(phase);

@@ -92,6 +92,11 @@ public final class Binding {
         return full != null;
     }
 
+    /** Returns the kinds that may bind, in the order of the link store, or none if all may. */
+    public List<byte[]> kinds() {
+        return Arrays.stream(kinds).sorted(Arrays::compareUnsigned).toList();
+    }
+
     /** Tells whether a link's kind may bind. The kind is the bytes of the given row. */
     public boolean mayBind(RowView rows, int row) {
         return kinds.length == 0 || mayBind(rows.bytes(), rows.bytesOffset(row), rows.bytesLength(row));
