@@ -5,7 +5,9 @@ import dev.windlass.api.Loop;
 import dev.windlass.api.LoopContext;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
+import dev.windlass.components.contraction.caps.BindingRules;
 import dev.windlass.components.contraction.split.ExpiryRoom;
+import dev.windlass.components.contraction.split.Mending;
 import dev.windlass.components.contraction.split.Setbacks;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +17,7 @@ final class ComponentsPass implements Loop {
     private final LoopContext context;
     private final Strategy strategy;
     private final boolean expires;
+    private final Mending mending;
     private final BiFunction<LoopContext, @Nullable Rows, ContractionLoop> contraction;
 
     /** Has a row if the pass's first superstep has found work for removals. Its field is 1 if that work rests. */
@@ -26,16 +29,19 @@ final class ComponentsPass implements Loop {
             LoopContext context,
             Strategy strategy,
             boolean expires,
+            BindingRules rules,
             BiFunction<LoopContext, @Nullable Rows, ContractionLoop> contraction) {
         this.context = context;
         this.strategy = strategy;
         this.expires = expires;
+        mending = new Mending(context, rules);
         this.contraction = contraction;
         staged = context.rows("staged", 1);
     }
 
     @Override
     public void entry(Superstep step) {
+        mending.entry(step);
         if (RetractingPass.isNeeded(step, context)) {
             staged.add(Setbacks.review(step, context) ? 1 : 0);
         }
@@ -44,12 +50,14 @@ final class ComponentsPass implements Loop {
 
     @Override
     public void step(Superstep step) {
+        mending.step(step);
         loop().step(step);
     }
 
     @Override
     public void finish(Finish finish) {
         loop().finish(finish);
+        mending.finish(finish);
         Setbacks.publish(finish, context);
         if (expires) {
             ExpiryRoom.reserve(finish, context.window());
@@ -59,6 +67,7 @@ final class ComponentsPass implements Loop {
     @Override
     public void finishLater(LoopContext later, Finish finish) {
         loop().finishLater(later, finish);
+        mending.finishLater(later, finish);
         Setbacks.publish(finish, later);
         if (expires) {
             ExpiryRoom.reserve(finish, later.window());

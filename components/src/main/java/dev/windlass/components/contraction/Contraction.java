@@ -17,6 +17,7 @@ import dev.windlass.components.contraction.removal.Expiry;
 import dev.windlass.components.contraction.removal.Retractions;
 import dev.windlass.components.contraction.split.Effort;
 import dev.windlass.components.contraction.split.ExpiryRoom;
+import dev.windlass.components.contraction.split.Mending;
 import dev.windlass.components.contraction.split.Setbacks;
 import dev.windlass.components.contraction.store.Binding;
 import dev.windlass.components.contraction.store.Corrections;
@@ -125,6 +126,7 @@ public final class Contraction implements Job {
             flow.declare(Rejoining.LINKS, Finish.WAKE, Setbacks.COUNT);
             Retractions.declareIn(flow);
             ExpiryRoom.declareIn(flow);
+            Mending.declareIn(flow);
             Returns.declareIn(flow);
             LinkPages.declareQueries(flow);
             GraphExport.declareIn(flow);
@@ -135,7 +137,7 @@ public final class Contraction implements Job {
         flow.source(Link.FORMAT)
                 .window()
                 .iterateIncrementally(context -> keepsLinks
-                        ? new ComponentsPass(context, strategy, !expiry.ages().isEmpty(), loops)
+                        ? new ComponentsPass(context, strategy, !expiry.ages().isEmpty(), rules, loops)
                         : loops.apply(context, null));
     }
 

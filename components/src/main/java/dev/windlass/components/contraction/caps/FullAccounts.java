@@ -82,12 +82,21 @@ public final class FullAccounts {
     public void store(Finish finish, long window) {
         Rows own = filling.take(window);
         for (int row = 0; row < own.size(); row++) {
-            set(finish, (int) own.get(row, 0), window * context.windowMillis());
+            fill(finish, (int) own.get(row, 0), window * context.windowMillis());
         }
     }
 
     void add(int slot, long window) {
         filling.rows().add(slot, window);
+    }
+
+    /** Stores that an account is full from {@code since} on, unless it has been so for longer. */
+    static void fill(Finish finish, int slot, long since) {
+        Table full = finish.table(Binding.FULL);
+        int row = full.find(slot);
+        if (row == KeyedRows.ABSENT || since < full.get(row, Binding.SINCE)) {
+            set(finish, slot, since);
+        }
     }
 
     private static void set(Finish finish, int slot, long since) {

@@ -32,16 +32,22 @@ public enum Work {
      *
      * @param isLiveStuck whether a repair of the live forest has been given up, and has left its retractions to the rebuild
      * @param isSecondRepaired whether a repair of the rebuild's forest has finished its search, and has yet to take effect
+     * @param isRecounting whether {@link Mending} may still find that stored links do not bind
      */
     record Situation(
-            Rebuild.Phase rebuild, Preparation.Phase preparation, boolean isLiveStuck, boolean isSecondRepaired) {
+            Rebuild.Phase rebuild,
+            Preparation.Phase preparation,
+            boolean isLiveStuck,
+            boolean isSecondRepaired,
+            boolean isRecounting) {
 
         static Situation of(LoopPhase phase) {
             return new Situation(
                     Rebuild.phase(phase),
                     Preparation.phase(phase),
                     Register.LIVE_IS_STUCK.get(phase) != 0,
-                    Register.BUILD_IS_IN_REPAIR.get(phase) != 0 && Register.BUILD_HAS_SEARCHED.get(phase) != 0);
+                    Register.BUILD_IS_IN_REPAIR.get(phase) != 0 && Register.BUILD_HAS_SEARCHED.get(phase) != 0,
+                    Mending.isRecounting(phase));
         }
     }
 
@@ -56,7 +62,8 @@ public enum Work {
         }
         boolean isPreparing = now.preparation != Preparation.Phase.IDLE;
         return switch (this) {
-            case MARKING, REBUILDING -> true;
+            case MARKING -> true;
+            case REBUILDING -> !now.isRecounting;
             // The second forest may still have an account that is gone in the live one.
             case SWEEP -> !now.rebuild.isFollowing();
             // From the weighing on, what is stored about split rings relies on rings that only grow.

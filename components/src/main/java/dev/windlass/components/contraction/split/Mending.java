@@ -1,0 +1,192 @@
+package dev.windlass.components.contraction.split;
+
+import dev.windlass.api.Aggregate;
+import dev.windlass.api.Dataflow;
+import dev.windlass.api.Finish;
+import dev.windlass.api.KeyedRows;
+import dev.windlass.api.Loop;
+import dev.windlass.api.LoopContext;
+import dev.windlass.api.LoopPhase;
+import dev.windlass.api.Retry;
+import dev.windlass.api.Superstep;
+import dev.windlass.api.Table;
+import dev.windlass.api.TableSpec;
+import dev.windlass.api.TableView;
+import dev.windlass.components.contraction.caps.BindingRules;
+import dev.windlass.components.contraction.caps.Recount;
+import dev.windlass.components.contraction.removal.Retractions;
+import dev.windlass.components.contraction.store.Forest;
+import dev.windlass.components.contraction.store.LinkStore;
+import dev.windlass.components.contraction.store.Register;
+import java.util.stream.Stream;
+
+/**
+ * Mends the rings that release 0.7.0 may have joined wrongly, after an upgrade or the restore of its backup. It runs beside every
+ * pass, and does nothing in a cluster whose past rules that out.
+ *
+ * <ol>
+ *   <li>If the caps differ, a {@link Recount} finds the ids that have escaped theirs. No rebuild joins links meanwhile.
+ *   <li>A {@link Rebuild} follows if there were any, if one has run beside caps before, or if a removal has been prepared.
+ * </ol>
+ */
+public final class Mending implements Loop {
+    /** A row for each {@link Fact}: its key and its value. */
+    public static final TableSpec TABLE = new TableSpec("mending", 2).startingEmpty();
+
+    private static final Aggregate SLOTS_LEFT = Aggregate.sum("slots-to-recount");
+    private static final Aggregate ESCAPED = Aggregate.sum("escaped-ids");
+
+    /** A rebuild that was called off for lack of room is tried again after this long. */
+    private static final long RETRY_MILLIS = 600_000;
+
+    /** What is stored. The slots and the count of escaped ids are each partition's own. */
+    private enum Fact {
+        IS_EXAMINED(0),
+        IS_RECOUNTING(1),
+        NEXT_SLOT(2),
+        ESCAPED(3),
+        /** The first window in which a rebuild's switch mends all, or 0 if nothing is left to mend. */
+        MENDED_FROM(4),
+        /** The window before which neither the recount nor a rebuild begins. */
+NEXT_TRY(5),
+        /** How many slots there were at the upgrade. */
+        END_SLOT(6);
+
+        private final long key;
+
+        Fact(long key) {
+            this.key = key;
+        }
+
+        long get(LoopPhase phase) {
+            TableView table = phase.table(TABLE);
+            int row = table.find(key);
+            return row == KeyedRows.ABSENT ? 0 : table.get(row, 1);
+        }
+
+        void set(LoopPhase phase, long value) {
+            if (get(phase) != value) {
+                Table table = phase.table(TABLE);
+                table.set(table.insert(key), 1, value);
+            }
+        }
+    }
+
+    private final LoopContext context;
+    private final BindingRules rules;
+    private final Recount recount;
+
+    public Mending(LoopContext context, BindingRules rules) {
+        this.context = context;
+        this.rules = rules;
+        recount = new Recount(context, rules);
+    }
+
+    public static void declareIn(Dataflow flow) {
+        flow.declare(TABLE, SLOTS_LEFT, ESCAPED);
+        Recount.declareIn(flow);
+    }
+
+    static boolean isRecounting(LoopPhase phase) {
+        return Fact.IS_RECOUNTING.get(phase) != 0;
+    }
+
+    /** Tells whether the live forest may still have rings that an earlier release has joined wrongly. */
+    static boolean isPending(LoopPhase phase) {
+        return Fact.IS_EXAMINED.get(phase) == 0 || isRecounting(phase) || owesRebuild(phase);
+    }
+
+    /** Call it before anything else in the pass. */
+    @Override
+    public void entry(Superstep step) {
+        if (Fact.IS_EXAMINED.get(step) == 0 && !Move.isUnderWay(step)) {
+            examine(step);
+        }
+        if (isRecounting(step)) {
+            int next = (int) Fact.NEXT_SLOT.get(step);
+            step.contribute(SLOTS_LEFT, Math.max(0, Fact.END_SLOT.get(step) - next));
+            step.contribute(ESCAPED, Fact.ESCAPED.get(step));
+            step.voteToContinue();
+            if (next < Fact.END_SLOT.get(step) && context.window() >= Fact.NEXT_TRY.get(step) && step.headroom().retry() == Retry.NONE && !Move.isUnderWay(step)) {
+                Fact.NEXT_SLOT.set(step, recount.begin(step, next));
+            }
+        } else if (awaitsRebuild(step) && context.pass() == 0 && context.window() >= Fact.NEXT_TRY.get(step)) {
+            Fact.NEXT_TRY.set(step, context.window() + Math.ceilDiv(RETRY_MILLIS, context.windowMillis()));
+            dropRepair(step);
+            Rebuild.startIfIdle(step, context, "release 0.7.0 may have joined rings wrongly");
+        }
+    }
+
+    @Override
+    public void step(Superstep step) {
+        if (!isRecounting(step)) {
+            return;
+        }
+        recount.advance(step);
+        if (step.number() == 1 && step.aggregated(SLOTS_LEFT) == 0) {
+            Fact.IS_RECOUNTING.set(step, 0);
+            if (step.aggregated(ESCAPED) > 0) {
+                Fact.MENDED_FROM.set(step, context.window() + 1);
+            }
+            if (context.partition() == 0) {
+                step.log("The neighbours of capped ids are counted again. " + step.aggregated(ESCAPED)
+                        + " had escaped their caps.");
+            }
+        }
+    }
+
+    @Override
+    public void finish(Finish finish) {
+        if (isRecounting(finish)) {
+            Fact.ESCAPED.set(finish, Fact.ESCAPED.get(finish) + recount.finish(finish));
+        }
+        finishLater(context, finish);
+    }
+
+    @Override
+    public void finishLater(LoopContext later, Finish finish) {
+        if (isRecounting(finish)) {
+            finish.wakeAt(Math.max(later.window(), Fact.NEXT_TRY.get(finish)));
+        } else if (Fact.IS_EXAMINED.get(finish) == 0 || awaitsRebuild(finish)) {
+            finish.wakeAt(Math.max(later.window() + 1, Fact.NEXT_TRY.get(finish)));
+        }
+    }
+
+    private void examine(Superstep step) {
+        Fact.IS_EXAMINED.set(step, 1);
+        if (step.sets(LinkStore.LINKS).isEmpty()) {
+            return;
+        }
+        boolean hasRebuilt = Register.REBUILT_IN.get(step) != 0 || Rebuild.isFollowing(step);
+        boolean hasPrepared = Register.PREPARATION_SERVED.get(step) != 0
+                && Retractions.marked(step).slow() != 0;
+        if (hasPrepared || (hasRebuilt && rules.hasCaps())) {
+            Fact.MENDED_FROM.set(step, context.window() + 1);
+            Preparation.end(step);
+            dropRepair(step);
+        }
+        if (rules.caps().values().stream().distinct().count() > 1) {
+            Fact.IS_RECOUNTING.set(step, 1);
+// The recount leaves the running window's links out, so it waits if that release has had some of those.
+Fact.NEXT_TRY.set(step, context.window() + Math.min(1, context.pass()));
+            Fact.END_SLOT.set(step, step.table(Forest.ACCOUNTS).size());
+        }
+        if (isPending(step) && Rebuild.isFollowing(step)) {
+            Filing.end(step);
+            Stream.of(Register.SUSPENDED_BUILD, Register.BUILD_IS_IN_REPAIR).forEach(register -> register.set(step, 0));
+            Rebuild.start(step);
+        }
+    }
+
+    private static boolean owesRebuild(LoopPhase phase) {
+        return Register.REBUILT_IN.get(phase) < Fact.MENDED_FROM.get(phase);
+    }
+
+    private static boolean awaitsRebuild(LoopPhase phase) {
+        return owesRebuild(phase) && Rebuild.phase(phase) == Rebuild.Phase.IDLE && !Preparation.isUnderWay(phase);
+    }
+
+    private static void dropRepair(LoopPhase phase) {
+        Stream.of(Register.SUSPENDED_REPAIR, Register.REPAIR_WAITS).forEach(register -> register.set(phase, 0));
+    }
+}

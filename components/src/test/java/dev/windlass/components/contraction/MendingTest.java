@@ -1,0 +1,152 @@
+package dev.windlass.components.contraction;
+
+import static dev.windlass.components.contraction.RetractingRun.WINDOW_MILLIS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.windlass.api.Finish;
+import dev.windlass.api.JobPlan;
+import dev.windlass.api.Keys;
+import dev.windlass.api.LoopContext;
+import dev.windlass.api.Table;
+import dev.windlass.components.contraction.removal.Retractions;
+import dev.windlass.components.contraction.split.Effort;
+import dev.windlass.components.contraction.split.Mending;
+import dev.windlass.components.contraction.store.Register;
+import dev.windlass.components.link.AccountId;
+import dev.windlass.components.link.Link;
+import dev.windlass.components.testing.BindingOracle;
+import dev.windlass.components.testing.Harness;
+import dev.windlass.engine.loop.PassHeadroom;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** The windows before {@link #UPGRADE} leave state like that which release 0.7.0 could leave. */
+class MendingTest {
+    private static final int UPGRADE = 12;
+    private static final BindingOracle NO_CAPS = new BindingOracle(List.of(), Map.of(), WINDOW_MILLIS);
+
+    static IntStream seeds() {
+        return IntStream.range(0, Integer.getInteger("mending.seeds", 12));
+    }
+
+    /** Until the upgrade, the ids with the low cap are held only to the high one. A rebuild may be in any phase then. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void idsThatEscapedTheirCapBecomeFullFromTheRightWindow(int seed) {
+        Random random = new Random(Keys.mix(seed));
+        var job = new Contraction().with(new Effort(8, random.nextBoolean() ? 1 : 100_000, 20 + random.nextInt(200)));
+        BindingOracle rules = new BindingOracle(List.of(), Map.of("a:", 6, "b:", 2), WINDOW_MILLIS);
+        JobPlan lax = JobPlan.of(job, Map.of("caps", "a:=6,b:=6"));
+        JobPlan plan = JobPlan.of(job, rules.parameters());
+        JobPlan.Stage stage = plan.stages()
+                .getFirst()
+                .withLoop(context -> (context.window() < UPGRADE ? lax : plan)
+                        .stages()
+                        .getFirst()
+                        .loop()
+                        .create(context));
+        LoopWatcher upgrade = MendingTest::forgetMending;
+        try (RetractingRun run = new RetractingRun(
+                upgrade.watching(new JobPlan(plan.input(), List.of(stage), plan.declarations())),
+                rules,
+                Harness.REPEATABLE.withPartitions(1 + seed % 3).withRestoreAtEverySuperstep(seed % 4 == 3))) {
+            int retractsIn = random.nextInt(2 * UPGRADE);
+            while (run.window() < UPGRADE + 4) {
+                run.link(IntStream.range(0, 25)
+                        .mapToObj(_ -> new Link(
+                                AccountId.parse(
+                                        (random.nextBoolean() ? "a:" : "b:") + random.nextInt(1 + random.nextInt(60))),
+                                AccountId.of(random.nextInt(150)),
+                                run.window() * WINDOW_MILLIS + random.nextInt(10),
+                                "kind" + random.nextInt(3)))
+                        .toList());
+                if (run.window() == retractsIn) {
+                    run.link(-1, -2);
+                    run.retractAccount(AccountId.of(-1));
+                }
+                run.close(run.window() == UPGRADE - 1 ? 1 : 1 + random.nextInt(3));
+            }
+            assertThat(ringsIn(run, UPGRADE - 1)).isLessThan(rightRingsIn(run, UPGRADE - 1));
+
+            IntStream.range(0, 8).forEach(_ -> run.close(40));
+            SplitChecks.assertExact(run, run.window() - 1, random);
+            BindingChecks.assertExact(run, run.window() - 1, random);
+        }
+    }
+
+    @Test
+    void ringsThatAPreparedRemovalLeftJoinedAreSplitOnceThereIsRoom() {
+        LoopWatcher spoiler = (context, finish) -> {
+            forgetMending(context, finish);
+            if (context.window() == UPGRADE - 1) {
+                Register.PREPARATION_SERVED.set(finish, 1);
+                Register.SUSPENDED_REPAIR.set(finish, 0);
+                Retractions.apply(finish, Retractions.marked(finish));
+            }
+        };
+        try (RetractingRun run = runWith(spoiler, NO_CAPS)) {
+            IntStream.range(0, 100).forEach(account -> run.link(account, account % 2));
+            IntStream.range(0, UPGRADE - 2).forEach(_ -> run.close(1));
+            run.link(0, 1);
+            run.retractSeen(run.window() * WINDOW_MILLIS, (run.window() + 1) * WINDOW_MILLIS);
+            run.spare(0);
+            run.close(1);
+            run.close(1);
+
+            run.runner.setSpare(new PassHeadroom(0, Long.MAX_VALUE, Long.MAX_VALUE, _ -> 1_000, /* isBehind= */ false));
+            run.link(5, 7);
+            IntStream.range(0, 4).forEach(_ -> run.close(10));
+            assertThat(ringsIn(run, run.window() - 1)).isEqualTo(1);
+
+            run.spare(1_000);
+            IntStream.range(0, 12).forEach(_ -> run.close(10));
+            assertThat(ringsIn(run, run.window() - 1)).isEqualTo(2);
+            SplitChecks.assertExact(run, run.window() - 1, new Random(1));
+        }
+    }
+
+    @Test
+    void aClusterWithoutDamageIsNotRebuilt() {
+        LoopWatcher watcher = (context, finish) -> {
+            forgetMending(context, finish);
+            assertThat(Register.areUsed(finish)).isFalse();
+        };
+        try (RetractingRun run =
+                runWith(watcher, new BindingOracle(List.of(), Map.of("1", 1, "2", 3), WINDOW_MILLIS))) {
+            while (run.window() < 2 * UPGRADE) {
+                IntStream.range(10, 30).forEach(account -> run.link(account, 500 + account * run.window() % 7));
+                run.close(1);
+                BindingChecks.assertExact(run, run.window() - 1, new Random(1));
+            }
+            assertThat(run.runner.open(run.window() - 1L).total(Finish.WAKE)).isGreaterThan(1_000);
+        }
+    }
+
+    private static RetractingRun runWith(LoopWatcher watcher, BindingOracle rules) {
+        return new RetractingRun(
+                watcher.watching(JobPlan.of(new Contraction(), rules.parameters())),
+                rules,
+                Harness.REPEATABLE.withPartitions(2));
+    }
+
+    /** Release 0.7.0 has no such table. */
+    private static void forgetMending(LoopContext context, Finish finish) {
+        if (context.window() == UPGRADE - 1) {
+            Table table = finish.table(Mending.TABLE);
+            IntStream.range(0, table.size()).forEach(row -> table.set(row, 1, 0));
+        }
+    }
+
+    private static long ringsIn(RetractingRun run, int window) {
+        return Contraction.reader(run.runner.open(window)).components();
+    }
+
+    private static long rightRingsIn(RetractingRun run, int window) {
+        return run.truth(window).rings().values().stream().distinct().count();
+    }
+}
