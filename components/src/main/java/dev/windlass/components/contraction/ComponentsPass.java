@@ -46,18 +46,23 @@ final class ComponentsPass implements Loop {
             staged.add(Setbacks.review(step, context) ? 1 : 0);
         }
         loop().entry(step);
+        Invariants.checkAgreement(step, context);
     }
 
     @Override
     public void step(Superstep step) {
         mending.step(step);
         loop().step(step);
+        if (!staged.isEmpty()) {
+            Invariants.checkAgreement(step, context);
+        }
     }
 
     @Override
     public void finish(Finish finish) {
         loop().finish(finish);
         mending.finish(finish);
+        Invariants.checkSizes(finish, context);
         Setbacks.publish(finish, context);
         if (expires) {
             ExpiryRoom.reserve(finish, context.window());
@@ -68,6 +73,7 @@ final class ComponentsPass implements Loop {
     public void finishLater(LoopContext later, Finish finish) {
         loop().finishLater(later, finish);
         mending.finishLater(later, finish);
+        Invariants.checkSizes(finish, later);
         Setbacks.publish(finish, later);
         if (expires) {
             ExpiryRoom.reserve(finish, later.window());

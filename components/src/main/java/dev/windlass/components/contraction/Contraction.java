@@ -127,6 +127,7 @@ public final class Contraction implements Job {
             Retractions.declareIn(flow);
             ExpiryRoom.declareIn(flow);
             Mending.declareIn(flow);
+            Invariants.declareIn(flow);
             Returns.declareIn(flow);
             LinkPages.declareQueries(flow);
             GraphExport.declareIn(flow);

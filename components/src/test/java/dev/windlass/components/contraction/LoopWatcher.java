@@ -6,6 +6,7 @@ import dev.windlass.api.Loop;
 import dev.windlass.api.LoopContext;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
+import dev.windlass.components.contraction.stages.ForwardingPhase;
 import java.util.List;
 
 /** Lets a test look at each partition's state while a job runs, or spoil it. */
@@ -15,6 +16,8 @@ interface LoopWatcher {
 
     /** Is called after each superstep but a pass's first. */
     default void afterStep(LoopContext context, Superstep step) {}
+
+    default void afterLog(String line) {}
 
     default JobPlan watching(JobPlan plan) {
         JobPlan.Stage usual = plan.stages().getFirst();
@@ -30,12 +33,12 @@ interface LoopWatcher {
 
         @Override
         public void entry(Superstep step) {
-            loop.entry(step);
+            loop.entry(logging(step));
         }
 
         @Override
         public void step(Superstep step) {
-            loop.step(step);
+            loop.step(logging(step));
             watcher.afterStep(context, step);
         }
 
@@ -49,6 +52,16 @@ interface LoopWatcher {
         public void finishLater(LoopContext later, Finish finish) {
             loop.finishLater(later, finish);
             watcher.afterFinish(later, finish);
+        }
+
+        private Superstep logging(Superstep step) {
+            return new ForwardingPhase(step) {
+                @Override
+                public void log(String line) {
+                    super.log(line);
+                    watcher.afterLog(line);
+                }
+            };
         }
     }
 }

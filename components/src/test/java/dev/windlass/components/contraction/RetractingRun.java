@@ -1,7 +1,11 @@
 package dev.windlass.components.contraction;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.windlass.api.Finish;
 import dev.windlass.api.Job;
 import dev.windlass.api.JobPlan;
+import dev.windlass.api.LoopContext;
 import dev.windlass.api.Rows;
 import dev.windlass.components.contraction.removal.Retraction;
 import dev.windlass.components.contraction.removal.RetractionId;
@@ -60,6 +64,9 @@ final class RetractingRun implements AutoCloseable {
 
     final LocalRunner runner;
     final List<Link> links = new ArrayList<>();
+    /** What the job has logged about checks that failed without stopping it. None may be left at the end. */
+    final List<String> alarms = new ArrayList<>();
+
     private final BindingOracle binding;
     private final List<Sent> sent = new ArrayList<>();
     private final Map<RetractionId, Integer> appliedIn = new HashMap<>();
@@ -86,7 +93,18 @@ final class RetractingRun implements AutoCloseable {
 
     RetractingRun(JobPlan plan, BindingOracle binding, LocalRunner.Options options) {
         this.binding = binding;
-        runner = new LocalRunner(plan, options.withThreads(Harness.REPEATABLE.threads()));
+        LoopWatcher listener = new LoopWatcher() {
+            @Override
+            public void afterFinish(LoopContext context, Finish finish) {}
+
+            @Override
+            public void afterLog(String line) {
+                if (line.startsWith("A check has failed")) {
+                    alarms.add(line);
+                }
+            }
+        };
+        runner = new LocalRunner(listener.watching(plan), options.withThreads(Harness.REPEATABLE.threads()));
     }
 
     /** Returns the open window. */
@@ -291,6 +309,7 @@ final class RetractingRun implements AutoCloseable {
     @Override
     public void close() {
         runner.close();
+        assertThat(alarms).isEmpty();
     }
 
     private boolean isApplied(Sent retraction, int window) {

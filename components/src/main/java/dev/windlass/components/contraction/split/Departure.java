@@ -5,6 +5,8 @@ import dev.windlass.api.LoopPhase;
 import dev.windlass.api.RowView;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
+import dev.windlass.api.TableView;
+import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.ForestPhase;
 import dev.windlass.components.contraction.store.ForestWriter;
 import dev.windlass.components.contraction.store.NodeTable;
@@ -35,6 +37,7 @@ final class Departure {
      * receives the messages that subtract their tags from the old rings.
      */
     void carryOut(Superstep step) {
+        checkRings(step);
         leave(step, repair.leaving);
         NodeTable accounts = ForestPhase.nodes(step);
         IntPredicate needsLink = Removed.needingLink(step, repair.to());
@@ -52,8 +55,21 @@ final class Departure {
         shrinkRings(step);
     }
 
-    /**
-     * Takes accounts out of their nodes, and subtracts their tags at their old roots. {@code leaving} has rows like
+    /** Requires that each ring that loses accounts has at least as many, and that one which ends has the size that was counted. */
+    void checkRings(LoopPhase phase) {
+        TableView accounts = phase.table(Forest.ACCOUNTS);
+        for (int ring = 0; ring < repair.rings.size(); ring++) {
+            int root = (int) repair.rings.get(ring, 0);
+            long size = Forest.isRoot(accounts, root) ? Forest.size(accounts, root) : 0;
+            long lost = Math.max(repair.rings.get(ring, Repair.REPORTED), repair.rings.get(ring, Repair.LOST));
+            if (repair.endsWhole(ring) ? lost != size : lost >= size) {
+                throw new IllegalStateException("A check has failed: " + lost + " accounts leave the ring of node "
+                        + root + ", which has " + size);
+            }
+        }
+    }
+
+    /** Takes accounts out of their nodes, and subtracts their tags at their old roots. {@code leaving} has rows like
      * {@link Repair#leaving}.
      */
     static void leave(Superstep step, RowView leaving) {
@@ -83,6 +99,7 @@ final class Departure {
         ForestWriter forest = new ForestWriter(phase, context, Long.MIN_VALUE);
         for (int ring = 0; ring < repair.rings.size(); ring++) {
             int root = (int) repair.rings.get(ring, 0);
+
             if (!repair.endsWhole(ring)) {
                 Rows label = repair.needsLabel(ring) ? newLabelOf(root) : Repair.labelOf(phase, root);
                 forest.shrink(root, repair.rings.get(ring, Repair.LOST), label);

@@ -16,8 +16,10 @@ import dev.windlass.components.contraction.caps.BindingRules;
 import dev.windlass.components.contraction.caps.Recount;
 import dev.windlass.components.contraction.removal.Retractions;
 import dev.windlass.components.contraction.store.Forest;
+import dev.windlass.components.contraction.store.ForestPhase;
 import dev.windlass.components.contraction.store.LinkStore;
 import dev.windlass.components.contraction.store.Register;
+import dev.windlass.components.contraction.store.SizeIndex;
 import java.util.stream.Stream;
 
 /**
@@ -39,7 +41,7 @@ public final class Mending implements Loop {
     /** A rebuild that was called off for lack of room is tried again after this long. */
     private static final long RETRY_MILLIS = 600_000;
 
-    /** What is stored. The slots and the count of escaped ids are each partition's own. */
+    /** What is stored. The slots, the surplus and the count of escaped ids are each partition's own. */
     private enum Fact {
         IS_EXAMINED(0),
         IS_RECOUNTING(1),
@@ -48,9 +50,12 @@ public final class Mending implements Loop {
         /** The first window in which a rebuild's switch mends all, or 0 if nothing is left to mend. */
         MENDED_FROM(4),
         /** The window before which neither the recount nor a rebuild begins. */
-NEXT_TRY(5),
+        NEXT_TRY(5),
         /** How many slots there were at the upgrade. */
-        END_SLOT(6);
+        END_SLOT(6),
+        /** The {@linkplain SizeIndex#surplusIn surplus} at the upgrade, and the last rebuild before it. */
+        SURPLUS(7),
+        REBUILT_IN(8);
 
         private final long key;
 
@@ -93,13 +98,23 @@ NEXT_TRY(5),
 
     /** Tells whether the live forest may still have rings that an earlier release has joined wrongly. */
     static boolean isPending(LoopPhase phase) {
-        return Fact.IS_EXAMINED.get(phase) == 0 || isRecounting(phase) || owesRebuild(phase);
+        return !hasExamined(phase) || isRecounting(phase) || owesRebuild(phase);
+    }
+
+    /** Returns this partition's {@linkplain SizeIndex#surplusIn surplus} at the upgrade, until a rebuild has counted all rings anew. */
+    public static long inheritedSurplus(LoopPhase phase) {
+        return Register.REBUILT_IN.get(phase) == Fact.REBUILT_IN.get(phase) ? Fact.SURPLUS.get(phase) : 0;
+    }
+
+    /** Tells whether the first pass since the upgrade has looked at the state. */
+    public static boolean hasExamined(LoopPhase phase) {
+        return Fact.IS_EXAMINED.get(phase) != 0;
     }
 
     /** Call it before anything else in the pass. */
     @Override
     public void entry(Superstep step) {
-        if (Fact.IS_EXAMINED.get(step) == 0 && !Move.isUnderWay(step)) {
+        if (!hasExamined(step) && !Move.isUnderWay(step)) {
             examine(step);
         }
         if (isRecounting(step)) {
@@ -107,7 +122,10 @@ NEXT_TRY(5),
             step.contribute(SLOTS_LEFT, Math.max(0, Fact.END_SLOT.get(step) - next));
             step.contribute(ESCAPED, Fact.ESCAPED.get(step));
             step.voteToContinue();
-            if (next < Fact.END_SLOT.get(step) && context.window() >= Fact.NEXT_TRY.get(step) && step.headroom().retry() == Retry.NONE && !Move.isUnderWay(step)) {
+            if (next < Fact.END_SLOT.get(step)
+                    && context.window() >= Fact.NEXT_TRY.get(step)
+                    && step.headroom().retry() == Retry.NONE
+                    && !Move.isUnderWay(step)) {
                 Fact.NEXT_SLOT.set(step, recount.begin(step, next));
             }
         } else if (awaitsRebuild(step) && context.pass() == 0 && context.window() >= Fact.NEXT_TRY.get(step)) {
@@ -147,7 +165,7 @@ NEXT_TRY(5),
     public void finishLater(LoopContext later, Finish finish) {
         if (isRecounting(finish)) {
             finish.wakeAt(Math.max(later.window(), Fact.NEXT_TRY.get(finish)));
-        } else if (Fact.IS_EXAMINED.get(finish) == 0 || awaitsRebuild(finish)) {
+        } else if (!hasExamined(finish) || awaitsRebuild(finish)) {
             finish.wakeAt(Math.max(later.window() + 1, Fact.NEXT_TRY.get(finish)));
         }
     }
@@ -157,6 +175,8 @@ NEXT_TRY(5),
         if (step.sets(LinkStore.LINKS).isEmpty()) {
             return;
         }
+        Fact.SURPLUS.set(step, SizeIndex.surplusIn(ForestPhase.live(step, context.window())));
+        Fact.REBUILT_IN.set(step, Register.REBUILT_IN.get(step));
         boolean hasRebuilt = Register.REBUILT_IN.get(step) != 0 || Rebuild.isFollowing(step);
         boolean hasPrepared = Register.PREPARATION_SERVED.get(step) != 0
                 && Retractions.marked(step).slow() != 0;
@@ -167,8 +187,8 @@ NEXT_TRY(5),
         }
         if (rules.caps().values().stream().distinct().count() > 1) {
             Fact.IS_RECOUNTING.set(step, 1);
-// The recount leaves the running window's links out, so it waits if that release has had some of those.
-Fact.NEXT_TRY.set(step, context.window() + Math.min(1, context.pass()));
+            // The recount leaves the running window's links out, so it waits if that release has had some of those.
+            Fact.NEXT_TRY.set(step, context.window() + Math.min(1, context.pass()));
             Fact.END_SLOT.set(step, step.table(Forest.ACCOUNTS).size());
         }
         if (isPending(step) && Rebuild.isFollowing(step)) {

@@ -145,7 +145,9 @@ public final class Move {
                 ended.set(row, RING_SIZE, repair.rings.get(ring, Repair.SIZE));
             }
         }
-        new Departure(context, repair).shrinkRings(forest);
+        Departure departure = new Departure(context, repair);
+        departure.checkRings(forest);
+        departure.shrinkRings(forest);
         Inheritance.begin(forest);
         Preparation.enter(forest, Preparation.Phase.MOVING);
         Register.MOVE_ROUND.set(forest, 1);

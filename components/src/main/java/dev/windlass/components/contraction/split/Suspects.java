@@ -13,6 +13,7 @@ import dev.windlass.api.RowView;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
 import dev.windlass.api.TableView;
+import dev.windlass.components.contraction.removal.Retractions;
 import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.Nodes;
 import dev.windlass.components.contraction.store.Pieces;
@@ -161,6 +162,7 @@ final class Suspects {
      * it again.
      */
     void announce(Superstep step, boolean all) {
+        audit(step);
         pieces(all).forEach(row -> {
             long key = rings.get(row, KEY);
             Inheritance.announce(
@@ -183,6 +185,23 @@ final class Suspects {
 
     void takeLiveNodes(IntStream nodes) {
         take(nodes.mapToLong(node -> LIVE_NODES + node));
+    }
+
+    /**
+     * Logs an error if a rebuild finds that the live forest was wrong: a ring is larger than it was, or has split although the rebuild
+     * applies no further retraction. The rebuild goes on, since it mends that.
+     */
+    private void audit(Superstep step) {
+        boolean maySplit = !Rebuild.cut(step).equals(Retractions.applied(step));
+        boolean hasAllLinks = Rebuild.phase(step) == Rebuild.Phase.READY;
+        long wrong = pieces(/* all= */ false)
+                .filter(row -> rings.get(row, RootSearch.SIZE) != Long.MAX_VALUE)
+                .filter(row -> rings.get(row, OWN_SIZE) > rings.get(row, RootSearch.SIZE) || (hasAllLinks && !maySplit))
+                .count();
+        if (wrong > 0 && !Mending.isPending(step)) {
+            step.log("A check has failed: a rebuild has found " + wrong + " wrong rings in partition " + partition
+                    + ". Earlier windows may have them too.");
+        }
     }
 
     private IntStream pieces(boolean all) {

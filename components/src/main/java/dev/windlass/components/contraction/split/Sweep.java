@@ -3,18 +3,22 @@ package dev.windlass.components.contraction.split;
 import dev.windlass.api.Finish;
 import dev.windlass.api.KeyedRows;
 import dev.windlass.api.LoopPhase;
+import dev.windlass.api.Rows;
+import dev.windlass.api.SetsView;
 import dev.windlass.api.Superstep;
 import dev.windlass.components.common.AccountLayout;
 import dev.windlass.components.contraction.removal.RetractedIds;
 import dev.windlass.components.contraction.store.Binding;
 import dev.windlass.components.contraction.store.ForestPhase;
 import dev.windlass.components.contraction.store.LabelUses;
+import dev.windlass.components.contraction.store.LinkStore;
 import dev.windlass.components.contraction.store.NodeTable;
 import dev.windlass.components.contraction.store.Nodes;
 import dev.windlass.components.contraction.store.Register;
 import dev.windlass.components.contraction.store.Returns;
 import dev.windlass.components.contraction.store.Staged;
 import dev.windlass.components.link.AccountId;
+import java.util.Arrays;
 import java.util.stream.IntStream;
 
 /**
@@ -22,12 +26,13 @@ import java.util.stream.IntStream;
  * partition's slots in each pass. The engine gives the freed rows to new ids once no kept window has them.
  *
  * <p>Parents, hooks, stored links, heights and notes of removed links name accounts by address. To all of those, a new
- * id in an old slot is just the old account coming back. So a slot is kept only while something needs its id:
+ * id in an old slot is just the old account coming back. Its bound on neighbours may be too high, which costs
+ * only a read. So a slot is kept only while something needs its id:
  *
  * <ul>
  *   <li>a {@link Rebuild} that has begun to join links, whose forest may still have the account;
  *   <li>the window in which the account went, whose list of splits names it;
- *   <li>a pending removal that has yet to decide whether the account exists;
+ *   <li>a pending removal that has yet to decide whether the account exists, or an expiry whose scan may still find its links;
  *   <li>the record that the account has reached its cap.
  * </ul>
  */
@@ -39,6 +44,9 @@ public final class Sweep {
 
     /** A sweep is spread over at most this many passes, unless the heap forces smaller steps. */
     private static final int MOST_SLICES = 32;
+
+    private static final int CHECKED_SLOTS = 128;
+    private static final int CHECKED_ENTRIES = 4;
 
     private Sweep() {}
 
@@ -84,7 +92,7 @@ public final class Sweep {
         NodeTable nodes = ForestPhase.nodes(live);
         Staged staged = new Staged(live);
         Binding binding = Binding.of(live);
-        IntStream.Builder removed = IntStream.builder();
+        IntStream.Builder gone = IntStream.builder();
         int slot = from;
         for (int room = Effort.fitting(live); slot < to && room > 0; slot++) {
             if (Nodes.of(nodes, slot) != KeyedRows.ABSENT || nodes.isVacant(slot)) {
@@ -96,14 +104,38 @@ public final class Sweep {
                     || Removed.isUndecided(live, slot)) {
                 continue;
             }
-            if (Removed.unflag(live, slot)) {
-                RetractedIds.add(live, window, AccountId.read(nodes, slot, 0));
-            }
-            nodes.remove(slot);
-            removed.add(slot);
+            gone.add(slot);
             room--;
         }
-        Returns.drop(live, window, removed.build().toArray());
+        int[] removed = withoutLinks(live, gone.build().toArray());
+        for (int each : removed) {
+            if (Removed.unflag(live, each)) {
+                RetractedIds.add(live, window, AccountId.read(nodes, each, 0));
+            }
+            nodes.remove(each);
+        }
+        Returns.drop(live, window, removed);
         return slot;
+    }
+
+    /**
+     * Checks that a sample of gone accounts have no link left, which would later name the slot's next id. If one has, it logs an error
+     * and frees none.
+     */
+    private static int[] withoutLinks(Superstep step, int[] slots) {
+        Rows ranges = new Rows(SetsView.LIMIT + 1);
+        Arrays.stream(slots)
+                .limit(CHECKED_SLOTS)
+                .forEach(slot -> ranges.add(slot, Long.MIN_VALUE, Long.MAX_VALUE, CHECKED_ENTRIES));
+        Rows entries = ranges.isEmpty() ? ranges : step.sets(LinkStore.LINKS).readEach(ranges);
+        for (int row = 0; row < entries.size(); row++) {
+            if (entries.get(row, SetsView.FIRST_TIME) != SetsView.REMOVED
+                    && !LinkStore.isMark(entries.get(row, SetsView.VALUE))) {
+                step.log("A check has failed: the account in slot " + entries.get(row, SetsView.KEY)
+                        + " is gone, but has a link.");
+                return new int[0];
+            }
+        }
+        return slots;
     }
 }

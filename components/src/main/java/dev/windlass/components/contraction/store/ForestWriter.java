@@ -143,12 +143,17 @@ public final class ForestWriter {
         beginGrowth(node);
         grown.size -= accountsLeft;
         grown.label.clear();
+        if (grown.size < 2 || label.isEmpty()) {
+            throw new IllegalStateException("A check has failed: the ring of node " + node + " would go on with "
+                    + grown.size + " accounts and " + label.size() + " labels");
+        }
         hasNewLabel = grown.label.consider(label, 0, 0);
         endGrowth();
     }
 
     /** Deletes a ring of {@code size} accounts, all of which have left it. */
     public void dissolve(int node, long size) {
+
         if (isListed(node)) {
             sizes.unlist(size);
         }

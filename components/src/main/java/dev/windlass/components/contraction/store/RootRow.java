@@ -43,6 +43,10 @@ final class RootRow {
         slot = root;
         value = accounts.get(root, Forest.VALUE);
         state = accounts.get(root, Forest.STATE);
+        if (!Forest.isRoot(state)) {
+            throw new IllegalStateException(
+                    "A check has failed: the node " + root + " is changed as a root, but is none");
+        }
         // A root only ever grows, so one that is alone now was alone before, and its old row need not be read.
         stateBefore = hasNewNode() || size() == 1 ? 0 : before.get(root, Forest.STATE);
         valueBefore = stateBefore == state ? value : stateBefore == 0 ? 0 : before.get(root, Forest.VALUE);

@@ -32,6 +32,16 @@ public final class SizeIndex {
         return roots;
     }
 
+    /** Returns the sum of the sizes of a partition's roots, less the number of its accounts. Over all partitions that is 0. */
+    public static long surplusIn(ForestPhase forest) {
+        TableView sizes = forest.table(SIZES);
+        long members = 0;
+        for (int slot = 0; slot < sizes.size(); slot++) {
+            members += sizes.get(slot, 0) * sizes.get(slot, ROOTS);
+        }
+        return members - Nodes.countAccounts(forest.table(Forest.ACCOUNTS));
+    }
+
     public static boolean isCurrent(TableView accounts, ArchiveView entries, int entry) {
         int root = rootOf(entries, entry);
         return Forest.isRoot(accounts, root) && Forest.size(accounts, root) == entries.get(entry, 2);

@@ -1,5 +1,6 @@
 package dev.windlass.components.contraction.store;
 
+import dev.windlass.api.KeyedRows;
 import dev.windlass.api.Keys;
 import dev.windlass.api.LoopPhase;
 import dev.windlass.api.Rows;
@@ -85,7 +86,11 @@ final class SizeIndexWriter {
 
     private void subtract(long size, int roots) {
         int slot = sizes.find(size);
-        long left = sizes.get(slot, SizeIndex.ROOTS) - roots;
+        long left = (slot == KeyedRows.ABSENT ? 0 : sizes.get(slot, SizeIndex.ROOTS)) - roots;
+        if (left < 0) {
+            throw new IllegalStateException(
+                    "A check has failed: more rings of size " + size + " have ended than there were");
+        }
         sizes.set(slot, SizeIndex.ROOTS, left);
         // Decide by a hash whether to search the list, on average once for every STALE_PER_SEARCH roots that it loses.
         // An exact count would have to be stored.
