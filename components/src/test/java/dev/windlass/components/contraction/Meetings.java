@@ -31,6 +31,7 @@ final class Meetings implements LoopWatcher {
         RETRACTION_OVERTAKES_A_REBUILD,
         RETRACTION_OVERTAKES_A_PREPARATION,
         RETRACTION_OVERTAKES_A_SCAN,
+        RANGE_TAKES_EFFECT_WHILE_LATER_NAMES_ARE_MARKED,
         SWEEP_WHILE_AN_OVERTAKEN_EXPIRY_SCANS,
         ROW_GOES_TO_AN_ID_WITH_ANOTHER_PREFIX,
         SHARED_LOOP_IS_GIVEN_UP
@@ -65,6 +66,11 @@ final class Meetings implements LoopWatcher {
         boolean overtakes = now.quick() > applied.quick() && now.slow() == applied.slow();
         long firstScanned =
                 finish.sets(LinkStore.LINKS).firstFence(Lane.SLOW.number).orElse(Long.MAX_VALUE);
+        long firstNamed =
+                finish.sets(LinkStore.LINKS).firstFence(Lane.QUICK.number).orElse(Long.MAX_VALUE);
+        count(
+                Kind.RANGE_TAKES_EFFECT_WHILE_LATER_NAMES_ARE_MARKED,
+                now.slow() > applied.slow() && firstNamed < context.window() * context.windowMillis());
         applied = now;
         count(Kind.RETRACTION_OVERTAKES_A_REBUILD, overtakes && Rebuild.isFollowing(finish));
         count(Kind.RETRACTION_OVERTAKES_A_PREPARATION, overtakes && Preparation.isUnderWay(finish));

@@ -70,6 +70,11 @@ class MeetingsTest {
     }
 
     @Test
+    void aRetractionOfAccountsTakesEffectWhileALaterOneOfTheirLinksIsMarked() {
+        steer(MeetingsTest::retractAccountsBehindARange, Kind.RANGE_TAKES_EFFECT_WHILE_LATER_NAMES_ARE_MARKED);
+    }
+
+    @Test
     void ringsLoseTheirAnchorsInADeepRingWhileARemovalIsPrepared() {
         steer(MeetingsTest::overtakeInADeepRing, Kind.RETRACTION_OVERTAKES_A_PREPARATION);
     }
@@ -225,8 +230,9 @@ class MeetingsTest {
             trial.spare(AMPLE, trial.oneOf(20, 30));
         }
         int ids = 24;
-        run.retractUnseenAndSeen(
-                IntStream.range(0, ids).mapToObj(number -> id("n:", number)).toList(), 0, WINDOW_MILLIS);
+        run.retractAccountsWithEmptyRange(
+                IntStream.range(0, ids).mapToObj(number -> id("n:", number)).toList());
+        run.retractSeen(0, WINDOW_MILLIS);
         for (trial.close(1); run.window() < 20; trial.close(trial.oneOf(1, 2))) {
             AccountId linked = id("n:", trial.random.nextInt(ids));
             AccountId other = trial.random.nextBoolean() ? linked : id("d:", 0);
@@ -238,8 +244,29 @@ class MeetingsTest {
         trial.settle();
     }
 
-    /**
-     * Each shop has its own tree of heights, and a courier. A slice finds that the shop does not need its link to the courier. The
+    /** The accounts wait behind a scan. Their next links do not bind, and a long list of pairs, which takes many windows, has those too. */
+    private static void retractAccountsBehindARange(Trial trial) {
+        RetractingRun run = trial.begin(new Contraction(), Map.of("d:", 0), 2);
+        trial.checksOnlyLabels = true;
+        trial.slowScansDown();
+        run.retractSeen(2_000, 3_000);
+        trial.close(1);
+        List<AccountId> ids = IntStream.range(0, 40)
+                .mapToObj(number -> AccountId.of(-number - 1))
+                .toList();
+        ids.forEach(id -> trial.link(id, id("d:", 0)));
+        run.retractAccountsWithEmptyRange(ids);
+        trial.close(1);
+        ids.forEach(id -> trial.link(id, id("d:", 0)));
+        ids.forEach(id -> run.retractPair(id, id("d:", 0), null));
+        for (int pair = 0; pair < 1_500 * trial.partitions; pair++) {
+            run.retractPair(AccountId.of(pair / 50), AccountId.of(100 + pair % 50), "never sent");
+        }
+        IntStream.range(0, 20).forEach(_ -> trial.close(1));
+        trial.settle();
+    }
+
+    /** Each shop has its own tree of heights, and a courier. A slice finds that the shop does not need its link to the courier. The
      * courier then joins a long strip, and the shop loses the accounts that have its anchor.
      */
     private static void overtakeInADeepRing(Trial trial) {

@@ -144,12 +144,21 @@ final class RetractingRun implements AutoCloseable {
     }
 
     void retractAccounts(List<AccountId> accounts) {
+        retractAccounts(accounts, null);
+    }
+
+    /** Like {@link #retractPairWithEmptyRange}, for accounts. */
+    void retractAccountsWithEmptyRange(List<AccountId> accounts) {
+        retractAccounts(accounts, Seen.of(0, 0, null));
+    }
+
+    private void retractAccounts(List<AccountId> accounts, @Nullable Seen seen) {
         RetractionRows rows = new RetractionRows();
         accounts.forEach(rows::addAccount);
         Set<AccountId> named = Set.copyOf(accounts);
         send(
                 rows,
-                rows.summary(null, ""),
+                rows.summary(seen, ""),
                 named,
                 () -> link -> named.contains(link.src()) || named.contains(link.dst()));
     }
@@ -178,14 +187,6 @@ final class RetractingRun implements AutoCloseable {
 
     void retractSeen(long from, long to) {
         retractSeen(Seen.of(from, to, null), Summary.Origin.REQUEST);
-    }
-
-    /** Retracts a range of time together with ids that have no link yet. */
-    void retractUnseenAndSeen(List<AccountId> unseen, long from, long to) {
-        RetractionRows rows = new RetractionRows();
-        unseen.forEach(rows::addAccount);
-        send(rows, rows.summary(Seen.of(0, 0, null), ""), Set.copyOf(unseen), () -> _ -> false);
-        retractSeen(from, to);
     }
 
     /**

@@ -42,6 +42,11 @@ public final class Retractions {
         return Progress.MARKED.cut(phase.table(Progress.TABLE));
     }
 
+    /** Tells whether any retraction with a range of time names accounts or pairs of this partition that have not been looked up yet. */
+    public static boolean haveNamesWaitingWithRanges(LoopPhase phase) {
+        return Names.backlogOf(Lane.SLOW).hasAny(phase, Long.MAX_VALUE);
+    }
+
     public static Cut applied(LoopPhase phase) {
         return Progress.APPLIED.cut(phase.table(Progress.TABLE));
     }

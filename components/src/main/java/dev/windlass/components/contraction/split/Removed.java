@@ -60,10 +60,13 @@ public final class Removed implements RemovalListener {
     /**
      * Notes an account that has lost a link which does not bind. No ring changes by that, but a retracted or expired account ceases
      * to exist with its last link. The note is a link from the account to itself, which makes the repair check it.
+     * An earlier retraction that has yet to be marked may still turn out to name the account.
      */
     @Override
     public void mayBeUnlinked(Superstep step, Lane lane, long until, long own) {
-        if (Expired.isPending(step) || step.table(ACCOUNTS).find(Keys.addressIndex(own)) != KeyedRows.ABSENT) {
+        if (Expired.isPending(step)
+                || Retractions.haveNamesWaitingWithRanges(step)
+                || step.table(ACCOUNTS).find(Keys.addressIndex(own)) != KeyedRows.ABSENT) {
             unstored(lane).add(own, own, until);
         }
     }
