@@ -259,9 +259,7 @@ class MeetingsTest {
         trial.close(1);
         ids.forEach(id -> trial.link(id, id("d:", 0)));
         ids.forEach(id -> run.retractPair(id, id("d:", 0), null));
-        for (int pair = 0; pair < 1_500 * trial.partitions; pair++) {
-            run.retractPair(AccountId.of(pair / 50), AccountId.of(100 + pair % 50), "never sent");
-        }
+        run.retractUnsentKind(run.links.subList(0, 1_500 * trial.partitions));
         IntStream.range(0, 20).forEach(_ -> trial.close(1));
         trial.settle();
     }

@@ -174,6 +174,13 @@ final class RetractingRun implements AutoCloseable {
                         distinct(link).equals(distinct(new Link(one, other, 0, kind == null ? link.kind() : kind))));
     }
 
+    /** Retracts, in one request, a kind that was never sent for the pair of each of these links. That only makes work. */
+    void retractUnsentKind(List<Link> pairs) {
+        RetractionRows rows = new RetractionRows();
+        pairs.forEach(pair -> rows.addPair(pair.src(), pair.dst(), "never sent"));
+        send(rows, rows.summary(null, ""), Set.of(), () -> _ -> false);
+    }
+
     /** Retracts a pair together with a range of time that matches nothing, which makes the cluster treat it as a retraction by time. */
     void retractPairWithEmptyRange(AccountId one, AccountId other) {
         RetractionRows rows = new RetractionRows();

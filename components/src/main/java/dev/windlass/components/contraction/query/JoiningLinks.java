@@ -12,6 +12,7 @@ import dev.windlass.api.TableView;
 import dev.windlass.components.common.Root;
 import dev.windlass.components.contraction.removal.FiledHooks;
 import dev.windlass.components.contraction.removal.FiledHooks.Joint;
+import dev.windlass.components.contraction.store.Binding;
 import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.Joins;
 import dev.windlass.components.contraction.store.Nodes;
@@ -42,7 +43,7 @@ import java.util.stream.Stream;
  * earliest between its two sides whatever else is removed. So if they span the ring, they are its tree.
  */
 final class JoiningLinks {
-    /** Takes rows of (id, number), and answers with (address, window in which the account arrived, number). */
+    /** Takes rows of (id, number), and answers with (address, window in which the account arrived, number, time since which it is full). */
     static final Query MEMBERS = new Query("arrivals-of-members", Routing.BY_KEY, JoiningLinks::members);
 
     /**
@@ -63,6 +64,7 @@ final class JoiningLinks {
     private final PublishedWindow window;
     private final Map<Long, AccountId> ids = new HashMap<>();
     private final Map<AccountId, Long> arrivals = new HashMap<>();
+    private final Map<Long, Long> fullSince = new HashMap<>();
     private final SortedSet<Joint> joints = new TreeSet<>(OLDEST_FIRST);
 
     private JoiningLinks(PublishedWindow window) {
@@ -119,13 +121,18 @@ final class JoiningLinks {
 
     private Optional<RingTree> tree() {
         List<Joint> inside = joints.stream()
-                .filter(joint -> ids.containsKey(joint.src()) && ids.containsKey(joint.dst()))
+                .filter(joint -> binds(joint.src(), joint) && binds(joint.dst(), joint))
                 .toList();
         List<RingTree.Join> left = new ArrayList<>();
         for (int from = 0; from < inside.size() && inside.size() >= ids.size() - 1; from += ASKED_AT_ONCE) {
             addThoseLeft(inside.subList(from, Math.min(inside.size(), from + ASKED_AT_ONCE)), left);
         }
         return left.size() == ids.size() - 1 ? Optional.of(new RingTree(arrivals, left)) : Optional.empty();
+    }
+
+    /** Tells whether one end of a link is among the accounts, and was not full then. Release 0.7.0 joined some links of ids that were. */
+    private boolean binds(long account, Joint joint) {
+        return Binding.admitsBy(fullSince.getOrDefault(account, Long.MIN_VALUE), joint.time());
     }
 
     private void add(AccountIds members) {
@@ -136,6 +143,7 @@ final class JoiningLinks {
             AccountId id = members.get((int) answer.get(row, 2));
             ids.put(answer.get(row, 0), id);
             arrivals.put(id, answer.get(row, 1));
+            fullSince.put(answer.get(row, 0), answer.get(row, 3));
             addresses.add(answer.get(row, 0));
         });
         ask(
@@ -192,9 +200,14 @@ final class JoiningLinks {
                         request.get(row, 0), request.bytes(), request.bytesOffset(row), request.bytesLength(row)))
                 .toArray();
         long[] arrivals = Returns.arrivalsOf(state, slots);
-        Rows answer = new Rows(3, request.size());
+        Binding binding = Binding.of(state);
+        Rows answer = new Rows(4, request.size());
         for (int row = 0; row < request.size(); row++) {
-            answer.add(Keys.address(state.partition(), slots[row]), arrivals[row], request.get(row, 1));
+            answer.add(
+                    Keys.address(state.partition(), slots[row]),
+                    arrivals[row],
+                    request.get(row, 1),
+                    binding.fullSince(slots[row]));
         }
         return answer;
     }

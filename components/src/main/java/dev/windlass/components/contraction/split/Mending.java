@@ -14,6 +14,7 @@ import dev.windlass.api.TableSpec;
 import dev.windlass.api.TableView;
 import dev.windlass.components.contraction.caps.BindingRules;
 import dev.windlass.components.contraction.caps.Recount;
+import dev.windlass.components.contraction.removal.Lane;
 import dev.windlass.components.contraction.removal.Retractions;
 import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.ForestPhase;
@@ -28,7 +29,8 @@ import java.util.stream.Stream;
  *
  * <ol>
  *   <li>If the caps differ, a {@link Recount} finds the ids that have escaped theirs. No rebuild joins links meanwhile.
- *   <li>A {@link Rebuild} follows if there were any, if one has run beside caps before, or if a removal has been prepared.
+ *   <li>A {@link Rebuild} follows if there were any, or if one has run beside caps before. It also follows after any retraction
+ *       of a range of time, if a removal has been prepared or if some links do not bind.
  * </ol>
  */
 public final class Mending implements Loop {
@@ -178,9 +180,10 @@ public final class Mending implements Loop {
         Fact.SURPLUS.set(step, SizeIndex.surplusIn(ForestPhase.live(step, context.window())));
         Fact.REBUILT_IN.set(step, Register.REBUILT_IN.get(step));
         boolean hasRebuilt = Register.REBUILT_IN.get(step) != 0 || Rebuild.isFollowing(step);
-        boolean hasPrepared = Register.PREPARATION_SERVED.get(step) != 0
-                && Retractions.marked(step).slow() != 0;
-        if (hasPrepared || (hasRebuilt && rules.hasCaps())) {
+        boolean hasPrepared = Register.PREPARATION_SERVED.get(step) != 0;
+        boolean hasHadRange = Retractions.marked(step).slow() != 0
+                || step.sets(LinkStore.LINKS).firstFence(Lane.SLOW.number).isPresent();
+        if ((hasHadRange && (hasPrepared || rules.isRestricted())) || (hasRebuilt && rules.hasCaps())) {
             Fact.MENDED_FROM.set(step, context.window() + 1);
             Preparation.end(step);
             dropRepair(step);
