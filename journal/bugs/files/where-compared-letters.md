@@ -13,6 +13,8 @@ A text that rows have only with other capitals stops the command too, and one th
 
 **A wrong guess.** The sample's values leave out placeholders, and `true` is one. So a column of truths first looked empty.
 
-**Tests.** `WhereTest.aLimitIsReadAs…`, `aLimitThatDoesNotFit…` and `aValueThatNoRowHas…`. 23 of their 27 cases failed before.
+The same file with marks between its thousands then showed a second gap: `1,300.00` could not be compared, so the rows with the largest amounts were skipped, with only a note. Such numbers are now read if they have one meaning, and stop the command otherwise.
+
+**Tests.** `WhereTest.aLimitIsReadAs…`, `aLimitThatDoesNotFit…` and `aValueThatNoRowHas…`. 28 of their 32 cases failed before.
 
 **Cost.** `amount > '50'` now compares numbers, and a limit such as `2024-04` on a column of dates stops. Both compared letters before.

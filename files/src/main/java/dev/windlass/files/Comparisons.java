@@ -9,9 +9,11 @@ import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +31,14 @@ final class Comparisons {
     /** Matches a number with a decimal comma. It excludes forms such as 1,234, where the comma may separate thousands. */
     private static final Pattern WITH_DECIMAL_COMMA =
             Pattern.compile("[-+]?(?![1-9][0-9]{0,2},[0-9]{3}$)[0-9]{1,100},[0-9]{1,100}");
+
+    /** Matches a number with marks between its thousands, if a second mark or a decimal sign shows that they are those. */
+    private static final Pattern GROUPED =
+            Pattern.compile("(?<whole>[-+]?[1-9][0-9]{0,2}(?<mark>[,.' \u00a0\u202f])[0-9]{3}(\\k<mark>[0-9]{3}){0,30})"
+                    + "(?<fraction>(?!\\k<mark>)[.,][0-9]{1,100})?");
+
+    /** Matches a number whose one mark may stand before its decimals, or after its thousands. */
+    private static final Pattern MAYBE_GROUPED = Pattern.compile("[-+]?[1-9][0-9]{0,2}[.,][0-9]{3}");
 
     private final Layout layout;
     private final Columns columns;
@@ -137,8 +147,15 @@ final class Comparisons {
         if (condition.isAboutOrder()) {
             requireAny(value -> numberIn(value) != null);
         }
+        boolean hasDecimalCommas = firstValues.stream().anyMatch(WITH_DECIMAL_COMMA.asMatchPredicate());
         return row -> {
-            BigDecimal own = numberIn(row.text(column).strip());
+            String text = row.text(column).strip();
+            BigDecimal own = hasDecimalCommas && MAYBE_GROUPED.matcher(text).matches() ? null : numberIn(text);
+            // To skip it would drop just the rows with the largest amounts.
+            if (own == null && condition.isAboutOrder() && Sample.hasDigit(text) && !Placeholders.include(text)) {
+                throw new CommandFailure("%s: line %d has %s, which is no plain number. Export it as 1300.50"
+                        .formatted(condition.describe(), row.line(), Excerpts.quote(text)));
+            }
             return own == null ? INCOMPARABLE : own.compareTo(number);
         };
     }
@@ -177,6 +194,12 @@ final class Comparisons {
     private @Nullable BigDecimal numberIn(String text) {
         if (NUMBER.matcher(text).matches()) {
             return new BigDecimal(text);
+        }
+        Matcher grouped = GROUPED.matcher(text);
+        if (grouped.matches() && !MAYBE_GROUPED.matcher(text).matches()) {
+            String fraction = Objects.requireNonNullElse(grouped.group("fraction"), "");
+            return new BigDecimal(
+                    grouped.group("whole").replace(grouped.group("mark"), "") + fraction.replace(',', '.'));
         }
         boolean mayHaveComma = layout.separator() != null && layout.separator() != Separator.COMMA;
         return mayHaveComma && WITH_DECIMAL_COMMA.matcher(text).matches()

@@ -97,6 +97,8 @@ class WhereTest {
             v < 2024-04-01        | 20240331             | 20240401                  | 20231231            | 1 5
             v > ""                | 2024-03-31           | ``                        | 2023-12-31          | 1 5
             v > 50,5              | 100,25               | 9,25                      | 50,75               | 1 5
+            v > 1000              | 1,300.00             | 999.00                    | 1,234,567           | 1 5
+            v > 1000              | 1.300,00             | 999,00                    | 1 234,5             | 1 5
             v > '50'              | 100                  | 9                         | 51                  | 1 5
             v != true             | f                    | t                         | F                   | 1 5
             v != true             | 0                    | 1                         | 0.0                 | 1 5
@@ -116,6 +118,9 @@ class WhereTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             v > 10,000     | 9          | 20000      | 3          | holds numbers
+            v > 100        | 9          | 1,300      | 3          | line 3 has '1,300'
+            v > 100        | 9,50       | 1.300      | 3,25       | line 3 has '1.300'
+            v > 100        | 9          | EUR 200    | 3          | line 3 has 'EUR 200'
             v > high       | 9          | 20000      | 3          | holds numbers
             v > 100        | $9.00      | $200.00    | $3.00      | cannot be compared
             v < last week  | 2024-03-01 | 2024-03-02 | 2024-03-03 | about the time
