@@ -1,0 +1,45 @@
+package dev.windlass.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.windlass.fixtures.Launch;
+import dev.windlass.fixtures.RunningCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Release 0.7.0 wrote this backup, with the caps {@code card:=5} and {@code mail:=1}. In window 14, ten addresses took the rows of
+ * retracted cards, and each met {@code ann} and {@code bob}. None became full, so all twelve are in one ring.
+ */
+class SpoiledBackupIT {
+    private static final Path BACKUP =
+            Launch.LAUNCHER.resolveSibling("cli/src/test/resources/backups/spoiled-by-0.7.0");
+    private static final int LAST_WINDOW = 14;
+
+    @Test
+    void laterWindowsAreRight(@TempDir Path directory) throws IOException {
+        try (RunningCluster cluster =
+                RunningCluster.create(directory, 1, "--for-backup", BACKUP.toString(), "--clock", "manual")) {
+            Launch.start(directory, List.of("restore", BACKUP), "--url", "http://127.0.0.1:" + cluster.port())
+                    .output();
+            assertThat(sizeOf(cluster, "bob")).isEqualTo(12);
+
+            long[] window = {LAST_WINDOW + 1};
+            cluster.send(0, "next", "1,2," + window[0] * 60_000 + "\n");
+            RunningCluster.await("the mended ring", () -> {
+                cluster.publish(window[0]++);
+                return sizeOf(cluster, "bob") == 1;
+            });
+
+            assertThat(sizeOf(cluster, "1")).isEqualTo(2);
+            assertThat(cluster.get(0, "/v1/accounts/mail:1007").text()).contains("\"size\":1", "\"full\":true");
+        }
+    }
+
+    private static int sizeOf(RunningCluster cluster, String account) {
+        return cluster.get(0, "/v1/accounts/" + account).json().get("size").asInt();
+    }
+}
