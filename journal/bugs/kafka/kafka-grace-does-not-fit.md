@@ -29,3 +29,5 @@ Each of those can count a link twice, while today the cluster names the shortage
 [One batch at a time](../../decisions/kafka/one-home-for-progress.md) has since removed the first obstacle. A source may offer another body for a turn that has no verdict, as it does after a 413, and the cluster takes one of the two.
 The second stays, and is why this is still not built. Progress would no longer be a prefix of the log, and each proof at a takeover rests on that: one checksum for the last record, one offset for each leader epoch, and rejections in the
 order of their offsets. A record that was sent ahead needs all three for itself. Without them, a restore of Kafka that reuses its offset has a new record skipped in silence. That would trade a wait which the cluster names for a loss.
+
+A third look, for 0.8.0, considered the bounds that a restore uses. They already say "links before this position and time had their verdicts", so they could stand for the hole. That settles what later batches leave out, but none of the three proofs. It was not built.

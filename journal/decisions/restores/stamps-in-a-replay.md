@@ -27,3 +27,8 @@ So these links are reported. Strictly, any record may have been restamped, and w
 - For caps, and for retractions that are made again, only a record that shows signs of lateness does. The range of a bad feed would otherwise give a letter to each of its links, with the advice to send it again.
 
 That misses punctual links which the first cluster restamped because it had given the group up. The manual says so.
+
+## Checked
+
+Two runs on a real node and broker, one with each `--late`, sent 4,800 random links into two partitions, a tenth of them up to 12 s late. They had a cap, five retractions, a denial, its removal and letters that were tried again.
+The first window was backed up at the end. In the replay, all 65 and 63 windows had the first cluster's links and rings, and each retraction took effect in the same window.

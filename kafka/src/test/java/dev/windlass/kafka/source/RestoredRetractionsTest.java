@@ -2,6 +2,7 @@ package dev.windlass.kafka.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.windlass.knownbugs.KnownBug;
 import dev.windlass.server.backup.SavedTurns;
 import java.time.Duration;
 import java.util.List;
@@ -154,8 +155,27 @@ class RestoredRetractionsTest extends SourceFixture {
         assertThat(inDoubt()).singleElement().asString().contains("/0/5 ", "a cap");
     }
 
+    /** The first cluster's windows had gone on without the group, so it restamped a link that shows no sign of being late. */
     @Test
-    void soDoesOneThatMayHaveBeenRestampedIntoARangeOrPastIt() throws Exception {
+    @KnownBug(fails = "the letters")
+    void soDoesAPunctualOneThatWasRestampedAfterIt() throws Exception {
+        cluster.retractedUntil = List.of();
+        cluster.caps = Map.of("hub", 2);
+        replay();
+        SavedTurns backup = cluster.backUp(0);
+        cluster.closeBefore(9);
+        write(1_500, 1_500);
+        assertThat(replay()).containsExactly("1@9000");
+
+        cluster.restore(0, backup);
+        resetTo(0);
+
+        assertThat(replay()).containsExactly("1@1500");
+        assertThat(inDoubt()).as("the letters").isNotEmpty();
+    }
+
+    @Test
+    void aLetterAlsoGoesToOneThatMayHaveBeenRestampedIntoARangeOrPastIt() throws Exception {
         cluster.retractedFrom = 3_000;
         write(1_500, 1_500);
         write(3_500, 3_500);
