@@ -9,6 +9,9 @@ ZooKeeper marks a server as stopped only afterwards, so its main loop went on pi
 
 **Fix.** Stepping down only sets a flag in `LeadingServer`, which the main loop sees within a tick. However a term ends, that server closes its followers' connections before it waits for anything.
 
-**Test.** `SlowVoterTest.soDoesOneWhoseDiskHangs…`.
+**That was not enough.** On real nodes I then hung the disks of the leader and of one follower, and the other three elected nobody for the 44 s that this lasted. Both hung voters still answered in elections for the old term.
+Any healthy voter that was just trying to follow that leader made a majority with them, which sent the next one back to it. So a voter now claims no term that it is ending, or that has not begun in the time that followers wait.
+
+**Test.** `SlowVoterTest.soDoesOneWhoseDiskHangs…`, `threeVotersElectALeader…` and `aVoterThatIsElectedWithAHungDisk…`.
 
 **Cost.** None.

@@ -26,6 +26,7 @@ import org.apache.zookeeper.server.quorum.LearnerHandler;
 import org.apache.zookeeper.server.quorum.QuorumCnxManager;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.flexible.QuorumMaj;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -52,6 +53,7 @@ final class EmbeddedServer extends QuorumPeer {
     private final History history;
     private final HistoryWriter writer;
     private final Replica database;
+    private volatile @Nullable LeadingServer term;
     private boolean abstaining;
 
     /** Whether this server has cast a vote for a leader. Until it has, the election knows of no voter to connect to. */
@@ -174,6 +176,15 @@ final class EmbeddedServer extends QuorumPeer {
         }
     }
 
+    /**
+     * Returns the state that this voter names in elections. It claims no term that is over, though it may still be waiting for its disk
+     * in that term. The others would keep going back to it, each on the word of those that had just done so.
+     */
+    @Override
+    public synchronized ServerState getPeerState() {
+        return leader != null && term != null && term.isTermOver() ? ServerState.LOOKING : super.getPeerState();
+    }
+
     /** Logs one line for each change of leader, in place of ZooKeeper's stack traces. */
     @Override
     public void setZabState(ZabState state) {
@@ -253,7 +264,9 @@ final class EmbeddedServer extends QuorumPeer {
     protected Leader makeLeader(FileTxnSnapLog files) throws IOException {
         // Sit out the next election only with three or more voters. With fewer, none can end without this one.
         abstaining = getView().size() >= 3;
-        return new Leader(this, new LeadingServer(files, this, database)) {
+        LeadingServer leading = new LeadingServer(files, this, database);
+        term = leading;
+        return new Leader(this, leading) {
             @Override
             public long getEpochToPropose(long voter, long promised) throws InterruptedException, IOException {
                 long epoch = super.getEpochToPropose(voter, promised);

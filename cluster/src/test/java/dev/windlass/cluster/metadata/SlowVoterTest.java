@@ -6,9 +6,11 @@ import dev.windlass.cluster.NodeConfig;
 import java.nio.file.Path;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.ZooDefs;
 import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.server.quorum.QuorumPeer.ServerState;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -69,6 +71,53 @@ class SlowVoterTest {
             }
 
             voters.awaitServing(leader);
+        }
+    }
+
+    /** Both hang while their term ends. If they still spoke for it, any one voter that believed them would make a majority. */
+    @Test
+    void threeVotersElectALeaderWhileTheOldOnesDiskAndAFollowersHang() throws Exception {
+        try (Voters voters = new Voters(root, 5)) {
+            NodeConfig[] configs =
+                    IntStream.range(0, 5).mapToObj(voters::config).toArray(NodeConfig[]::new);
+            voters.start(configs);
+            voters.awaitServing(voters.all());
+            int leader = voters.leader();
+            int straggler = (leader + 2) % 5;
+            ZooKeeper session = voters.session(straggler);
+
+            try (var _ = voters.hangDisk(leader);
+                    var _ = voters.hangDisk((leader + 1) % 5)) {
+                session.create("/hung", new byte[0], ZooDefs.Ids.OPEN_ACL_UNSAFE, CreateMode.PERSISTENT);
+                configs[leader].known().noteSlow(Set.of(leader));
+
+                Voters.await(
+                        "the old leader to give up its claim",
+                        () -> !voters.server(leader).isActive());
+                Voters.await("another leader", () -> voters.leader() != leader);
+            }
+
+            voters.awaitServing(voters.all());
+        }
+    }
+
+    /** Its first write as the leader hangs. */
+    @Test
+    void aVoterThatIsElectedWithAHungDiskGivesUpItsClaim() throws Exception {
+        try (Voters voters = new Voters(root, 5)) {
+            voters.start(voters.all());
+            voters.awaitServing(voters.all());
+            int leader = voters.leader();
+            int best = leader == 4 ? 3 : 4;
+
+            try (var _ = voters.hangDisk(best)) {
+                voters.stop(leader);
+
+                Voters.await("another leader", () -> voters.leader() != best);
+                Voters.await("no other claim", () -> voters.server(best).getPeerState() != ServerState.LEADING);
+            }
+
+            voters.awaitServing(best);
         }
     }
 

@@ -142,17 +142,16 @@ final class Voters implements AutoCloseable {
 
     /** Returns the tree of a voter in this process. */
     DataTree tree(int voter) throws Exception {
-        Voter running = (Voter) embedded.get(voter).running.get();
-        return Objects.requireNonNull(running.server())
-                .getActiveServer()
-                .getZKDatabase()
-                .getDataTree();
+        return server(voter).getActiveServer().getZKDatabase().getDataTree();
+    }
+
+    EmbeddedServer server(int voter) throws Exception {
+        return Objects.requireNonNull(((Voter) embedded.get(voter).running.get()).server());
     }
 
     /** Has the writes of a voter in this process hang, until the calling thread closes the result. */
     AutoCloseable hangDisk(int voter) throws Exception {
-        Voter running = (Voter) embedded.get(voter).running.get();
-        HistoryWriter writer = Objects.requireNonNull(running.server()).writer();
+        HistoryWriter writer = server(voter).writer();
         Lock everyWrite = ((ReadWriteLock) FieldUtils.readDeclaredField(writer, "open", true)).writeLock();
         everyWrite.lock();
         return everyWrite::unlock;
