@@ -1,6 +1,6 @@
 # Writers' old batches and restamped ones are taken for a plain sender's queue
 
-**Found by** the tester of recorded runs (a model). Its seed 90217 had 36 windows over 90 s, up to 99.2 s. No link was late or lost. **This is still open for writers.** The part on restamped batches [is fixed](stamped-times-taken-for-a-queue.md).
+**Found by** the tester of recorded runs (a model). Its seed 90217 had 36 windows over 90 s, up to 99.2 s. No link was late or lost. The part on restamped batches was [fixed first](stamped-times-taken-for-a-queue.md), and that on writers later, by the last row of the second table.
 
 **How it showed.** Whenever a node was away, windows fell 60 to 89 s behind, although no plain batch took over 4.1 s. About once a second, that check registers a new writer, sends links at the start of the
 window that it was promised, and ends it.
@@ -31,6 +31,6 @@ Each is one run. The simulation shows the first wait only. The second was read f
 | It passes over every batch that names a writer | The writers' lag is gone, which confirms the cause. But a link was late behind a batch whose writer had ended, and such a batch is plain. |
 | The report of a head names the writer, and the coordinator drops it if that is registered | Not tried. It changes two messages, and needs a rule for a writer that ends before the report comes. |
 | The owner judges a restamped batch by the times that it came with | [Done](stamped-times-taken-for-a-queue.md). The queue behind it gets only the [arrears](late-behind-batches-without-an-age.md). |
-| The owner passes over every batch that names a writer. The node that took it reports its age instead, unless the coordinator has by then answered that batch's sign of life with the writer's mark. | Not tried. That sign leaves before the batch, so it needs no rule for a writer that ends, and any doubt counts as a plain batch. |
+| The owner passes over every batch that names a writer. The node that took it reports its age instead, unless the coordinator has by then answered that batch's sign of life with the writer's mark. | **Done.** That sign leaves before the batch, so it needs no rule for a writer that ends, and any doubt counts as a plain batch. It costs one field in a submission. A writer that sends several batches a second shares their signs, so most of those still count as plain. Its own mark holds their windows anyway. |
 
-**Tests.** `FalseQueuesTest.norDoWriters…` is a known bug. `aQueueIsWaitedFor…` fails with the second try.
+**Tests.** `FalseQueuesTest.norDoWriters…` was a known bug until then. `aQueueIsWaitedFor…` fails with the second try.

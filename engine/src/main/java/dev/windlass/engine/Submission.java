@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param screening the edition of the rules by which the caller has kept records out, from 1, or else 0. Once a {@link #covering}
  *     submission has named one, no records of an earlier edition are accepted.
  * @param place the place in the order that an ordered submission has been given and must still have, or else 0
+ * @param named whether the batch names a writer. Only the node that took it can tell whether its age shows a plain sender's queue.
  */
 public record Submission(
         String key,
@@ -36,7 +37,8 @@ public record Submission(
         boolean restamps,
         long notBefore,
         int screening,
-        long place) {
+        long place,
+        boolean named) {
     /** The limit on {@link Rows#encodedBytes}. */
     public static final int MAX_BYTES = 80 << 20;
 
@@ -122,7 +124,8 @@ public record Submission(
                 restamps,
                 notBefore,
                 screening,
-                place);
+                place,
+                named);
     }
 
     public Submission(
@@ -135,7 +138,20 @@ public record Submission(
             @Nullable Long heldTime,
             @Nullable Turn turn,
             boolean restamps) {
-        this(key, fingerprint, records, note, untilTime, reading, heldTime, turn, restamps, 0, 0, 0);
+        this(
+                key,
+                fingerprint,
+                records,
+                note,
+                untilTime,
+                reading,
+                heldTime,
+                turn,
+                restamps,
+                0,
+                0,
+                0,
+                /* named= */ false);
     }
 
     /** Creates a submission with the usual limit on future records. */
@@ -158,7 +174,25 @@ public record Submission(
                 restamps,
                 notBefore,
                 screening,
-                place);
+                place,
+                named);
+    }
+
+    public Submission namingAWriter() {
+        return new Submission(
+                key,
+                fingerprint,
+                records,
+                note,
+                untilTime,
+                reading,
+                heldTime,
+                turn,
+                restamps,
+                notBefore,
+                screening,
+                place,
+                /* named= */ true);
     }
 
     public Submission from(long window) {
@@ -174,7 +208,8 @@ public record Submission(
                 restamps,
                 window,
                 screening,
-                place);
+                place,
+                named);
     }
 
     public Submission screenedBy(int edition) {
@@ -190,7 +225,8 @@ public record Submission(
                 restamps,
                 notBefore,
                 edition,
-                place);
+                place,
+                named);
     }
 
     public Submission inPlace(long taken) {
@@ -206,7 +242,8 @@ public record Submission(
                 restamps,
                 notBefore,
                 screening,
-                taken);
+                taken,
+                named);
     }
 
     /**

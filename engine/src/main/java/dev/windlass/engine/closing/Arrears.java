@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
  * for a client with a backlog. Unlike the other delays that {@link Queues} counts, no sender can cause these by itself,
  * so they need no limit.
  *
- * <p>The times of several outages add up only while some client is seen to be behind. For a backlog that is merely
- * supposed, since a sender's batches do not show their age, only the longest such sum counts.
+ * <p>The times of several outages add up for as long as some client may be behind. Batches from a clock that is a few seconds fast
+ * keep only the longest such sum alive.
  */
 final class Arrears {
     /** The stored form of the arrears. */
@@ -31,10 +31,10 @@ final class Arrears {
     /** When a client was last kept waiting, or may have been behind. */
     private long neededAt;
 
-    /** The part of {@link #catchUpMillis} since the last time at which no client was kept waiting or seen to be behind. */
+    /** The part of {@link #catchUpMillis} since the last time at which no client was kept waiting or had a batch that may be overdue. */
     private long shownMillis;
 
-    /** Like {@link #neededAt}, without the batches that do not show their age. */
+    /** Like {@link #neededAt}, without the batches from a clock that is a few seconds fast. */
     private long shownAt;
 
     /** The part of {@link #catchUpMillis} that a backlog of unknown age gets: the most that {@link #shownMillis} has been, run down. */

@@ -137,9 +137,11 @@ final class Queues {
                         batch.window(), now + gapMillis, Math.max(setbackMillis(), leastSetbackMillis), batch.repeat());
             }
             if (batch.overdue()) {
+                arrears.noteNeeded(now);
+            }
+            if (batch.overdue() && !batch.isAgeless()) {
                 neededAt = now;
                 behindAt = now;
-                arrears.noteNeeded(now);
             }
         }
     }

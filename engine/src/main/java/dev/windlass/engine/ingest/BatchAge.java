@@ -21,9 +21,15 @@ record BatchAge(long medianTime, long latestTime) {
      * cluster has given, to a late record or to an ordered one, says nothing of how long its sender has waited.
      */
     static Optional<BatchAge> ofAccepted(Submission submission, Verdict verdict, List<Part> accepted) {
-        List<Rows> asSent = submission.restamps()
-                ? List.of(submission.records())
-                : accepted.stream().map(Part::rows).toList();
+        return ofAccepted(
+                submission.restamps()
+                        ? List.of(submission.records())
+                        : accepted.stream().map(Part::rows).toList(),
+                verdict);
+    }
+
+    /** Like the method above, from the records as they were sent. */
+    static Optional<BatchAge> ofAccepted(List<Rows> asSent, Verdict verdict) {
         long[] times = Arrays.stream(sample(asSent)).filter(verdict::accepts).toArray();
         return times.length == 0 ? Optional.empty() : Optional.of(ofSorted(times));
     }

@@ -16,6 +16,7 @@ import dev.windlass.engine.protocol.Senders;
 import dev.windlass.engine.protocol.TimeLimits;
 import dev.windlass.engine.wire.Message;
 import dev.windlass.engine.writers.WriterRelay;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -209,16 +210,19 @@ public final class Gateway {
         // streams does name one, since if all its batches had the priority of its mark's window, they would crowd out
         // the one that matters.
         Optional<Long> mark = submission.heldTime() == null ? writers.markOf(writer) : Optional.empty();
-        return forwarder.send(
-                new Submit(partition, mark.map(submission::holding).orElse(submission)), verdict -> {
-                    if (!verdict.repeated() && addsRecords(submission, windows, verdict)) {
-                        // Date the acceptance in the middle of the call, so that it is ordered correctly with a
-                        // writer's mark that comes just before or just after.
-                        admission.noteAccepted(
-                                writer,
-                                node.view().clusterTime() - (node.fibers().now() - startedAt) / 2);
-                    }
-                });
+        Submission held = mark.map(submission::holding).orElse(submission);
+        boolean isNamed = !writer.equals(Senders.PLAIN) && windows.length > 0;
+        return forwarder.send(new Submit(partition, isNamed ? held.namingAWriter() : held), verdict -> {
+            if (isNamed && !verdict.repeated() && !writers.isSurelyRegistered(writer)) {
+                BatchAge.ofAccepted(List.of(submission.records()), verdict).ifPresent(outstanding::noteNewBatch);
+            }
+            if (!verdict.repeated() && addsRecords(submission, windows, verdict)) {
+                // Date the acceptance in the middle of the call, so that it is ordered correctly with a
+                // writer's mark that comes just before or just after.
+                admission.noteAccepted(
+                        writer, node.view().clusterTime() - (node.fibers().now() - startedAt) / 2);
+            }
+        });
     }
 
     /**

@@ -480,7 +480,7 @@ public final class InputLog implements AutoCloseable {
         var judged = new InputWriter.Judged(
                 Decision.on(submission, verdict, decisions.now(), parts),
                 parts,
-                BatchAge.ofAccepted(submission, verdict, parts),
+                submission.named() ? Optional.empty() : BatchAge.ofAccepted(submission, verdict, parts),
                 logged);
         if (isSmall) {
             writer.gather(judged, Gathering.bytesOf(submission));

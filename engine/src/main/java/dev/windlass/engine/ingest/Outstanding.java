@@ -198,7 +198,7 @@ public final class Outstanding {
         boolean mayBeAbandoned = pauses.hasJustWoken() && !call.isLate;
         return submit.get().whenComplete((verdict, failure) -> {
             if (failure == null && !verdict.repeated() && isClients && !call.hasMark && hidesAge(call.age, verdict)) {
-                noteQueued(NONE, /* overdue= */ false, /* isRepeat= */ false);
+                noteQueued(NONE, /* overdue= */ !isOnlyJustAhead(call.age), /* isRepeat= */ false);
             }
             if (mayBeAbandoned && failure == null && verdict.repeated()) {
                 // Wait for one more retry. The key's owner ignores further repeats as a sign of a backlog, but the
@@ -239,6 +239,15 @@ public final class Outstanding {
                 && (age == null
                         || age.medianTime() < verdict.fromTime()
                         || age.medianTime() > node.view().latestTime() + DELAY_MILLIS);
+    }
+
+    /**
+     * Tells whether a batch is ahead of the clock by only seconds. A backlog cannot stay so from one outage to the next, since each
+     * would make its batches look that much older.
+     */
+    private boolean isOnlyJustAhead(@Nullable BatchAge age) {
+        long time = node.view().latestTime();
+        return age != null && age.medianTime() > time && age.medianTime() <= time + DETOUR_MILLIS;
     }
 
     void noteAllowance(Allowance latest) {
@@ -306,7 +315,14 @@ public final class Outstanding {
                     parts.isEmpty() ? NONE : parts.getFirst().firstWindow());
             refusals.noteAnswered(key, Math.min(window, queueHeads.firstBehind(parts)), DELAY_MILLIS);
         }
-        age.ifPresent(known -> noteAge(known, /* mayBeOverdue= */ true, /* isRepeat= */ false));
+        age.ifPresent(this::noteNewBatch);
+    }
+
+    /** Notes the age of a plain sender's batch that has just been logged, here or on another node. */
+    void noteNewBatch(BatchAge age) {
+        if (isOnWallClock()) {
+            noteAge(age, /* mayBeOverdue= */ true, /* isRepeat= */ false);
+        }
     }
 
     /** Notes that this node, as a batch's owner, has found its verdict. */

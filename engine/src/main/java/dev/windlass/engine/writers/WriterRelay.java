@@ -28,6 +28,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +62,12 @@ public final class WriterRelay {
 
     /** How many calls of each writer are arriving or waiting in this node. */
     private final Map<String, Integer> callsUnderWay = new LinkedHashMap<>();
+
+    /**
+     * For each writer with a call under way, the first message that leaves after its latest call began. The writer is surely
+     * registered once the answer to that has its mark.
+     */
+    private final Map<String, Load> firstAsking = new HashMap<>();
 
     /** The writers whose signs of life have just been relayed, and when the next may be. */
     private final Map<String, Long> quietUntil = new HashMap<>();
@@ -108,11 +115,20 @@ public final class WriterRelay {
     /** Has a writer show signs of life until the matching {@link #endCall}. */
     public void beginCall(String name) {
         callsUnderWay.merge(name, 1, Integer::sum);
+        firstAsking.put(name, next);
         noteSending(name);
     }
 
     public void endCall(String name) {
-        callsUnderWay.computeIfPresent(name, (_, calls) -> calls > 1 ? calls - 1 : null);
+        if (callsUnderWay.computeIfPresent(name, (_, calls) -> calls > 1 ? calls - 1 : null) == null) {
+            firstAsking.remove(name);
+        }
+    }
+
+    /** Tells whether the coordinator has shown a writer's mark since its latest call here began. An older copy may outlast the writer. */
+    public boolean isSurelyRegistered(String name) {
+        Load asking = firstAsking.get(name);
+        return asking != null && asking.outcomes.state() == Future.State.SUCCESS && marks.containsKey(name);
     }
 
     private void noteSending(String name) {

@@ -63,10 +63,34 @@ class BeyondTheBoundTest {
         });
     }
 
-    /** The sender has no queue. Its batches only fail to show that, since they are ahead of the clock, or late. */
+    @Test
+    void theWaitsBesideAClockThatIsALittleFastDoNotAddUp() {
+        assertPromptThroughOutagesBesideASenderAheadBy(3_000);
+    }
+
+    /** This sender has no queue either, but no node can tell it from the next test's. */
+    @Test
+    @KnownBug(fails = "the lag of a window")
+    void norDoThoseBesideASenderThatIsAlwaysLate() {
+        assertPromptThroughOutagesBesideASenderAheadBy(-3_600_000);
+    }
+
     @ParameterizedTest
-    @ValueSource(longs = {3_000, -3_600_000})
-    void theWaitsForAQueueThatNeverShowsItselfDoNotAddUp(long aheadMillis) {
+    @ValueSource(longs = {-3_600_000, 3_600_000})
+    void aLinkMayBeQueuedBehindBatchesWithoutAnAgeThroughSeveralOutages(long aheadMillis) {
+        run(() -> {
+            long start = now();
+            for (int outage = 0; outage < 3; outage++) {
+                restartAllAfter(22_000);
+                sendWithoutAQueue(16_000, aheadMillis);
+            }
+
+            long queuedAt = start + 60_000;
+            assertThat(s.clients.writer().submitAt(queuedAt).accepts(queuedAt)).isTrue();
+        });
+    }
+
+    private void assertPromptThroughOutagesBesideASenderAheadBy(long aheadMillis) {
         run(() -> {
             long first = s.cluster.settings().windowOf(now());
             for (int outage = 0; outage < 4; outage++) {
@@ -86,7 +110,7 @@ class BeyondTheBoundTest {
     }
 
     @Test
-    void theyDoForAQueueThatWasSeenUntilTheNextOutage() {
+    void outagesAddUpForAQueueThatWasSeenUntilTheNextOne() {
         run(() -> {
             Writer writer = s.clients.writer();
             long start = now();

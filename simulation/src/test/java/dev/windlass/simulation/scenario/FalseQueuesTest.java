@@ -11,7 +11,6 @@ import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.Submission;
 import dev.windlass.engine.WindowSummary;
 import dev.windlass.engine.WriterTerms;
-import dev.windlass.knownbugs.KnownBug;
 import dev.windlass.simulation.check.Writer;
 import dev.windlass.simulation.workload.RetractedLinks;
 import dev.windlass.simulation.workload.Sums;
@@ -39,7 +38,6 @@ class FalseQueuesTest {
 
     /** Each has ended before the next begins, so no mark keeps the window open. */
     @Test
-    @KnownBug(fails = LAG)
     void norDoWritersThatSendIntoTheFirstOpenWindow() {
         assertUsualLagBeside(client -> sendAsNewWriter(client, s.cluster.settings()::startOf));
     }
