@@ -240,7 +240,7 @@ public record Report(Answer answer, Holdings holdings, Usage usage, Program prog
      *
      * @param window {@link Delayed#NONE} for a batch that does not show its age, but may be old
      * @param at when it was logged, as {@link Delayed#watchedMillis}
-     * @param overdue whether it had waited for longer than the grace
+     * @param overdue whether it had waited for longer than the grace or, if it does not show its age, may have
      * @param repeat whether it may have had its verdict already
      */
     public record Queued(long window, long at, boolean overdue, boolean repeat) {
