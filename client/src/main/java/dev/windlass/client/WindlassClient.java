@@ -292,6 +292,10 @@ public final class WindlassClient implements AutoCloseable {
         return new BackupClient(transport);
     }
 
+    public MoveClient moves() {
+        return new MoveClient(transport);
+    }
+
     public Tokens tokens() {
         return new Tokens(transport);
     }

@@ -383,7 +383,7 @@ public final class WindowReader {
 
     /**
      * Returns share number {@code part} of {@code parts} of a table of {@code windlass export}, as a Parquet file. The tables are
-     * {@code links}, {@code accounts} and {@code tags}. It needs the role admin.
+     * {@code links}, {@code accounts}, {@code tags} and {@code full}. It needs the role admin.
      */
     public InputStream tableOfExport(String table, int part, int parts) {
         return transport.export(Call.get("/v1/export")

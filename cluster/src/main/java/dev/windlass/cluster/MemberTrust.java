@@ -34,6 +34,14 @@ public final class MemberTrust implements X509TrustManager {
         }
     }
 
+    /** Returns the names that a certificate has beside its own host's and the loopback's. */
+    public static List<String> sharedNames(X509Certificate certificate) {
+        return hostNames(certificate).stream()
+                .skip(1)
+                .filter(name -> !LOOPBACK_NAMES.contains(name))
+                .toList();
+    }
+
     /** Goes by a node's latest list from now on. Call it before any port is open. */
     public void follow(KnownNodes nodes) {
         known = nodes;

@@ -87,6 +87,16 @@ public record NodeTls(
         }
     }
 
+    /** Returns the certificate in a node's identity file, valid or not. */
+    public static X509Certificate certificateIn(Path identityFile) throws IOException {
+        try {
+            KeyStore identity = X509Util.loadKeyStore(identityFile.toString(), "", "PEM");
+            return (X509Certificate) identity.getCertificate(identity.aliases().nextElement());
+        } catch (GeneralSecurityException | IllegalArgumentException e) {
+            throw new IOException(identityFile + " is not a key with a certificate", e);
+        }
+    }
+
     private static SSLContext contextOf(KeyManagerFactory keys, TrustManager trust) throws GeneralSecurityException {
         SSLContext context = SSLContext.getInstance(PROTOCOL);
         context.init(keys.getKeyManagers(), new TrustManager[] {trust}, null);

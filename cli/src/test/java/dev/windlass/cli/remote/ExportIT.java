@@ -98,12 +98,7 @@ class ExportIT {
             assertThat(succeed(moved, "account", "lone")).endsWith("lone,lone,1,0,0\n");
             Path again = directory.resolve("again");
             succeed(moved, "export", again.toString());
-            String inLastMoment = "(\\S+) \\1  %d %<d".formatted(end - 1);
-            assertThat(linksIn(again)).contains("lone lone  %d %<d".formatted(end - 1));
-            assertThat(linksIn(again).stream()
-                            .filter(link -> !link.matches(inLastMoment))
-                            .toList())
-                    .isEqualTo(expectedLinks());
+            assertThat(linksIn(again)).isEqualTo(expectedLinks());
         }
     }
 

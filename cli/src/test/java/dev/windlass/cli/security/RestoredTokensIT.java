@@ -50,6 +50,34 @@ class RestoredTokensIT {
     }
 
     @Test
+    void anAdminExportsAndTheSameCredentialsDoNotLoadThatUnasked() throws IOException {
+        Path original = Files.createDirectory(directory.resolve("original"));
+        Path moved = directory.resolve("moved");
+        Path export = directory.resolve("export");
+        try (RunningCluster cluster = RunningCluster.create(original, 1, "--secure", "--clock", "manual")) {
+            cluster.send(0, "first", "7,3,1000\n");
+            cluster.publish(0);
+            windlass(cluster, "token", "revoke", "first-read");
+            String admin = cluster.ask(0, node -> node.post("/v1/tokens/mover?roles=admin", ""))
+                    .json()
+                    .get("token")
+                    .asString();
+            launchAs(admin, cluster, "export", export).output();
+        }
+        Files.createDirectories(moved.resolve("data"));
+        Files.move(original.resolve(CREDENTIALS), moved.resolve(CREDENTIALS));
+
+        try (RunningCluster cluster = RunningCluster.create(moved, 1, "--secure", "--clock", "manual")) {
+            assertThat(launch(cluster, "ingest", export).failure()).contains("credentials", "--keep-tokens");
+            assertThat(cluster.get(0, "/v1/writers").text()).doesNotContain("ingest");
+            windlass(cluster, "ingest", export, "--keep-tokens");
+
+            assertThat(lookUp(cluster, firstToken(cluster, "read"))).isEqualTo(401);
+            assertThat(lookUp(cluster, firstToken(cluster, "admin"))).isEqualTo(200);
+        }
+    }
+
+    @Test
     void onlyAnAdminLetsTheWindowsOfARestoredClusterClose() throws IOException {
         Path backup = Launch.LAUNCHER.resolveSibling("cli/src/test/resources/backups/format-1");
         try (RunningCluster cluster =
@@ -74,10 +102,14 @@ class RestoredTokensIT {
     }
 
     private static Launch launch(RunningCluster cluster, Object... arguments) throws IOException {
+        return launchAs(firstToken(cluster, "admin"), cluster, arguments);
+    }
+
+    private static Launch launchAs(String token, RunningCluster cluster, Object... arguments) throws IOException {
         Map<String, String> environment = Map.of(
                 "WINDLASS_URL", "https://127.0.0.1:" + cluster.port(),
                 "WINDLASS_CA", CREDENTIALS + "/ca.pem",
-                "WINDLASS_TOKEN", firstToken(cluster, "admin"));
+                "WINDLASS_TOKEN", token);
         return Launch.startWith(environment, Launch.LAUNCHER, cluster.directory(), arguments);
     }
 

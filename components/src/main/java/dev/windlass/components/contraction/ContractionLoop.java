@@ -360,8 +360,9 @@ final class ContractionLoop implements Loop {
     }
 
     private Sightings sightings(Superstep step) {
-        Sightings keeper =
-                keepsLinks ? LinkKeeper.open(step, context, ends, step.aggregated(OPEN_EDGES)) : Sightings.NONE;
+        Sightings keeper = keepsLinks
+                ? new RealSightings(LinkKeeper.open(step, context, ends, step.aggregated(OPEN_EDGES)))
+                : Sightings.NONE;
         return copies == null ? keeper : new CopiedSightings(keeper, copied.rows());
     }
 

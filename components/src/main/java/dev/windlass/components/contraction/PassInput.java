@@ -4,17 +4,27 @@ import dev.windlass.api.Finish;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Table;
 import dev.windlass.components.common.LabelQueries;
+import dev.windlass.components.link.LoadRows;
 import dev.windlass.components.link.RowType;
 import java.util.List;
 
-/** Separates the links in a pass's input from its other rows, which are tags and retractions. */
+/** Separates the links in a pass's input from its other rows, which are tags, retractions and {@link LoadRows}. */
 final class PassInput {
     private static final int COUNT = 1;
 
     private PassInput() {}
 
+    /** Returns the links, and a stand-in for each account of an export. */
     static List<Rows> links(List<Rows> input) {
-        return input.stream().map(RowType::linksOf).toList();
+        return input.stream().map(PassInput::linksOf).toList();
+    }
+
+    private static Rows linksOf(Rows batch) {
+        Rows links = RowType.linksOf(batch);
+        if (links.size() < batch.size()) {
+            LoadRows.addStandIns(batch, links);
+        }
+        return links;
     }
 
     static long size(List<Rows> batches) {

@@ -10,6 +10,7 @@ import dev.windlass.components.contraction.caps.Standing;
 import dev.windlass.components.contraction.store.Binding;
 import dev.windlass.components.contraction.store.Handle;
 import dev.windlass.components.link.LinkRows;
+import dev.windlass.components.link.LoadRows;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,8 +49,13 @@ final class Screen {
         if (!binding.isRestricted()) {
             return binds;
         }
-        if (Handle.isSameAccount(one, other)
-                || !binding.mayBind(links.bytes(), LinkRows.kindOffset(links, row), LinkRows.kindLength(links, row))) {
+        if (Handle.isSameAccount(one, other)) {
+            if (counting != null && Standing.mayFill(one) && LoadRows.isStandInOfFull(links, row)) {
+                counting.tellFull(one, time);
+            }
+            return null;
+        }
+        if (!binding.mayBind(links.bytes(), LinkRows.kindOffset(links, row), LinkRows.kindLength(links, row))) {
             return null;
         }
         boolean hasFullEnd = Standing.isFull(one) || Standing.isFull(other);
@@ -108,6 +114,10 @@ final class Screen {
             if (!sighted.isFrequent(address) || isNews(address, Handle.address(neighbour), Standing.capIn(account))) {
                 Census.tell(owners, partition, account, Handle.address(neighbour), course.windowOf(time));
             }
+        }
+
+        void tellFull(long account, long time) {
+            Census.tellFull(owners, partition, account, course.windowOf(time));
         }
 
         private boolean isNews(long account, long neighbour, int cap) {

@@ -15,7 +15,10 @@ public enum RowType {
     RETRACTION(3),
     RETRACTED_ACCOUNT(4),
     RETRACTED_PAIR(5),
-    RETRACTED_LINK(6);
+    RETRACTED_LINK(6),
+    ACCOUNT(7),
+    FULL_ACCOUNT(8),
+    EXPIRY_HELD(9);
 
     public static final int HEADER_BYTES = 2;
 

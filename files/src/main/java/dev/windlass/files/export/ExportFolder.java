@@ -16,13 +16,17 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.SerializationFeature;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -36,13 +40,13 @@ import tools.jackson.databind.json.JsonMapper;
  * </pre>
  */
 public record ExportFolder(Path root) {
-    public static final int FORMAT = 1;
+    public static final int FORMAT = 2;
 
     private static final String DESCRIPTION = "export.json";
     private static final String DENY_LIST = "deny-list.parquet";
     private static final JsonMapper JSON = JsonMapper.builder()
             .enable(SerializationFeature.INDENT_OUTPUT)
-            .enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
+            .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
             .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
             .build();
 
@@ -52,8 +56,50 @@ public record ExportFolder(Path root) {
      * @param end the end of the window that was exported
      * @param parts how many files each table has
      * @param checksums the CRC-32C of each file
+     * @param origin null in format 1
      */
-    public record Description(int format, long window, long end, int parts, SortedMap<String, String> checksums) {}
+    public record Description(
+            int format,
+            long window,
+            long end,
+            int parts,
+            @Nullable Origin origin,
+            SortedMap<String, String> checksums) {
+        public Description {
+            Objects.requireNonNull(checksums);
+        }
+
+        /** Returns the tables that the export has. Format 1 lacks the full accounts. */
+        public List<ExportTable> tables() {
+            return tablesOf(format);
+        }
+    }
+
+    /**
+     * What a load must know of the exporting cluster.
+     *
+     * @param bindKinds null if all kinds bind
+     * @param firstTokens the hashes of all tokens that ever came with its credentials
+     * @param revokedTokens those of them that were revoked
+     */
+    public record Origin(
+            long windowMs,
+            @Nullable List<String> bindKinds,
+            Map<String, Integer> caps,
+            List<String> firstTokens,
+            List<String> revokedTokens) {
+        public Origin {
+            caps = new TreeMap<>(caps);
+            firstTokens = List.copyOf(firstTokens);
+            revokedTokens = List.copyOf(revokedTokens);
+        }
+
+        /** Tells whether the same links make the same ids full in a cluster with these settings. The kinds must be sorted. */
+        public boolean fillsLike(
+                long otherWindowMs, @Nullable List<String> otherKinds, Map<String, Integer> otherCaps) {
+            return windowMs == otherWindowMs && Objects.equals(bindKinds, otherKinds) && caps.equals(otherCaps);
+        }
+    }
 
     public record Denials(List<String> accounts, List<String> prefixes) {}
 
@@ -94,12 +140,12 @@ public record ExportFolder(Path root) {
     }
 
     /** Returns the content of {@link #descriptionFile}, once all other files are there. */
-    public byte[] describe(long window, long end, int parts) throws IOException {
+    public byte[] describe(long window, long end, int parts, Origin origin) throws IOException {
         SortedMap<String, String> checksums = new TreeMap<>();
-        for (String name : namesOfFiles(parts)) {
+        for (String name : namesOfFiles(FORMAT, parts)) {
             checksums.put(name, checksumOf(name));
         }
-        return JSON.writeValueAsBytes(new Description(FORMAT, window, end, parts, checksums));
+        return JSON.writeValueAsBytes(new Description(FORMAT, window, end, parts, origin, checksums));
     }
 
     /**
@@ -116,16 +162,18 @@ public record ExportFolder(Path root) {
         } catch (JacksonException e) {
             throw new CommandFailure(descriptionFile() + " is damaged, or is not from 'windlass export'", e);
         }
-        if (description.format != FORMAT) {
+        if (description.format < 1 || description.format > FORMAT) {
             throw new CommandFailure(
-                    root + " has the format " + description.format + ", and this release reads only " + FORMAT);
+                    root + " has the format " + description.format + ", and this release reads up to " + FORMAT);
         }
         if (description.parts < 1
                 || description.end < 1
-                || description.checksums.size() != 1 + (long) description.parts * ExportTable.values().length) {
+                || (description.origin == null) != (description.format == 1)
+                || description.checksums.size()
+                        != 1 + (long) description.parts * description.tables().size()) {
             throw new CommandFailure(descriptionFile() + " is damaged");
         }
-        for (String name : namesOfFiles(description.parts)) {
+        for (String name : namesOfFiles(description.format, description.parts)) {
             if (!Files.isRegularFile(root.resolve(name)) || !checksumOf(name).equals(description.checksums.get(name))) {
                 throw new CommandFailure(root.resolve(name) + " is missing, or has changed since it was exported");
             }
@@ -162,9 +210,15 @@ public record ExportFolder(Path root) {
         }
     }
 
-    private static List<String> namesOfFiles(int parts) {
+    private static List<ExportTable> tablesOf(int format) {
+        return Arrays.stream(ExportTable.values())
+                .filter(table -> format > 1 || table != ExportTable.FULL)
+                .toList();
+    }
+
+    private static List<String> namesOfFiles(int format, int parts) {
         List<String> names = new ArrayList<>(List.of(DENY_LIST));
-        for (ExportTable table : ExportTable.values()) {
+        for (ExportTable table : tablesOf(format)) {
             IntStream.range(0, parts).forEach(part -> names.add(nameOf(table, part)));
         }
         return names;

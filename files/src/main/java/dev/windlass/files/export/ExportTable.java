@@ -15,13 +15,15 @@ public enum ExportTable {
     /** The accounts that have no link. All others appear in the table of links. */
     ACCOUNTS,
     /** The tags that were added or removed by hand. Those that come from a prefix of ids are left out. */
-    TAGS;
+    TAGS,
+    /** The accounts that have passed their caps, each with the start of the window in which it did. */
+    FULL;
 
     public static ExportTable parse(String text) {
         return Arrays.stream(values())
                 .filter(table -> table.spelling().equals(text))
                 .findFirst()
-                .orElseThrow(() -> new IllegalArgumentException("it must be links, accounts or tags"));
+                .orElseThrow(() -> new IllegalArgumentException("it must be links, accounts, tags or full"));
     }
 
     public String spelling() {
@@ -38,6 +40,7 @@ public enum ExportTable {
                         new Column("time", TIME),
                         new Column("last_time", TIME));
             case ACCOUNTS -> List.of(new Column("account", TEXT));
+            case FULL -> List.of(new Column("account", TEXT), new Column("time", TIME));
             case TAGS -> List.of(new Column("account", TEXT), new Column("tag", TEXT), new Column("added", TRUTH));
         };
     }

@@ -172,6 +172,7 @@ public record BackupParts(Backend backend) {
     private void store(Description description, Optional<BackedUpLists.Step> restoreLists, Call call)
             throws InterruptedException {
         backend.revocations().restore(call.user(), description.revokedTokens());
+        backend.revocations().inherit(description.knownFirstTokens().orElse(List.of()));
         backend.stored().restore(description);
         backend.columns().restore(new ColumnPlaces(description.columns()));
         var _ = backend.savedTurns().update(_ -> SavedTurns.of(description));
@@ -221,7 +222,7 @@ public record BackupParts(Backend backend) {
         }
     }
 
-    private static String checkKeep(String text) {
+    static String checkKeep(String text) {
         if (!text.equals("keep")) {
             throw new IllegalArgumentException("it can only be keep");
         }

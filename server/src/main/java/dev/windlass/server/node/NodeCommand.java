@@ -80,6 +80,10 @@ public final class NodeCommand implements Callable<Integer> {
      */
     private static final Duration LONGEST_HANDOVER = Duration.ofMinutes(1);
 
+    // How long a node that departs waits for its disk to take the audit log's last counts.
+    private static final Duration LONGEST_AUDIT = Duration.ofSeconds(5);
+    private static final Duration LONGEST_AUDIT_ON_EXPIRY = Duration.ofMillis(250);
+
     private static final Departure EXPIRED = new Departure(Departure.START_AGAIN, "its certificate has expired");
 
     /** The engine's control code runs on virtual threads, which must not all wait for one carrier on a small machine. */
@@ -205,7 +209,7 @@ public final class NodeCommand implements Callable<Integer> {
                 .map(name -> CommandFailure.onBadInput(() -> Zones.requireName(name)))
                 .ifPresent(config.known()::setOwnZone);
         try (PidFile _ = pidFile == null ? null : PidFile.claim(pidFile, "Node " + id)) {
-            endOnDeparture(config, System.err);
+            endOnDeparture(config, System.err, security);
             security.ifPresent(secured -> departOnExpiry(config, secured));
             if (log != null) {
                 Files.createDirectories(log.toAbsolutePath().resolveSibling(""));
@@ -299,7 +303,7 @@ public final class NodeCommand implements Callable<Integer> {
      * Ends the process when the node has to leave the cluster. The node may be waiting anywhere in its start by then, so that is
      * done from another thread.
      */
-    private void endOnDeparture(NodeConfig config, PrintStream console) {
+    private void endOnDeparture(NodeConfig config, PrintStream console, Optional<NodeSecurity> security) {
         var _ = config.known()
                 .departure()
                 .thenAcceptAsync(
@@ -317,6 +321,8 @@ public final class NodeCommand implements Callable<Integer> {
                             if (running != null && restarts && !departure.equals(EXPIRED)) {
                                 running.handOver(LONGEST_HANDOVER);
                             }
+                            security.ifPresent(secured -> secured.finishAudit(
+                                    departure.equals(EXPIRED) ? LONGEST_AUDIT_ON_EXPIRY : LONGEST_AUDIT));
                             Runtime.getRuntime().halt(departure.exitStatus());
                         },
                         new Farewell());

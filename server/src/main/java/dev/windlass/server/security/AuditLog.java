@@ -81,6 +81,7 @@ final class AuditLog {
     private final Map<String, Long> bytesTodayByToken = new ConcurrentHashMap<>();
     private final ReadCounts counts = new ReadCounts();
     private volatile boolean lacksCounts;
+    private volatile boolean isEnding;
     private Group gathering = new Group();
     private LocalDate today;
     private volatile double fill;
@@ -101,8 +102,12 @@ final class AuditLog {
         return kind == Kind.READ && options.reads == AuditOptions.Reads.COUNTS;
     }
 
-    /** Writes all pending counts, including those of the present minute. Call it when the process ends. */
+    /**
+     * Writes all pending counts, including those of the present minute. Call it when the process is about to end. A read that comes
+     * later is written before it is answered.
+     */
     void finish() {
+        isEnding = true;
         writeCountsUpTo(clock.instant().plus(Duration.ofMinutes(1)));
     }
 
@@ -133,9 +138,12 @@ final class AuditLog {
     Group add(AuditLine line) {
         if (countsOnly() && line.token() != null) {
             Group counted = new Group();
-            counted.isWritten = !lacksCounts;
-            if (counted.isWritten) {
+            if (!lacksCounts) {
                 counts.add(clock.instant(), line.token().name(), line.calls());
+                if (isEnding) {
+                    finish();
+                }
+                counted.isWritten = !lacksCounts;
             }
             return counted;
         }

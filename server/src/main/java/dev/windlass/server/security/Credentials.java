@@ -3,6 +3,7 @@ package dev.windlass.server.security;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.windlass.cluster.MemberTrust;
+import dev.windlass.cluster.NodeTls;
 import dev.windlass.cluster.disk.DurableFiles;
 import dev.windlass.server.Addresses;
 import java.io.IOException;
@@ -14,9 +15,15 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The folder that holds a cluster's authority, its first tokens, and a folder to copy to each host. */
 public record Credentials(Path root) {
@@ -41,16 +48,23 @@ public record Credentials(Path root) {
     /**
      * Gives each host a new key and certificate. The authority and the first tokens are made only the first time.
      *
-     * @param sharedNames further names by which clients call any node
+     * @param sharedNames further names by which clients call any node, or null to keep those of the earlier certificates
      */
-    public void issue(List<String> hosts, List<String> sharedNames, Duration lifetime) throws IOException {
+    public void issue(List<String> hosts, @Nullable List<String> sharedNames, Duration lifetime) throws IOException {
         issue(hosts, sharedNames, lifetime, List.of());
     }
 
     /** Also replaces the first tokens of some roles. */
-    public void issue(List<String> hosts, List<String> sharedNames, Duration lifetime, List<Role> replaced)
+    public void issue(List<String> hosts, @Nullable List<String> sharedNames, Duration lifetime, List<Role> replaced)
             throws IOException {
-        Stream.concat(hosts.stream(), sharedNames.stream()).forEach(Addresses::checkHost);
+        hosts.forEach(Addresses::checkHost);
+        Map<String, List<String>> furtherNames = new LinkedHashMap<>();
+        if (sharedNames != null) {
+            sharedNames.forEach(Addresses::checkHost);
+        }
+        for (String host : hosts) {
+            furtherNames.put(host, sharedNames == null ? sharedNamesOf(host) : sharedNames);
+        }
         Files.createDirectories(root, OWNER_ONLY);
         boolean empty = DurableFiles.list(root).isEmpty();
         if (!empty && Files.notExists(authorityFile()) && Files.notExists(keyFile())) {
@@ -64,7 +78,10 @@ public record Credentials(Path root) {
             byte[] firstTokens = firstTokens(withNewSecret).toJson();
             DurableFiles.replace(authorityFile(), authority.publicPem().getBytes(UTF_8));
             for (String host : hosts) {
-                List<String> names = Stream.of(List.of(host), MemberTrust.LOOPBACK_NAMES, sharedNames)
+                List<String> names = Stream.of(
+                                List.of(host),
+                                MemberTrust.LOOPBACK_NAMES,
+                                Objects.requireNonNull(furtherNames.get(host)))
                         .flatMap(List::stream)
                         .distinct()
                         .toList();
@@ -75,6 +92,26 @@ public record Credentials(Path root) {
             }
         } catch (GeneralSecurityException e) {
             throw new IOException("Cannot make a certificate: " + e.getMessage(), e);
+        }
+    }
+
+    /** Returns the further names on a host's certificate. For a host that has none yet, they are those on the newest certificate. */
+    private List<String> sharedNamesOf(String host) throws IOException {
+        Path hosts = root.resolve(HOSTS);
+        Optional<Path> model = (Files.exists(hosts) ? DurableFiles.list(hosts) : List.<Path>of())
+                .stream()
+                        .map(folder -> folder.resolve(IDENTITY))
+                        .filter(Files::exists)
+                        .max(Comparator.comparing((Path file) -> file.startsWith(folderOf(host)))
+                                .thenComparingLong(file -> file.toFile().lastModified()));
+        if (model.isEmpty()) {
+            return List.of();
+        }
+        try {
+            return MemberTrust.sharedNames(NodeTls.certificateIn(model.orElseThrow()));
+        } catch (IOException e) {
+            throw new IOException(
+                    e.getMessage() + ". So its names cannot be kept: give them with --http-host, or '' for none", e);
         }
     }
 

@@ -10,6 +10,7 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -40,8 +41,9 @@ public final class CredentialsCommand implements Callable<Integer> {
             names = "--http-host",
             split = ",",
             paramLabel = "NAME",
-            description = "Further names by which clients call the nodes, such as a load balancer's.")
-    private List<String> httpHosts = new ArrayList<>();
+            description = "Further names by which clients call the nodes, such as a load balancer's, or '' for none."
+                    + " Default: those of the earlier certificates in DIR.")
+    private @Nullable List<String> httpHosts;
 
     @Option(names = "--days", paramLabel = "N", description = "How long the certificates are valid. Default: 825.")
     private int days = Credentials.DEFAULT_DAYS;
@@ -64,8 +66,11 @@ public final class CredentialsCommand implements Callable<Integer> {
                 .map(NodeAddress::host)
                 .distinct()
                 .toList();
+        List<String> sharedNames = httpHosts == null
+                ? null
+                : httpHosts.stream().filter(name -> !name.isEmpty()).toList();
         try {
-            credentials.issue(hosts, httpHosts, Duration.ofDays(days), replaced);
+            credentials.issue(hosts, sharedNames, Duration.ofDays(days), replaced);
         } catch (IllegalArgumentException e) {
             throw new CommandFailure(String.valueOf(e.getMessage()), e);
         }

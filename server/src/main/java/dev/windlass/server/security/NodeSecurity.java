@@ -1,5 +1,6 @@
 package dev.windlass.server.security;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.windlass.cluster.MemberTrust;
 import dev.windlass.cluster.NodeTls;
 import dev.windlass.cluster.RareLog;
@@ -40,7 +41,7 @@ public final class NodeSecurity implements Guard {
     private static final Duration TIDY_INTERVAL = Duration.ofSeconds(5);
     private static final int MAX_TOKEN_CALLS = 16;
 
-    private record Started(TokenGuard guard, TokenCalls calls) {}
+    private record Started(TokenGuard guard, TokenCalls calls, AuditLog reads) {}
 
     private final RareLog log = new RareLog(LOG);
     private final NodeTls tls;
@@ -98,14 +99,24 @@ public final class NodeSecurity implements Guard {
             };
             var _ = tidier.scheduleWithFixedDelay(tidy, 0, TIDY_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
         }
-        Runtime.getRuntime().addShutdownHook(new Thread(() -> audit.values().forEach(AuditLog::finish)));
+        AuditLog reads = Objects.requireNonNull(audit.get(Kind.READ));
+        Runtime.getRuntime().addShutdownHook(new Thread(reads::finish));
         CertificateExpiry expiry = CertificateExpiry.of(tls);
         metrics.showCertificateExpiry(expiry.time());
         var _ = tidier.scheduleWithFixedDelay(() -> expiry.warning().ifPresent(LOG::warn), 0, 1, TimeUnit.HOURS);
         started = new Started(
                 new TokenGuard(known, kind -> Objects.requireNonNull(audit.get(kind)), clock),
-                new TokenCalls(register, known));
+                new TokenCalls(register, known),
+                reads);
         Thread.ofPlatform().name("tokens").daemon().start(() -> keepFresh(known));
+    }
+
+    /** Writes the audit log's counts of reads, for a node that will end without its shutdown hooks. It gives the disk up to {@code limit}. */
+    public void finishAudit(Duration limit) {
+        Started parts = started;
+        if (parts != null) {
+            Uninterruptibles.joinUninterruptibly(Thread.ofPlatform().daemon().start(parts.reads::finish), limit);
+        }
     }
 
     @Override

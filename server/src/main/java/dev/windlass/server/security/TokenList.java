@@ -28,6 +28,7 @@ import tools.jackson.databind.json.JsonMapper;
  *     those that it began with, one for each role.
  * @param foreign those of {@code adopted} that only a restore has brought, and that so have never worked in this cluster. Release
  *     0.5.0 drops the field, which at worst makes a restore revoke more.
+ * @param inherited the hashes of the first tokens of the clusters from whose backups or exports this one got its data
  */
 record TokenList(
         int format,
@@ -35,7 +36,10 @@ record TokenList(
         List<String> adopted,
 
         @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<String> foreign) {
+        List<String> foreign,
+
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<String> inherited) {
     static final int MAX_TOKENS = 1_000;
 
     /** Format 1 had no expiry, and a release that ignored it would accept a token for ever. */
@@ -46,7 +50,7 @@ record TokenList(
             .build();
 
     static TokenList of(List<Token> tokens) {
-        return new TokenList(FORMAT, tokens, List.of(), List.of());
+        return new TokenList(FORMAT, tokens, List.of(), List.of(), List.of());
     }
 
     static TokenList read(Path file) throws IOException {
@@ -90,7 +94,7 @@ record TokenList(
         if (kept.size() >= MAX_TOKENS) {
             throw new Problem(409, "A cluster holds at most " + MAX_TOKENS + " tokens");
         }
-        return new TokenList(FORMAT, plus(kept, token), adopted, foreign);
+        return new TokenList(FORMAT, plus(kept, token), adopted, foreign, inherited);
     }
 
     /**
@@ -112,7 +116,7 @@ record TokenList(
         if (rest.stream().noneMatch(other -> other.roles().contains(Role.ADMIN) && !other.hasExpired(nowMillis))) {
             throw new Problem(409, token.name() + " is the last token with the role admin. Create another first");
         }
-        return new TokenList(FORMAT, rest, adopted, foreign);
+        return new TokenList(FORMAT, rest, adopted, foreign, inherited);
     }
 
     /**
@@ -124,7 +128,11 @@ record TokenList(
         for (Token token : first.tokens) {
             if (!adopted.contains(token.sha256())) {
                 list = new TokenList(
-                        FORMAT, plus(list.others(token.name()), token), plus(list.adopted, token.sha256()), foreign);
+                        FORMAT,
+                        plus(list.others(token.name()), token),
+                        plus(list.adopted, token.sha256()),
+                        foreign,
+                        inherited);
             }
         }
         return list.barring(first.adopted.stream());
@@ -152,7 +160,7 @@ record TokenList(
                 .toList();
         List<String> neverHere = Stream.concat(foreign.stream(), hashes.stream().filter(not(adopted::contains)))
                 .toList();
-        return new TokenList(FORMAT, rest, adopted, neverHere).barring(hashes.stream());
+        return new TokenList(FORMAT, rest, adopted, neverHere, inherited).barring(hashes.stream());
     }
 
     /**
@@ -163,7 +171,7 @@ record TokenList(
     TokenList withoutOffspringOf(List<String> hashes, @Nullable String spared) {
         Predicate<Token> isFirst = token -> adopted.contains(token.sha256());
         List<String> original = adopted.stream().limit(Role.values().length).toList();
-        boolean isSound = hashes.stream().filter(not(foreign::contains)).noneMatch(adopted::contains)
+        boolean isSound = hashes.stream().noneMatch(this::isOwn)
                 || tokens.stream()
                         .filter(token -> original.contains(token.sha256()))
                         .anyMatch(token -> token.roles().contains(Role.ADMIN) && !hashes.contains(token.sha256()));
@@ -175,15 +183,27 @@ record TokenList(
                                 .filter(isFirst.or(token -> token.name().equals(spared)))
                                 .toList(),
                         adopted,
-                        foreign);
+                        foreign,
+                        inherited);
+    }
+
+    TokenList inheriting(List<String> hashes) {
+        List<String> all =
+                Stream.concat(inherited.stream(), hashes.stream()).distinct().toList();
+        return all.equals(inherited) ? this : new TokenList(FORMAT, tokens, adopted, foreign, all);
+    }
+
+    /** Tells whether a first token has ever come with this cluster's own credentials. */
+    boolean isOwn(String hash) {
+        return adopted.contains(hash) && !foreign.contains(hash);
     }
 
     private TokenList barring(Stream<String> hashes) {
         List<String> barred = Stream.concat(adopted.stream(), hashes).distinct().toList();
-        return barred.equals(adopted) ? this : new TokenList(FORMAT, tokens, barred, foreign);
+        return barred.equals(adopted) ? this : new TokenList(FORMAT, tokens, barred, foreign, inherited);
     }
 
-    private boolean holds(String hash) {
+    boolean holds(String hash) {
         return tokens.stream().anyMatch(token -> token.sha256().equals(hash));
     }
 

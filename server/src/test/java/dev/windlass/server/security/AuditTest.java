@@ -173,6 +173,16 @@ class AuditTest {
     }
 
     @Test
+    void aReadThatAStoppingNodeAnswersIsCountedFirst() throws IOException, InterruptedException {
+        options.reads = AuditOptions.Reads.COUNTS;
+        logs.get(Kind.READ).finish();
+
+        admit(Access.READ, "/v1/accounts/ann").beforeSending();
+
+        assertThat(linesOf("read")).map(line -> line.get("reads").asInt()).containsExactly(1);
+    }
+
+    @Test
     void aSecretInTheWrongPlaceIsNotRecorded() {
         assertRefused(401, () -> guard.admit(new Arrival(Access.READ, "here", "GET", "/?t=" + secret, secret, secret)));
 

@@ -48,6 +48,26 @@ class CredentialsTest {
     }
 
     @Test
+    void aRenewalAndANewHostKeepTheSharedNamesUntilOthersAreGiven() throws IOException {
+        Credentials credentials = new Credentials(directory.resolve("ours"));
+        credentials.issue(List.of("a"), List.of("balancer.test", "10.0.0.9"), DAY);
+
+        credentials.issue(List.of("b", "a"), null, DAY);
+
+        assertThat(namesOf(credentials, "a"))
+                .containsExactly("a", "localhost", "127.0.0.1", "balancer.test", "10.0.0.9");
+        assertThat(namesOf(credentials, "b"))
+                .containsExactly("b", "localhost", "127.0.0.1", "balancer.test", "10.0.0.9");
+        credentials.issue(List.of("a"), List.of(), DAY);
+        assertThat(namesOf(credentials, "a")).containsExactly("a", "localhost", "127.0.0.1");
+    }
+
+    private static List<String> namesOf(Credentials credentials, String host) throws IOException {
+        return MemberTrust.hostNames(
+                new NodeSecurity(credentials.folderOf(host), host).tls().certificate());
+    }
+
+    @Test
     void aFolderFromBeforeTheLatestReplacementOfAFirstTokenDoesNotUndoIt() throws IOException {
         Credentials credentials = issue("ours", "a", DAY);
         Path secret = credentials.root().resolve("admin.token");

@@ -156,6 +156,47 @@ class RevocationsTest {
                 .hasMessageContaining("0.6.0 or earlier");
     }
 
+    @Test
+    void theCredentialsOfAnOriginalsOriginalAreRefusedToo() throws InterruptedException {
+        Revocations standby = new Revocations(new FlakyMetadata());
+        standby.inherit(backUpWith(first));
+        register.update(list -> list.adopting(TokenList.of(List.of(first))));
+
+        assertThatThrownBy(() -> revocations.requireOtherCredentials(standby.firstTokens(), standby.save()))
+                .hasMessageContaining("has the credentials");
+    }
+
+    @Test
+    void anExportIsRefusedByItsOriginsCredentialsAndOtherwiseRevokesOnce() throws InterruptedException {
+        Token read = new Token("first-read", List.of(Role.READ), 0, Secrets.hash(Secrets.create()));
+        Token operator = new Token("ann", List.of(Role.ADMIN), 1, Secrets.hash(Secrets.create()));
+        Token later = new Token("app", List.of(Role.READ), 2, Secrets.hash(Secrets.create()));
+        List<String> ofOrigin = List.of(first.sha256(), read.sha256());
+        User ann = new User("ann", true);
+        register.update(
+                list -> list.adopting(TokenList.of(List.of(first, read))).with(operator));
+
+        assertThatThrownBy(() -> revocations.load(ann, ofOrigin, revoked, /* keepsTokens= */ false))
+                .hasMessageContainingAll("after the export", "first-read", "--keep-tokens");
+        assertThatThrownBy(() -> revocations.load(ann, ofOrigin, revoked, /* keepsTokens= */ true))
+                .hasMessageContaining("hold on every node");
+        register.update(list -> list.with(later));
+        assertThatThrownBy(() -> revocations.load(ann, ofOrigin, revoked, /* keepsTokens= */ true))
+                .hasMessageContaining("hold on every node");
+
+        assertThat(register.read().tokens()).containsExactly(read, operator, later);
+    }
+
+    @Test
+    void anExportGoesIntoAClusterWithNewCredentialsAtOnce() throws InterruptedException {
+        register.update(list -> list.adopting(TokenList.of(List.of(other))));
+
+        revocations.load(new User("first-admin", true), revoked, revoked, /* keepsTokens= */ false);
+
+        assertThat(register.read().tokens()).containsExactly(other);
+        assertThat(revocations.save()).isEqualTo(revoked);
+    }
+
     private static List<String> backUpWith(Token token) throws InterruptedException {
         TokenRegister original = new TokenRegister(new FlakyMetadata());
         original.update(list -> list.adopting(TokenList.of(List.of(token))));

@@ -19,6 +19,7 @@ import dev.windlass.server.endpoints.BackedUpLists;
 import dev.windlass.server.endpoints.Backend;
 import dev.windlass.server.endpoints.JobService;
 import dev.windlass.server.endpoints.Lanes;
+import dev.windlass.server.endpoints.MovedTokens;
 import dev.windlass.server.http.Problem;
 import dev.windlass.server.http.Route;
 import dev.windlass.server.metrics.ClusterGauge;
@@ -66,7 +67,9 @@ public final class Components implements JobService {
                         new Retracting(backend, this).routes(lanes),
                         new Watching(backend, this).routes(lanes),
                         new ListBackups(backend, this).routes(lanes),
-                        new Exports(backend, this).routes(lanes))
+                        new Exports(backend, this).routes(lanes),
+                        new MovedTokens(backend).routes(lanes),
+                        new ExportLoading(backend, this).routes(lanes))
                 .flatMap(List::stream)
                 .map(Components::refusingStrangers)
                 .toList();

@@ -39,6 +39,7 @@ record Denying(Backend backend, Components components) {
     List<Route> routes(Lanes lanes) {
         return List.of(
                 get("/v1/deny-list", READ, lanes.lists(), this::list),
+                get("/v1/export/deny-list", ADMIN, lanes.lists(), this::list),
                 post("/v1/deny-list/add", ADMIN, lanes.lists(), this::add)
                         .taking("from")
                         .withBody(),

@@ -60,6 +60,15 @@ record GraphExports(Backend backend, Components components) {
                                                 link.lastTime())));
                     case ACCOUNTS ->
                         export.readUnlinked(partition, writing(out, window, id -> Arrays.asList(id.toString())));
+                    case FULL ->
+                        export.readFull(
+                                partition,
+                                writing(
+                                        out,
+                                        window,
+                                        full -> Arrays.asList(
+                                                full.account().toString(),
+                                                backend.settings().startOf(full.window()))));
                     case TAGS ->
                         export.readTags(
                                 partition,

@@ -1,5 +1,6 @@
 package dev.windlass.service.endpoints;
 
+import dev.windlass.api.Keys;
 import dev.windlass.api.Rows;
 import dev.windlass.engine.KeyState;
 import dev.windlass.engine.Submission;
@@ -46,6 +47,20 @@ final class OrderedChanges {
 
     static Submission holding(CallHead call, Submission change) {
         return Ingest.heldTime(call).map(change::holding).orElse(change);
+    }
+
+    /**
+     * Returns a hash of rows with a time and one more field, by which a repeat is recognised. Stored verdicts depend on it, so it must
+     * not change.
+     */
+    static long fingerprintOf(Rows rows) {
+        long hash = Keys.hash(rows.bytes(), 0, rows.bytesOffset(rows.size()));
+        for (int row = 0; row < rows.size(); row++) {
+            hash = Keys.mix(hash + rows.get(row, 1));
+            long time = rows.get(row, 0);
+            hash = time == 0 ? hash : Keys.mix(hash + time);
+        }
+        return hash;
     }
 
     private static void takeKey(Engine engine, Submission change, String key) {

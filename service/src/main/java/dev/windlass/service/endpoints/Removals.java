@@ -161,7 +161,7 @@ record Removals(Backend backend, Components components) {
                             writeName(current, RetractedNames.in(input, row));
                         }
                     }
-                    case LINK, TAG_ADDED, TAG_REMOVED -> {}
+                    case LINK, TAG_ADDED, TAG_REMOVED, ACCOUNT, FULL_ACCOUNT, EXPIRY_HELD -> {}
                 }
             }
         }

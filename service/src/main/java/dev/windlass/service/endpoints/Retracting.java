@@ -4,7 +4,6 @@ import static dev.windlass.server.endpoints.Routes.get;
 import static dev.windlass.server.endpoints.Routes.post;
 import static dev.windlass.server.http.Access.ADMIN;
 import static dev.windlass.server.http.Access.INGEST;
-import static dev.windlass.server.http.Access.READ;
 import static dev.windlass.server.http.Access.READ_OR_ADMIN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -72,7 +71,7 @@ final class Retracting implements DenyThenRetract.Maker {
         return List.of(
                 post("/v1/retractions", ADMIN, lanes.retractions(), this::submit)
                         .withBody(),
-                get("/v1/retractions", READ, lanes.reads(), this::list).taking("limit", "cursor"),
+                get("/v1/retractions", READ_OR_ADMIN, lanes.reads(), this::list).taking("limit", "cursor"),
                 get("/v1/removals", INGEST, lanes.reads(), new Removals(backend, components)::export)
                         .taking("from"),
                 get("/v1/retractions/{id}", READ_OR_ADMIN, lanes.reads(), this::show),

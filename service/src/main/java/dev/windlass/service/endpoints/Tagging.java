@@ -3,7 +3,6 @@ package dev.windlass.service.endpoints;
 import static dev.windlass.server.endpoints.Routes.post;
 import static dev.windlass.server.http.Access.INGEST_OR_ADMIN;
 
-import dev.windlass.api.Keys;
 import dev.windlass.api.Rows;
 import dev.windlass.components.ComponentsJob;
 import dev.windlass.components.contraction.tags.TagPrefixes;
@@ -20,11 +19,9 @@ import dev.windlass.server.http.Call;
 import dev.windlass.server.http.Problem;
 import dev.windlass.server.http.Reply;
 import dev.windlass.server.http.Route;
-import dev.windlass.server.input.JsonValues;
 import dev.windlass.service.lists.TagNames;
 import dev.windlass.text.DateRange;
 import dev.windlass.text.Times;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -34,21 +31,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JsonParser;
-import tools.jackson.core.JsonToken;
 
 /**
  * Gives accounts a tag, or takes it away. Such a change is input, as links are. It shows from the window that the engine gives it,
  * or from the window of its own time if that is later.
  */
 record Tagging(Backend backend, Components components) {
-    /** How many copies of the rows are in the heap: the rows themselves, and their frame on its way to another node. */
-    private static final int COPIES = 2;
-
-    /** The bytes of a row's fields, its offset and its header. */
-    private static final int BYTES_PER_ROW = 32;
-
     List<Route> routes(Lanes lanes) {
         return List.of(
                 post(
@@ -75,12 +63,12 @@ record Tagging(Backend backend, Components components) {
         Optional<String> givenKey = call.header(Ingest.KEY_HEADER, Ingest::checkKey);
         Turn turn = Turns.of(call, givenKey.isPresent()).orElse(null);
         long until = Math.min(call.parameter("until", Times::parseMillis).orElse(Long.MIN_VALUE), DateRange.END_MILLIS);
-        Body body = new Body(call);
+        DatedAccounts body = new DatedAccounts(call);
         Rows rows = rowsOf(call, tag, added, body);
         String key = givenKey.orElseGet(() -> UUID.randomUUID().toString());
         Submission change = OrderedChanges.holding(
                 call,
-                Submission.ordered(key, fingerprintOf(rows), rows, new byte[0], until)
+                Submission.ordered(key, OrderedChanges.fingerprintOf(rows), rows, new byte[0], until)
                         .inTurn(turn));
         TagNames names = components.services().tagNames();
         if (added && !rows.isEmpty() && !names.isKnown(tag) && OrderedChanges.isNew(backend.engine(), change, key)) {
@@ -100,49 +88,9 @@ record Tagging(Backend backend, Components components) {
         reply.json(fields);
     }
 
-    /** The accounts of a change, and perhaps a time for each. */
-    private static final class Body {
-        final List<AccountIds> slices = new ArrayList<>();
-
-        @Nullable
-        LongList times;
-
-        Body(Call call) {
-            call.jsonFields(Map.of("accounts", ids -> slices.addAll(Accounts.readIds(ids)), "times", this::readTimes));
-            if (slices.isEmpty()) {
-                throw Problem.badRequest("The body needs the field accounts");
-            }
-            if (times != null
-                    && times.size()
-                            != slices.stream().mapToInt(AccountIds::size).sum()) {
-                throw Problem.badRequest("times must have one time for each of the accounts");
-            }
-        }
-
-        private void readTimes(JsonParser array) {
-            if (array.currentToken() != JsonToken.START_ARRAY) {
-                throw new IllegalArgumentException("times must be an array");
-            }
-            LongList all = new LongArrayList();
-            while (array.nextToken() != JsonToken.END_ARRAY) {
-                if (all.size() == Accounts.MAX_LOOKUP) {
-                    throw new Problem(413, "One call takes at most " + Accounts.MAX_LOOKUP + " times");
-                }
-                all.add(JsonValues.time("times[" + all.size() + "]", array));
-            }
-            times = all;
-        }
-    }
-
-    private static Rows rowsOf(Call call, String tag, boolean added, Body body) {
-        List<AccountIds> slices = body.slices;
-        long bytes = slices.stream()
-                .mapToLong(ids -> (long) ids.size() * (BYTES_PER_ROW + tag.length())
-                        + ids.rows().bytesOffset(ids.size()))
-                .sum();
-        // One more copy, since an array that grows exists twice for a moment.
-        call.room().holdOnly((COPIES + 1) * bytes);
-        Rows rows = TagRows.of(tag, added, slices.toArray(AccountIds[]::new));
+    private static Rows rowsOf(Call call, String tag, boolean added, DatedAccounts body) {
+        body.holdRoomForRows(call, tag.length());
+        Rows rows = TagRows.of(tag, added, body.slices.toArray(AccountIds[]::new));
         LongList times = body.times;
         for (int row = 0; times != null && row < rows.size(); row++) {
             rows.set(row, TagRows.TIME, times.getLong(row));
@@ -161,16 +109,5 @@ record Tagging(Backend backend, Components components) {
                 .latestWindow()
                 .ifPresent(latest -> names.addAll(components.ringReader(latest).tagNames()));
         return names;
-    }
-
-    /** Returns a hash of the rows, by which a repeat is recognised. Stored verdicts depend on it, so it must not change. */
-    private static long fingerprintOf(Rows rows) {
-        long hash = Keys.hash(rows.bytes(), 0, rows.bytesOffset(rows.size()));
-        for (int row = 0; row < rows.size(); row++) {
-            hash = Keys.mix(hash + rows.get(row, TagRows.ACCOUNT));
-            long time = rows.get(row, TagRows.TIME);
-            hash = time == 0 ? hash : Keys.mix(hash + time);
-        }
-        return hash;
     }
 }

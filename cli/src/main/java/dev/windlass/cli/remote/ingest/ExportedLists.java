@@ -36,19 +36,9 @@ final class ExportedLists {
      * reject some of them.
      */
     void send() throws IOException {
-        Map<Change, List<String>> gathered = new LinkedHashMap<>();
-        for (int part = 0; part < export.parts(); part++) {
-            folder.read(ExportTable.TAGS, part, row -> {
-                Change change = new Change(row.getString("tag"), row.getBoolean("added"));
-                List<String> accounts = gathered.computeIfAbsent(change, _ -> new ArrayList<>());
-                accounts.add(row.getString("account"));
-                if (accounts.size() == ACCOUNTS_IN_A_CHANGE) {
-                    send(change, accounts);
-                    gathered.remove(change);
-                }
-            });
-        }
-        gathered.forEach(this::send);
+        // A cluster ignores the removal of a tag that it has never heard of, so the additions go first.
+        sendTags(/* added= */ true);
+        sendTags(/* added= */ false);
         ExportFolder.Denials denials = folder.denials();
         if (!denials.accounts().isEmpty()) {
             var _ = client.denyList().add(denials.accounts());
@@ -59,6 +49,25 @@ final class ExportedLists {
         System.out.printf(
                 "%d changes of tags, and %d entries of the deny-list%n",
                 accountsSent, denials.accounts().size() + denials.prefixes().size());
+    }
+
+    private void sendTags(boolean added) throws IOException {
+        Map<Change, List<String>> gathered = new LinkedHashMap<>();
+        for (int part = 0; part < export.parts(); part++) {
+            folder.read(ExportTable.TAGS, part, row -> {
+                if (row.getBoolean("added") != added) {
+                    return;
+                }
+                Change change = new Change(row.getString("tag"), added);
+                List<String> accounts = gathered.computeIfAbsent(change, _ -> new ArrayList<>());
+                accounts.add(row.getString("account"));
+                if (accounts.size() == ACCOUNTS_IN_A_CHANGE) {
+                    send(change, accounts);
+                    gathered.remove(change);
+                }
+            });
+        }
+        gathered.forEach(this::send);
     }
 
     /**

@@ -12,7 +12,6 @@ import dev.windlass.client.Status;
 import dev.windlass.client.WindlassClient;
 import dev.windlass.client.WindlassException;
 import dev.windlass.client.Window;
-import dev.windlass.files.ExportedLinks;
 import dev.windlass.files.FileOptions;
 import dev.windlass.files.LinkFile;
 import dev.windlass.files.RecordFile;
@@ -86,8 +85,23 @@ public final class IngestCommand extends RemoteCommand {
                     "For rows whose window has closed: reject, or restamp them into the first open window. Default: reject.")
     private LateRows.Choice late = LateRows.Choice.REJECT;
 
+    /**
+     * Loads an export into a cluster with its origin's credentials. It is off because a first token that was revoked after the export
+     * would then work again. Turn it on once those are revoked here too. It affects access and not speed, so nothing was measured. See
+     * journal/bugs/security/move-revives-first-tokens.md.
+     */
+    @Option(
+            names = "--keep-tokens",
+            description =
+                    "Loads an export although the cluster has its origin's credentials. First revoke here any first"
+                            + " token that was revoked after the export.")
+    private boolean keepsTokens;
+
     private LateRows lateRows = LateRows.rejected();
     private boolean isNamedWriter;
+
+    /** Is set only if the files are an export. */
+    private ExportFolder.Description exported;
 
     @Mixin
     private FileOptions options;
@@ -103,7 +117,9 @@ public final class IngestCommand extends RemoteCommand {
         // Register the writer even while a restore is running, so that it is there before an admin can confirm that all
         // senders are.
         Status cluster = statusOnce(_ -> true, impatient, new Tally(err()));
-        export().ifPresent(_ -> requireFitForExport(cluster));
+        export().ifPresentOrElse(
+                        folder -> prepareForExport(folder, cluster),
+                        () -> refuse("files that are no export", "--keep-tokens"));
         Optional<String> name = nameOfWriter(impatient, cluster);
         isNamedWriter = name.isPresent();
         try (WindlassClient client = connect(patience);
@@ -232,7 +248,8 @@ public final class IngestCommand extends RemoteCommand {
                 .findFirst();
     }
 
-    private void requireFitForExport(Status cluster) {
+    /** Checks the export and the cluster, and carries the revocations over. It comes before the writer, so a refusal leaves none. */
+    private void prepareForExport(ExportFolder folder, Status cluster) {
         refuse("an export", "--late", "--as-new", "--tags");
         optionsOfMixin("options").forEach(option -> refuse("an export", option.split("=", 2)[0]));
         if (files.size() > 1) {
@@ -242,31 +259,31 @@ public final class IngestCommand extends RemoteCommand {
         if (!cluster.isOnManualClock() || cluster.restored()) {
             throw new CommandFailure("an export goes into a new cluster that has --clock manual");
         }
+        try (WindlassClient client = connect(patience)) {
+            exported = folder.check();
+            ExportLoad.carryRevocations(exported, client, keepsTokens);
+        } catch (IOException e) {
+            throw unreadable(folder, e);
+        }
+    }
+
+    private static CommandFailure unreadable(ExportFolder folder, IOException cause) {
+        return new CommandFailure("cannot read the export in " + folder.root() + ": " + cause.getMessage(), cause);
     }
 
     private WatermarkLimit sendExport(ExportFolder folder, WindlassClient client, LongConsumer watermark, Tally tally)
             throws InterruptedException {
+        Status cluster = statusOnceReady(client, tally);
+        ExportLoad load = new ExportLoad(folder, exported, client, cluster);
+        WatermarkLimit watermarkLimit = WatermarkLimit.ofExport(cluster, load.lastWindow());
+        ExportLoad.LinkSender sender = (links, accounts) -> new Upload(
+                        client, () -> statusOnceReady(client, tally), patience, watermarkLimit, links, tally, lateRows)
+                .run(cluster, Optional.of(watermark), asNew, accounts);
         try {
-            ExportFolder.Description export = folder.check();
-            Status cluster = statusOnceReady(client, tally);
-            long lastWindow = cluster.windowOf(export.end() - 1);
-            WatermarkLimit watermarkLimit = WatermarkLimit.ofExport(cluster, lastWindow);
-            try (SortedRows links = ExportedLinks.read(folder, export, Duration.ofMillis(cluster.windowMs()), tally)) {
-                new Upload(
-                                client,
-                                () -> statusOnceReady(client, tally),
-                                patience,
-                                watermarkLimit,
-                                links,
-                                tally,
-                                lateRows)
-                        .run(cluster, Optional.of(watermark), asNew, tags);
-            }
-            watermark.accept(cluster.startOf(lastWindow));
-            new ExportedLists(client, folder, export).send();
+            load.run(sender, watermark, tally);
             return watermarkLimit;
         } catch (IOException e) {
-            throw new CommandFailure("cannot read the export in " + folder.root() + ": " + e.getMessage(), e);
+            throw unreadable(folder, e);
         }
     }
 

@@ -25,7 +25,7 @@ import java.util.Queue;
 import picocli.CommandLine.Option;
 
 /** The files of {@code ingest --tags}. Their batches go between those of the links, in the order of their first windows. */
-final class TagUploads implements AutoCloseable {
+final class TagUploads implements Companions, AutoCloseable {
     private static final int STEP_ROWS = 8_192;
 
     @Option(
@@ -87,7 +87,11 @@ final class TagUploads implements AutoCloseable {
      * Shows all rows, of links and of tags, to the {@link WatermarkLimit} before any is sent. A batch of tags may reach months past
      * the links beside it, and only the rows in between tell whether its last rows have mistaken times.
      */
-    void survey(SortedRows links, WatermarkLimit watermarkLimit) {
+    @Override
+    public boolean survey(SortedRows links, WatermarkLimit watermarkLimit) {
+        if (!areGiven()) {
+            return false;
+        }
         record Source(SortedRows rows, Rows taken) {}
         List<Source> sources = new ArrayList<>(List.of(new Source(links, new Rows(FileLinks.WIDTH))));
         uploads.forEach(upload -> sources.add(new Source(upload.rows(), new Rows(TagFile.WIDTH))));
@@ -113,10 +117,11 @@ final class TagUploads implements AutoCloseable {
         }
         sources.forEach(source -> source.rows.rewind());
         watermarkLimit.noteEndOfLinks(lastOfLinks, tagsPastLinks);
+        return true;
     }
 
-    /** Starts sending the batches that begin in a window or before it. */
-    void addThrough(long window, Pipeline pipeline, WatermarkLimit watermarkLimit) throws InterruptedException {
+    @Override
+    public void addThrough(long window, Pipeline pipeline, WatermarkLimit watermarkLimit) throws InterruptedException {
         while (true) {
             Optional<TagUpload> next = uploads.stream()
                     .filter(upload -> upload.rows().hasNext() && upload.rows().nextWindow() <= window)

@@ -56,8 +56,8 @@ final class Upload {
         this.tally = tally;
     }
 
-    /** Sends all links and tags, and leaves the last window open. */
-    void run(Status cluster, Optional<LongConsumer> watermark, boolean areNew, TagUploads tags)
+    /** Sends all links and their companions, and leaves the last window open. */
+    void run(Status cluster, Optional<LongConsumer> watermark, boolean areNew, Companions others)
             throws InterruptedException {
         FileBatches.followEarlierRelease(links, client);
         RetractedRows retracted = new RetractedRows(
@@ -66,8 +66,7 @@ final class Upload {
         RetractionRecheck recheck = new RetractionRecheck(client, links, status, patience);
         ChangedFiles changed = new ChangedFiles(client, cluster, links, areNew);
         FileBatches.Listener listener = (window, count) -> watermarkLimit.note(window, count, links.size());
-        if (tags.areGiven()) {
-            tags.survey(links, watermarkLimit);
+        if (others.survey(links, watermarkLimit)) {
             listener = (_, _) -> {};
         }
         FileBatches batches = new FileBatches(links, listener);
@@ -75,7 +74,7 @@ final class Upload {
         try (Pipeline pipeline = new Pipeline(watermark, cluster, watermarkLimit)) {
             while (batches.hasNext()) {
                 Cut cut = batches.next();
-                tags.addThrough(cut.firstWindow(), pipeline, watermarkLimit);
+                others.addThrough(cut.firstWindow(), pipeline, watermarkLimit);
                 BitSet known = changed.knownIn(cut);
                 BitSet late = new BitSet();
                 pipeline.add(
@@ -96,7 +95,7 @@ final class Upload {
                             recheck.note(Verdicts.accepted(verdict, cut.links()), late);
                         });
             }
-            tags.addThrough(Long.MAX_VALUE, pipeline, watermarkLimit);
+            others.addThrough(Long.MAX_VALUE, pipeline, watermarkLimit);
             pipeline.finish(watermarkLimit.lastToClose().orElse(0));
         }
         recheck.run(retracted, this::countingBy, (rows, verdict) -> {

@@ -1,8 +1,10 @@
 package dev.windlass.cli.remote.operations;
 
 import dev.windlass.cli.remote.RemoteCommand;
+import dev.windlass.client.MoveClient;
 import dev.windlass.client.Retraction;
 import dev.windlass.client.Retractions;
+import dev.windlass.client.Status;
 import dev.windlass.client.WindlassClient;
 import dev.windlass.client.WindowReader;
 import dev.windlass.cluster.disk.DurableFiles;
@@ -18,6 +20,8 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -51,12 +55,11 @@ public final class ExportCommand extends RemoteCommand {
     protected int run(WindlassClient impatient) throws InterruptedException {
         int parts = PARTS_FOR_A_NODE * impatient.recentStatus().nodes().size();
         try (WindlassClient client = connect(PATIENCE)) {
-            var _ = client.recentStatus();
-            WindowReader window = number == null ? client.latest() : client.window(number, Duration.ZERO);
-            requireRetractionsApplied(client.retractions(), window.summary().window());
+            Status cluster = client.recentStatus();
+            WindowReader window = chooseWindow(client, cluster);
             ExportFolder folder = createFolder();
-            folder.begin(new ExportFolder.Denials(
-                    client.denyList().accounts(), client.denyList().prefixes()));
+            MoveClient.Denials denials = client.moves().denials();
+            folder.begin(new ExportFolder.Denials(denials.accounts(), denials.prefixes()));
             ExportTable[] tables = ExportTable.values();
             new Partitions(Math.min(parts, MOST_AT_ONCE), "Wrote", err())
                     .forEach(
@@ -64,9 +67,16 @@ public final class ExportCommand extends RemoteCommand {
                             "files",
                             file -> copy(window, tables[file / parts], file % parts, parts, folder));
             DurableFiles.syncTree(root);
+            MoveClient.FirstTokens tokens = client.moves().firstTokens();
+            ExportFolder.Origin origin = new ExportFolder.Origin(
+                    cluster.windowMs(),
+                    cluster.bindKinds(),
+                    cluster.caps(),
+                    tokens.firstTokens(),
+                    tokens.revokedTokens());
             DurableFiles.replace(
                     folder.descriptionFile(),
-                    folder.describe(window.summary().window(), window.summary().end(), parts));
+                    folder.describe(window.summary().window(), window.summary().end(), parts, origin));
             System.out.printf(
                     "Exported window %d to %s: %d links, %d accounts without a link and %d changes of tags%n",
                     window.summary().window(),
@@ -74,6 +84,12 @@ public final class ExportCommand extends RemoteCommand {
                     rowsIn(folder, ExportTable.LINKS, parts),
                     rowsIn(folder, ExportTable.ACCOUNTS, parts),
                     rowsIn(folder, ExportTable.TAGS, parts));
+            List<Retraction> later = notShownIn(window, client.retractions());
+            if (!later.isEmpty()) {
+                err().printf(
+                                "%d retraction(s) came after the export began, from %s on. Make them in the new cluster too.%n",
+                                later.size(), later.getLast().id());
+            }
             return 0;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -81,29 +97,49 @@ public final class ExportCommand extends RemoteCommand {
     }
 
     /**
-     * Stops the command if a retraction has not taken effect by the window. An export holds no retractions, so the new cluster would
-     * keep those links for good.
+     * Returns the window to export, which shows every retraction that came before the command. An export holds no retractions, so the new
+     * cluster would keep their links for good. Where windows close by themselves, this waits for one that does.
      */
-    private static void requireRetractionsApplied(Retractions retractions, long window) {
+    private WindowReader chooseWindow(WindlassClient client, Status cluster) throws InterruptedException {
+        WindowReader window = number == null ? client.latest() : client.window(number, Duration.ZERO);
+        List<Retraction> missing = notShownIn(window, client.retractions());
+        if (missing.isEmpty()) {
+            return window;
+        }
+        if (number != null || cluster.isOnManualClock()) {
+            Retraction latest = missing.getFirst();
+            throw new CommandFailure(
+                    "the retraction %s is not applied in window %d, so the export would have the links that it removes. %s"
+                            .formatted(
+                                    latest.id(),
+                                    window.summary().window(),
+                                    latest.window() == null
+                                            ? "Wait for it with 'windlass retractions " + latest.id() + " --wait'"
+                                            : "Export window " + latest.window() + " or a later one"));
+        }
+        err().println("Waiting until " + missing.size() + " retraction(s) have taken effect");
+        for (Retraction retraction : missing) {
+            var _ = client.retractions().await(retraction.id());
+        }
+        return client.latest();
+    }
+
+    /** Returns the retractions, but for expiries, that have not taken effect by a window, the latest first. */
+    private static List<Retraction> notShownIn(WindowReader window, Retractions retractions) {
+        List<Retraction> missing = new ArrayList<>();
         String cursor = null;
         do {
             Retractions.Page page = retractions.list(RETRACTIONS_IN_A_PAGE, cursor);
             for (Retraction retraction : page.retractions()) {
                 Long appliedIn = retraction.window();
-                if (!retraction.expiry() && (appliedIn == null || appliedIn > window)) {
-                    throw new CommandFailure(
-                            "the retraction %s is not applied in window %d, so the export would have the links that it removes. %s"
-                                    .formatted(
-                                            retraction.id(),
-                                            window,
-                                            appliedIn == null
-                                                    ? "Wait for it with 'windlass retractions " + retraction.id()
-                                                            + " --wait'"
-                                                    : "Export window " + appliedIn + " or a later one"));
+                if (!retraction.expiry()
+                        && (appliedIn == null || appliedIn > window.summary().window())) {
+                    missing.add(retraction);
                 }
             }
             cursor = page.next();
         } while (cursor != null);
+        return missing;
     }
 
     private ExportFolder createFolder() throws IOException {

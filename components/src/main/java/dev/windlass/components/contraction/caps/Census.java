@@ -60,6 +60,9 @@ public final class Census {
     /** Stands in a report's {@link #NEIGHBOUR} field if the sender has no new link, and only wants to know whether the account is full. */
     private static final long NO_NEIGHBOUR = -1;
 
+    /** Stands in a report's {@link #NEIGHBOUR} field if an export says that the account is full from the report's window on. */
+    private static final long TOO_MANY = -2;
+
     /**
      * Stands in a report's {@link #SENDER_AND_CAP} field if the neighbour was read from the link store, so that nobody waits for an
      * answer.
@@ -110,6 +113,11 @@ public final class Census {
     /** Reports a neighbour to the owner of an account that has a cap and {@linkplain Standing#mayFill is not known to be full}. */
     public static void tell(Outbox sightings, int sender, long account, long neighbour, long window) {
         sightings.send(Handle.address(account), neighbour, window, Keys.address(sender, Standing.capIn(account)));
+    }
+
+    /** Like {@link #tell}, for an account that passed its cap in another cluster, by links that may be gone since. */
+    public static void tellFull(Outbox sightings, int sender, long account, long window) {
+        tell(sightings, sender, account, TOO_MANY, window);
     }
 
     /** Asks a capped account's owner whether the account is full, without reporting a neighbour. */
@@ -295,6 +303,9 @@ public final class Census {
         private int from;
         private int to;
 
+        /** The window from which a report says that the present account is full, or {@link #NOT_FULL}. */
+        private long saidFull;
+
         int slot;
         int cap;
         boolean isAskedAbout;
@@ -319,8 +330,12 @@ public final class Census {
             long account = rows.get(order[from], 0);
             slot = Keys.addressIndex(account);
             isAskedAbout = false;
+            saidFull = NOT_FULL;
             for (; to < order.length && rows.get(order[to], 0) == account; to++) {
                 isAskedAbout |= rows.get(order[to], NEIGHBOUR) == NO_NEIGHBOUR;
+                if (rows.get(order[to], NEIGHBOUR) == TOO_MANY) {
+                    saidFull = Math.min(saidFull, rows.get(order[to], WINDOW));
+                }
             }
             // The first row has the cap: rows read from the link store, which lack it, come after all reported ones.
             cap = Keys.addressIndex(rows.get(order[from], SENDER_AND_CAP));
@@ -332,6 +347,9 @@ public final class Census {
          * stored bound on neighbours.
          */
         int countNew(NeighbourBounds bounds) {
+            if (saidFull != NOT_FULL) {
+                return cap + 1;
+            }
             int count = 0;
             for (int place = from; place < to; place++) {
                 long neighbour = rows.get(order[place], NEIGHBOUR);
@@ -352,21 +370,21 @@ public final class Census {
             neighbours.truncate(0);
             for (int place = from; place < to; place++) {
                 long neighbour = rows.get(order[place], NEIGHBOUR);
-                if (neighbour != NO_NEIGHBOUR) {
+                if (neighbour != NO_NEIGHBOUR && neighbour != TOO_MANY) {
                     int known = neighbours.size();
                     int row = neighbours.insert(neighbour);
                     long window = rows.get(order[place], WINDOW);
                     neighbours.set(row, 1, row == known ? window : Math.min(window, neighbours.get(row, 1)));
                 }
             }
-            distinct = Math.min(neighbours.size(), cap + 1);
-            if (distinct <= cap) {
-                return NOT_FULL;
+            distinct = saidFull == NOT_FULL ? Math.min(neighbours.size(), cap + 1) : cap + 1;
+            if (neighbours.size() <= cap) {
+                return saidFull;
             }
             long[] firstWindows = new long[neighbours.size()];
             Arrays.setAll(firstWindows, row -> neighbours.get(row, 1));
             Arrays.sort(firstWindows);
-            return firstWindows[cap];
+            return Math.min(saidFull, firstWindows[cap]);
         }
 
         void tellSenders(Superstep step, long window) {

@@ -18,7 +18,7 @@ import java.util.NoSuchElementException;
 import java.util.stream.IntStream;
 
 /** Lists the accounts that are full, that is, over their caps, in a window. It pages through one partition after the other. */
-final class FullPages implements Iterator<List<FullAccount>> {
+public final class FullPages implements Iterator<List<FullAccount>> {
     /**
      * Reads a page of a partition's full accounts, from an offset on. Each row has an id and the window in which it became full. The
      * last row says where to go on.
@@ -29,15 +29,23 @@ final class FullPages implements Iterator<List<FullAccount>> {
     private static final int ROWS_PER_PAGE = 4_096;
 
     private final PublishedWindow window;
-    private long next = Keys.address(0, 0);
+    private final int toPartition;
+    private long next;
 
     FullPages(PublishedWindow window) {
+        this(window, 0, window.partitions());
+    }
+
+    /** Lists only those of the partitions from {@code fromPartition} up to, but not including, {@code toPartition}. */
+    public FullPages(PublishedWindow window, int fromPartition, int toPartition) {
         this.window = window;
+        this.toPartition = toPartition;
+        next = Keys.address(fromPartition, 0);
     }
 
     @Override
     public boolean hasNext() {
-        return Keys.addressPartition(next) < window.partitions();
+        return Keys.addressPartition(next) < toPartition;
     }
 
     @Override

@@ -8,6 +8,7 @@ import dev.windlass.api.LoopPhase;
 import dev.windlass.api.Rows;
 import dev.windlass.components.contraction.store.LinkStore;
 import dev.windlass.components.link.LinkRows;
+import dev.windlass.components.link.LoadRows;
 import dev.windlass.components.link.PercentEscapes;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -103,7 +104,7 @@ public record Expiry(SortedMap<String, Long> ages, long everyMillis, boolean for
      * create expiries.
      */
     boolean mayBeDue(LoopPhase phase, long start, long end) {
-        return !ages.isEmpty() && end / everyMillis > lastUntil(phase, start) / everyMillis;
+        return !ages.isEmpty() && end / everyMillis > doneUntil(phase, start) / everyMillis;
     }
 
     /** Creates the expiries of a window that {@link #isDue}, as {@link RetractionRows}, and records that they were made. */
@@ -124,6 +125,17 @@ public record Expiry(SortedMap<String, Long> ages, long everyMillis, boolean for
             }
         });
         return made;
+    }
+
+    /**
+     * Records a hold on expiries, if some input has one. An export has only the first and the last sighting of each link, so an expiry
+     * among its windows would remove links that were in use.
+     */
+    static void noteHold(LoopPhase phase, List<Rows> input, long windowMillis) {
+        long until = LoadRows.expiryHeldUntil(input) / windowMillis * windowMillis;
+        if (until > Progress.EXPIRY_HELD.get(phase, 0)) {
+            Progress.EXPIRY_HELD.set(phase, 0, until);
+        }
     }
 
     /** Records that there are no links before {@code start}. Call it in a cluster's very first pass. */
@@ -181,7 +193,7 @@ public record Expiry(SortedMap<String, Long> ages, long everyMillis, boolean for
         }
         long next = nextTime(finish, start, end);
         long window = Math.min(dueAnyway, next == NEVER ? DueWindows.NEVER : (next - 1) / length);
-        if (next == multipleAfter(lastUntil(finish, start))) {
+        if (next == multipleAfter(doneUntil(finish, start))) {
             due.ask(finish, window);
         } else {
             due.askUntilInputComes(finish, window);
@@ -196,7 +208,7 @@ public record Expiry(SortedMap<String, Long> ages, long everyMillis, boolean for
         if (isPutOff(phase, start, end)) {
             return NEVER;
         }
-        long last = lastUntil(phase, start);
+        long last = doneUntil(phase, start);
         long lastInput = Progress.EXPIRY.get(phase, LAST_INPUT);
         if (Progress.EXPIRED_BY.get(phase, 0) != hashOfAges()) {
             return multipleAfter(last);
@@ -256,6 +268,11 @@ public record Expiry(SortedMap<String, Long> ages, long everyMillis, boolean for
     private static void assumeInputBefore(LoopPhase phase, long end) {
         Progress.EXPIRY.set(phase, LAST_INPUT, end);
         Progress.EXPIRED_BY.set(phase, NOTES_ALL_INPUT, 1);
+    }
+
+    /** Returns the time up to which no expiry is owed: that of the last one, or the end of a hold. */
+    private static long doneUntil(LoopPhase phase, long start) {
+        return Math.max(lastUntil(phase, start), Progress.EXPIRY_HELD.get(phase, 0));
     }
 
     private static long lastUntil(LoopPhase phase, long start) {

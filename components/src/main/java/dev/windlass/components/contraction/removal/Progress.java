@@ -64,7 +64,9 @@ enum Progress {
      * A hash of the ages (the settings of {@code --expire}) that the last expiry used, and 1 once the times of input
      * are recorded even while no ages are set.
      */
-    EXPIRED_BY(31);
+    EXPIRED_BY(31),
+    /** The start of the last window of an export that is or was loaded. No earlier window makes an expiry. */
+    EXPIRY_HELD(50);
 
     static final TableSpec TABLE = new TableSpec("retraction-progress-v1", 3).startingEmpty();
 

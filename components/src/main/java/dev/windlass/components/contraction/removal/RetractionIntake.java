@@ -93,6 +93,9 @@ public final class RetractionIntake {
         if (!step.laterWindows().isEmpty()) {
             mayShare.add();
         }
+        if (isOrdered()) {
+            Expiry.noteHold(step, step.input(), context.windowMillis());
+        }
         if (isOrdered() && step.sets(LinkStore.LINKS).isEmpty()) {
             expiry.noteFirstPass(step, start);
         }
@@ -244,6 +247,7 @@ public final class RetractionIntake {
     }
 
     private void logAndFinish(Finish finish) {
+        Expiry.noteHold(finish, finish.input(), context.windowMillis());
         for (Rows rows : retractionsIn(finish.input())) {
             IntStream.range(0, rows.size()).forEach(row -> log(finish, rows, row));
             new RetractionLog(finish, start).noteInput(context.window());

@@ -262,11 +262,9 @@ public final class TagPass {
             long key = changes.get(row, 0);
             byte[] text = changes.copyBytes(row);
             long before = book.own(key, text);
-            long added = changes.get(row, TagBook.ADDED) & ~before;
-            long removed = changes.get(row, TagBook.REMOVED) & before;
-            if ((added | removed) == 0) {
-                continue;
-            }
+            long added = changes.get(row, TagBook.ADDED);
+            long removed = changes.get(row, TagBook.REMOVED);
+            // A change is stored even if the id's prefix agrees with it, since an export may take it to other prefixes.
             int mark = marks.insert(key, text, 0, text.length);
             marks.setPair(
                     mark,
@@ -274,8 +272,8 @@ public final class TagPass {
                     (marks.get(mark, TagBook.ADDED) & ~removed) | added,
                     (marks.get(mark, TagBook.REMOVED) & ~added) | removed);
             int slot = accounts.find(key, text, 0, text.length);
-            if (slot != KeyedRows.ABSENT) {
-                changed.add(slot, added, removed);
+            if (slot != KeyedRows.ABSENT && ((added & ~before) | (removed & before)) != 0) {
+                changed.add(slot, added & ~before, removed & before);
             }
         }
     }
