@@ -11,4 +11,4 @@
 **Test.** `ReceiptsTest.norDoTheyInAClusterOfThree`, which was a known bug.
 
 **Cost.** If all three nodes stop and one stays away, the other two open no partition until it is back, is started on an empty disk, or is retired. They could take no links without it before either, but could answer reads.
-A larger cluster waits in the same way for the ledgers that it wrote while only three nodes were well.
+A larger cluster waits in the same way for the ledgers that it wrote while only three nodes were well, [until a fourth is well again](idle-ledger-without-a-notary.md).

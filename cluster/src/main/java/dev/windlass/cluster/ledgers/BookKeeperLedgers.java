@@ -162,7 +162,9 @@ public final class BookKeeperLedgers implements Ledgers, AutoCloseable {
             return Copies.REPAIRING;
         }
         Copies copies = diskRefusesWrites.getAsBoolean() ? Copies.DISK_FULL : supervisor.copies();
-        boolean isSound = catalogIsSound.getAsBoolean() && !DiskCalls.OF_PROCESS.isAnyHung();
+        boolean isSound = catalogIsSound.getAsBoolean()
+                && !DiskCalls.OF_PROCESS.isAnyHung()
+                && !client.stallWatch().isAnyNotaryDue();
         return copies == Copies.COMPLETE && !isSound ? Copies.REPAIRING : copies;
     }
 

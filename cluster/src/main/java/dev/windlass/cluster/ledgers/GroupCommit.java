@@ -29,6 +29,13 @@ final class GroupCommit {
         return last;
     }
 
+    /** Runs a task while no commit is under way, and gives it the last position that was asked for. It must not fail. */
+    synchronized CompletableFuture<Void> runBetweenCommits(LongFunction<CompletableFuture<Void>> task) {
+        long position = wanted;
+        last = last.thenCompose(_ -> task.apply(position));
+        return last;
+    }
+
     private synchronized CompletableFuture<Void> begin() {
         lastHasBegun = true;
         return commit.apply(wanted);

@@ -85,6 +85,8 @@ final class LedgerClient implements AutoCloseable {
         strayBarrier = new StrayBarrier(peers, catalog);
         stallWatch = new StallWatch(peers, this::probe, this::disconnect, this::afterTick);
         peers.config().known().onChange(this::leaveOldAddresses);
+        // A cluster that grows from three nodes has idle ledgers without notaries.
+        peers.config().known().onChange((_, _) -> stallWatch.wake());
     }
 
     /** Returns the thread on which BookKeeper's client confirms entries and moves ledgers. */

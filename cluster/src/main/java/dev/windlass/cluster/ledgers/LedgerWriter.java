@@ -52,6 +52,9 @@ final class LedgerWriter extends LedgerReader implements Ledgers.Writer, StallWa
 
     private volatile boolean givenUp;
 
+    /** The latest try to name a notary without an append. Only the {@link StallWatch}'s thread uses it. */
+    private CompletableFuture<Void> naming = DONE;
+
     private record Outcome(CompletableFuture<Void> future) {}
 
     private LedgerWriter(LedgerClient client, Catalog catalog, WriteHandle handle) {
@@ -192,6 +195,25 @@ final class LedgerWriter extends LedgerReader implements Ledgers.Writer, StallWa
     @Override
     public List<Integer> nodes() {
         return LedgerRecords.lastNodes(handle.getLedgerMetadata());
+    }
+
+    @Override
+    public boolean lacksNotary() {
+        return notary.isMissing();
+    }
+
+    @Override
+    public void nameNotary() {
+        if (naming.isDone()) {
+            naming = confirmedEnd.runBetweenCommits(
+                    entryId -> notary.record(entryId < Entries.FIRST_ENTRY_ID ? -1 : entryId, nodes())
+                            .exceptionally(failure -> {
+                                if (Futures.isDeletedLedger(failure)) {
+                                    close();
+                                }
+                                return null;
+                            }));
+        }
     }
 
     @Override

@@ -309,6 +309,20 @@ final class Peers {
                         .thenComparingInt(node -> Math.floorMod(node - self(), size)));
     }
 
+    boolean hasMoreNodesThanCopies() {
+        return config.known().list().size() > COPIES;
+    }
+
+    /** Tells whether {@link #chooseNotary} finds a node, or will once this node has forgotten their recent failures. */
+    synchronized boolean hasNodeForNotary(List<Integer> holders) {
+        NodeList list = config.known().list();
+        return layout().keepers().stream()
+                .anyMatch(node -> !holders.contains(node)
+                        && !isAvoided(node)
+                        && !isSlow(node)
+                        && list.is(node, NodeList.State.MEMBER));
+    }
+
     synchronized boolean mayBeNotary(int node, List<Integer> holders) {
         return !holders.contains(node)
                 && isHealthy(node)

@@ -23,6 +23,7 @@ import java.util.function.IntFunction;
  * in ticks, so that a pause of this process is not blamed on the others.
  *
  * <p>A writer whose nodes answer probe after probe, while none of its appends ends, waits for nothing. It is given up.
+ * An idle writer is reminded to name a {@link Notary} if it has none.
  */
 final class StallWatch {
     static final int TICK_MILLIS = 100;
@@ -51,6 +52,13 @@ final class StallWatch {
         default List<Integer> awaited() {
             return nodes();
         }
+
+        default boolean lacksNotary() {
+            return false;
+        }
+
+        /** Names a notary if a node can be one, as an append would. */
+        default void nameNotary() {}
 
         /** Makes another node take {@code node}'s place, for the entries that are not confirmed yet and all later ones. */
         void replace(int node);
@@ -111,7 +119,9 @@ final class StallWatch {
             boolean isNeeded = peers.isAnySlow()
                     || !probes.isEmpty()
                     || !droppedAtTick.isEmpty()
-                    || writers.keySet().stream().anyMatch(writer -> writer.appendsFinished() < writer.appendsStarted());
+                    || writers.keySet().stream()
+                            .anyMatch(writer -> writer.appendsFinished() < writer.appendsStarted()
+                                    || (writer.lacksNotary() && peers.hasMoreNodesThanCopies()));
             ticking.set(false);
             if (isNeeded || woken) {
                 wake();
@@ -125,6 +135,12 @@ final class StallWatch {
 
     void forget(Watched writer) {
         writers.remove(writer);
+    }
+
+    /** Tells whether a ledger has no notary although a node is well that could be one. */
+    boolean isAnyNotaryDue() {
+        return writers.keySet().stream()
+                .anyMatch(writer -> writer.lacksNotary() && peers.hasNodeForNotary(writer.nodes()));
     }
 
     private void tick() {
@@ -148,6 +164,9 @@ final class StallWatch {
                 .findFirst()
                 .ifPresent(writer::replace);
         long finished = writer.appendsFinished();
+        if (finished == writer.appendsStarted() && writer.lacksNotary()) {
+            writer.nameNotary();
+        }
         if (finished != last.appendsFinished() || finished == writer.appendsStarted()) {
             writers.replace(writer, new Progress(finished, now));
             return;

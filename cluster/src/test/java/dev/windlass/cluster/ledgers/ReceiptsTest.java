@@ -148,11 +148,14 @@ class ReceiptsTest {
         }
     }
 
-    /** The entry's receipt is in the ledger's record, since the writer named its notary while it confirmed that entry. */
+    /** The entry's receipt is in the ledger's record, since the writer named its notary after that entry. */
     @Test
     void aLossOfWhatTheRecordVouchesForStopsTheSealUntilTheOperatorGivesItUp() throws Exception {
         try (TestCluster cluster = new TestCluster(root, 4).startAll()) {
-            long ledgerId = withNotary(cluster, 3).id();
+            long ledgerId = cluster.writeOn(11, 0, 1, 2).id();
+            TestCluster.await(
+                    "the record names a notary",
+                    () -> LedgerRecords.notary(cluster.record(ledgerId)).isPresent());
             for (int node = 0; node < 3; node++) {
                 cluster.forgetLastEntryWhileRunning(node, ledgerId);
             }
@@ -237,6 +240,25 @@ class ReceiptsTest {
                     () -> LedgerRecords.notary(cluster.record(append(writer, 1).id()))
                             .filter(node -> node == 2)
                             .isPresent());
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 10})
+    void anIdleLedgerGetsANotaryOnceAFourthNodeIsWell(int entries) throws Exception {
+        try (TestCluster cluster = new TestCluster(root, 4).startAll()) {
+            cluster.announceDown(3);
+            long ledgerId = write(cluster.node(0), entries).id();
+            cluster.awaitComplete();
+            assertThat(LedgerRecords.notary(cluster.record(ledgerId))).isEmpty();
+
+            cluster.announceDown();
+            cluster.awaitComplete();
+
+            assertThat(LedgerRecords.notary(cluster.record(ledgerId))).contains(3);
+            cluster.stop(2, 0, 1, 3);
+            cluster.start(0, 1, 3);
+            assertHolds(cluster.awaitSeal(0, ledgerId), entries);
         }
     }
 
