@@ -25,5 +25,6 @@ Such a queue sends the nodes the same requests at the same moments as a sender t
 **Test.** `BeyondTheBoundTest.theWaitsBesideAClock…` had 106 s before. `aWindowKeepsItsWaitForRetries…` is for the figure, and `aLinkMayBeQueuedBehind…` and `outagesAddUpForAQueue…` guard the other side.
 
 **What is left.** Beside a sender that is always late, invalid or far ahead, the waits still add up (`norDoThoseBeside…`). And a window that waits for one outage's length can meet the next, so two of over about 40 s each can pass 90 s beside any fast clock.
+On real nodes the tester's script gave 81 s after outages of 34 to 36 s. On busier cores they took 39 to 42 s, and it failed with just over 90 s.
 
 **Cost.** The lease has three more numbers and up to 128 waits, in directory format 9.
