@@ -13,6 +13,6 @@
 
 **A wrong guess.** Asking every partition about every ring looked unbounded too. It is not, since only rings of over 64 accounts for each partition ask. That limit was taken out again.
 
-**Test.** `OddShapesTest`, shapes `FEW_LABELS` and `MANY_LABELS`. With 4 MiB of spare heap on 17 partitions, the loops held 34 and 11 MiB before, and hold 2.2 and 6.3.
+**Test.** `OddShapesTest`, shapes `FEW_LABELS` and `MANY_LABELS`. With 4 MiB of spare heap on 17 partitions, the loops held 34 and 11 MiB before, and hold 2.2 and about 6. The first limit, of 256 bytes for each leaving account, left three of ten seeds up to 11% above the test's bound of twice the spare heap. It is now 384, as for joining a link.
 
 **Cost.** With a small heap, a label is found by a scan more often.

@@ -28,4 +28,14 @@ A `Move` cannot be left out, but need not be: it begins and ends within one wind
 
 **Checks.** 200 seeds of `MixedRunTest` with a retry in every second to ninth window gave no wrong read. Seed 128 needs more than the test's 250 windows to apply its last retraction. Its last setback is 40 windows before those begin, and its flood reads one account in a superstep, by the test's tiny limits. It ends when given longer.
 
-**What it does not cover.** Work that ends the process, by filling the heap with objects that the gate does not see, reports no failure. If marking or the rebuild itself fails every time, windows go on but the retraction stays pending, and says so.
+**With only the last resort,** and none of the five causes mended, on one node:
+
+| Case | Windows | The retraction |
+|---|---|---|
+| Searches through a hub | went on | applied 11 windows later |
+| Beside a pair with many kinds | went on | applied |
+| 16 labels | went on in five runs of six | applied by a rebuild, after three failures. In the sixth the node no longer answered at the end. Its log was not kept, and it did not recur. |
+| The first heights | went on, 580 in 90 s | still pending |
+| A rebuild that reads all own links | went on | pending, since the rebuild is what fails |
+
+**What it does not cover.** Work that ends the process, by filling the heap with objects that the gate does not see, reports no failure. Counting lost processes too was considered. But two lost nodes in one window are routine in a large cluster, and would then cost a large removal its preparation. If marking or the rebuild itself fails every time, windows go on but the retraction stays pending, and says so.

@@ -111,6 +111,25 @@ class ManyKindsTest {
         }
     }
 
+    @Test
+    void removingThemAllTakesOneSmallRepair() {
+        Meter meter = new Meter();
+        try (RetractingRun run = new RetractingRun(
+                meter.around(JobPlan.of(new Contraction(), Map.of())), Harness.REPEATABLE.withPartitions(PARTITIONS))) {
+            run.link(IntStream.range(0, 20_000)
+                    .mapToObj(kind -> link(1, 2, 0, kind))
+                    .toList());
+            run.retractPair(AccountId.of(1), AccountId.of(2), null);
+            run.close(1);
+            meter.start();
+            run.close(1);
+
+            assertThat(run.hasPending()).isFalse();
+            assertThat(meter.takeLog()).singleElement().asString().startsWith("A repair for 2 removed links");
+            SplitChecks.assertLabels(run, 1);
+        }
+    }
+
     private static Link link(long src, long dst, long time, int kind) {
         return new Link(AccountId.of(src), AccountId.of(dst), time, "kind-" + kind);
     }

@@ -73,7 +73,7 @@ public final class RangeRead {
 
         private boolean endsBefore(Entries entries, int index) {
             int order = entries.compare(index, lastKey, lastValue);
-            return order != 0 || lastText == null
+            return (order != 0 || lastText == null)
                     ? order > 0
                     : entries.texts.compare(entries.textNumbers[index], lastText, 0, lastText.length) > 0;
         }

@@ -204,9 +204,9 @@ public record Effort(
                 step);
     }
 
-    /** Returns how many leaving accounts a partition's heap holds. Each takes two entries: its own, and one in the proof. */
+    /** Returns how many leaving accounts a partition's heap holds. Each is joined again by a link or more. */
     static long leaversFitting(Superstep step) {
-        return step.headroom().heapBytes() / HEAP_BYTES_PER_ENTRY / 2;
+        return fitting(step);
     }
 
     /** Returns how many links a partition can join at once, or how many rings it can compare, with the heap that it has. */

@@ -21,10 +21,12 @@ final class Notes {
     private static final int ROWS_PER_READ = 4_096;
 
     /**
-     * If at most this many rows are still needed, both archives are cleared and those rows written again. The limit bounds the heap
-     * that this takes.
+     * If at most this many rows are still needed, both archives are cleared and those rows written again.
      */
     private static final int MOST_REWRITTEN = 1 << 15;
+
+    /** The heap for writing one row again: as it is read, in the pass's changes, and on its way to the journal. */
+    private static final int HEAP_BYTES_PER_REWRITTEN = 128;
 
     private static final List<ArchiveSpec> QUICK = specsOf("removed-by-name");
     private static final List<ArchiveSpec> SLOW = specsOf("removed-by-time");
@@ -74,17 +76,18 @@ final class Notes {
     }
 
     /**
-     * Drops the notes whose {@code until} is at most {@code used}, as far as that is cheap. The remaining rows may get
+     * Drops the notes whose {@code until} is at most {@code used}, as far as that is cheap and fits {@code heapBytes}. The remaining rows may get
      * new numbers.
      */
-    void forgetThrough(long used) {
+    void forgetThrough(long used, long heapBytes) {
         if (size() == 0 || (older().size() > 0 ? older() : younger()).get(0, Removed.UNTIL) > used) {
             return;
         }
+        long most = Math.min(MOST_REWRITTEN, heapBytes / HEAP_BYTES_PER_REWRITTEN);
         Rows later = new Rows(Removed.WIDTH);
         int afterFirstUnused = addSome(used, Long.MAX_VALUE, 0, 1, later);
-        var _ = addSome(used, Long.MAX_VALUE, afterFirstUnused, MOST_REWRITTEN + 1, later);
-        if (later.size() <= MOST_REWRITTEN) {
+        var _ = addSome(used, Long.MAX_VALUE, afterFirstUnused, most + 1, later);
+        if (later.size() <= most) {
             clear(older());
             clear(younger());
             append(later);

@@ -54,7 +54,15 @@ public final class Removed implements RemovalListener {
 
     @Override
     public void removed(Superstep step, Lane lane, long until, long own, long other) {
-        unstored(lane).add(own, other, until);
+        // A pair's kinds are removed one after the other, and one note does for them all.
+        Rows notes = unstored(lane);
+        int last = notes.size() - 1;
+        if (last < 0
+                || notes.get(last, OWN) != own
+                || notes.get(last, OTHER) != other
+                || notes.get(last, UNTIL) != until) {
+            notes.add(own, other, until);
+        }
     }
 
     /**
@@ -202,13 +210,13 @@ public final class Removed implements RemovalListener {
      * Drops the notes of retractions that both forests have applied. A lane is skipped while a {@link Preparation} is
      * part way through its notes, since dropping rows renumbers them.
      */
-    static void forgetUsed(LoopPhase phase) {
+    static void forgetUsed(Superstep phase) {
         for (Lane lane : Lane.values()) {
             long used = Math.min(
                     Retractions.applied(phase).until(lane),
                     Rebuild.isFollowing(phase) ? Rebuild.cut(phase).until(lane) : Long.MAX_VALUE);
             if (Preparation.notesSearched(lane).get(phase) == 0) {
-                new Notes(phase, lane).forgetThrough(used);
+                new Notes(phase, lane).forgetThrough(used, phase.headroom().heapBytes());
             }
         }
     }
