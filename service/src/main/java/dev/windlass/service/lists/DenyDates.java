@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.SequencedMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -170,9 +171,9 @@ public final class DenyDates {
         }
     }
 
-    private void change(Consumer<LinkedHashMap<Long, Date>> edit) {
+    private void change(Consumer<SequencedMap<Long, Date>> edit) {
         var _ = value.update(stored -> {
-            LinkedHashMap<Long, Date> dates = byEntry(stored);
+            SequencedMap<Long, Date> dates = byEntry(stored);
             edit.accept(dates);
             return new Stored(dates.values().stream()
                     .skip(Math.max(0, dates.size() - MAX_DATES))
@@ -180,9 +181,8 @@ public final class DenyDates {
         });
     }
 
-    @SuppressWarnings("NonApiType") // Callers rely on its order.
-    private static LinkedHashMap<Long, Date> byEntry(Stored stored) {
-        LinkedHashMap<Long, Date> dates = new LinkedHashMap<>();
+    private static SequencedMap<Long, Date> byEntry(Stored stored) {
+        SequencedMap<Long, Date> dates = new LinkedHashMap<>();
         stored.dates().forEach(date -> dates.put(date.entry(), date));
         return dates;
     }
