@@ -16,6 +16,6 @@
 | Nothing, for 57 s after a link's retraction had failed, and then a toast | Only an account's retraction had a line above the views. | A link's has one too, until it is confirmed or dismissed. |
 | An export of a search that stopped early looked whole | | Its name ends in `-stopped-early`. |
 
-**Tests.** `CandidConsoleIT`, in Chromium.
+**Tests.** `CandidConsoleIT`, in Chromium. All eight failed before.
 
 **Left.** A link with a pending retraction has no mark, and the tester's four smaller faults of layout and wording remain.

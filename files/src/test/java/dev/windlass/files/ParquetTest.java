@@ -69,7 +69,7 @@ class ParquetTest {
     void aPageThatIsLongerThanItsColumnStopsTheReading() throws IOException {
         byte[] damaged = sample("half-floats");
         int sizeOfFirstPageOfValues = 46;
-        damaged[sizeOfFirstPageOfValues] += 2;
+        damaged[sizeOfFirstPageOfValues] = (byte) (damaged[sizeOfFirstPageOfValues] + 2);
 
         assertStops(damaged, "a page is longer than its column");
     }
@@ -81,7 +81,7 @@ class ParquetTest {
         int stops = 0;
         for (int at = 0; at < sound.length; at++) {
             byte[] damaged = sound.clone();
-            damaged[at] += 2;
+            damaged[at] = (byte) (sound[at] + 2);
             try {
                 var _ = Reading.of(damaged);
             } catch (CommandFailure _) {

@@ -22,7 +22,7 @@ final class PartitionValues {
 
     private final Map<String, String> types = new HashMap<>();
 
-    /** Takes the log's action {@code metaData}. */
+    /** Takes the log's action that describes the table. */
     PartitionValues(JsonNode metadata) {
         try {
             JsonNode schema =

@@ -30,13 +30,13 @@ final class Burst {
 
     /** Commands in a row that were dropped unread for one reason. However many they are, they take the memory of one. */
     private static final class Dropped implements Command {
-        final Problem reason;
+        final Refusal reason;
         final byte[] reply;
         long count;
 
-        Dropped(Problem reason) {
+        Dropped(Refusal reason) {
             this.reason = reason;
-            this.reply = Replies.of(reason);
+            this.reply = Replies.of(reason.problem());
         }
     }
 
@@ -75,8 +75,8 @@ final class Burst {
     }
 
     /** Adds a refusal of a command that was not read. This is allowed even if the burst is full. */
-    void addDropped(Problem reason) {
-        if (commands.isEmpty() || !(commands.getLast() instanceof Dropped last && last.reason.equals(reason))) {
+    void addDropped(Refusal reason) {
+        if (commands.isEmpty() || !(commands.getLast() instanceof Dropped last && last.reason == reason)) {
             commands.add(new Dropped(reason));
         }
         ((Dropped) commands.getLast()).count++;
@@ -131,7 +131,7 @@ final class Burst {
                     nextCommand++;
                 }
                 case Dropped dropped -> {
-                    observer.answered(ROUTE, dropped.reason.status(), nanos);
+                    observer.answered(ROUTE, dropped.reason.status, nanos);
                     out.add(dropped.reply);
                     nextCommand += --dropped.count == 0 ? 1 : 0;
                 }

@@ -61,9 +61,6 @@ final class RespConnection extends ChannelInboundHandlerAdapter implements Comma
     /** The most unprocessed bytes that are buffered for a caller without a token. The longest {@code HELLO} fits. */
     private static final int MOST_BYTES_OF_STRANGER = 4 << 10;
 
-    private static final Problem NO_MEMORY = new Problem(429, "This node's memory for reads is in use for now");
-    private static final Problem NO_TOKEN = new Problem(401, "The caller has no token");
-
     /**
      * How long to keep reading after the last reply. Closing a socket with unread bytes resets the connection, and the client might
      * then never see that reply.
@@ -281,7 +278,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter implements Comma
     }
 
     private void refuseDropped() {
-        burst().addDropped(isSignedIn() ? NO_MEMORY : NO_TOKEN);
+        burst().addDropped(isSignedIn() ? Refusal.NO_MEMORY : Refusal.NO_TOKEN);
     }
 
     private void endAt(CommandReader.Malformed mistake) {
@@ -310,7 +307,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter implements Comma
         bursts.add(burst);
         keysUnderWay += burst.keys.size();
         if (!hasRoom) {
-            burst.refuse(NO_MEMORY);
+            burst.refuse(Refusal.NO_MEMORY.problem());
             burst.room.resize(burst.bytes());
         } else if (burst.lookups() > 0) {
             admitAndRead(burst);
