@@ -20,13 +20,19 @@ public interface Finish extends LoopPhase {
 
     /**
      * Publish here the bytes of memory that a partition may still need for work that frees room, such as expiry. The cluster refuses
-     * input that would use them, and they stay in the job's {@link Headroom}. The value holds until the next pass, and the largest of
+     * input that would use them, and they stay in the job's {@link Headroom} however full it gets. The value holds until the next pass, and the largest of
      * all partitions is reserved for each.
      */
     Aggregate RESERVED_MEMORY = Aggregate.max("reserved-memory");
 
-    /** Like {@link #RESERVED_MEMORY}, for bytes of disk. They are reserved for each copy of the partition. */
+    /** Like {@link #RESERVED_MEMORY}, for bytes of disk. They are reserved for each copy of the partition, and offered as far as they are free. */
     Aggregate RESERVED_DISK = Aggregate.max("reserved-disk");
+
+    /**
+     * Publish here the first window from which the passing of windows frees memory, as by expiry. A full cluster then lets a writer
+     * that keeps it from those windows go beyond the limit. The value holds until the next pass.
+     */
+    Aggregate FREES_MEMORY_FROM = Aggregate.min("frees-memory-from");
 
     /** The aggregate through which {@link #awaitClose} works. A job that calls that method must declare it. */
     Aggregate AWAITING_CLOSE = Aggregate.sum("awaiting-close");

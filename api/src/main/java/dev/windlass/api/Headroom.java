@@ -4,7 +4,8 @@ package dev.windlass.api;
  * What a loop may still use. A cluster sets room aside for its input, so this is for work that a job takes on by itself.
  *
  * @param memoryBytes by how much the tables of each partition may grow, as of the start of the pass
- * @param diskBytes the same for its archives, sets and old values, each counted once
+ * @param reservedBytes how much of that is the job's {@linkplain Finish#RESERVED_MEMORY reserve}
+ * @param diskBytes like {@code memoryBytes}, for its archives, sets and old values, each counted once
  * @param heapBytes about how much loop state this partition may hold beside that for its input
  * @param nodeHeapBytes the same for all partitions of its node together, for work that only one of them has
  * @param supersteps how many more the limit allows
@@ -16,6 +17,7 @@ package dev.windlass.api;
  */
 public record Headroom(
         long memoryBytes,
+        long reservedBytes,
         long diskBytes,
         long heapBytes,
         long nodeHeapBytes,
@@ -24,4 +26,9 @@ public record Headroom(
         boolean isClosed,
         boolean isBehind,
         int partitionsPerThread,
-        Retry retry) {}
+        Retry retry) {
+    /** Returns the memory for all work but that which the job has made its reserve for. */
+    public long unreservedBytes() {
+        return memoryBytes - reservedBytes;
+    }
+}

@@ -97,6 +97,7 @@ class LateWindowsTest {
         }
         runner.setSpare(new PassHeadroom(
                 Long.MAX_VALUE,
+                /* reservedBytes= */ 0,
                 Long.MAX_VALUE,
                 Long.MAX_VALUE,
                 _ -> 100,

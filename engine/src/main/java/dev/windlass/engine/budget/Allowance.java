@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param ownClusterBytes like {@code clusterBytes}, for those
  * @param afterCloseBytes the room that the cluster would have without its waiting input, if only a close can make
  *     that run, or 0
+ * @param besideMemoryBytes like {@code clusterBytes}, by all resources but memory. It is for input that removes records.
+ * @param overdrawnBelow batches for windows before this one may use {@code ownUntilBytes} too, which is then above the limit
  */
 public record Allowance(
         long incarnation,
@@ -32,4 +34,6 @@ public record Allowance(
         List<Room> warnings,
         long ownUntilBytes,
         long ownClusterBytes,
-        long afterCloseBytes) {}
+        long afterCloseBytes,
+        long besideMemoryBytes,
+        long overdrawnBelow) {}

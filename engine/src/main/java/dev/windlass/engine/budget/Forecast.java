@@ -36,7 +36,7 @@ public record Forecast(Room room, long inputBytes) {
         }
         long left = room.limitBytes() - room.neededBytes();
         return new Forecast(
-                new Room(room.resource(), room.node(), room.neededBytes() + bytes, room.limitBytes()),
+                room.needing(bytes),
                 left - bytes <= room.limitBytes() / LIMIT_PER_NEGLIGIBLE_BYTE
                         ? 0
                         : (long) ((double) inputBytes * (left - bytes) / left));

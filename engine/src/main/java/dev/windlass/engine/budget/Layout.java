@@ -68,9 +68,14 @@ public final class Layout {
         return workers;
     }
 
-    /** Returns the share of all partitions that a worker must be able to hold. */
+    /** Returns how many partitions a worker must be able to hold. */
+    int mostOf(int node) {
+        return Math.max(counts.getOrDefault(node, 0), mostAfterLoss);
+    }
+
+    /** Like {@link #mostOf}, as a share of all partitions. */
     double shareOf(int node) {
-        return (double) Math.max(counts.getOrDefault(node, 0), mostAfterLoss) / footprints.size();
+        return (double) mostOf(node) / footprints.size();
     }
 
     /** Returns the share of all partitions that a worker has now. */

@@ -10,10 +10,15 @@ import java.util.Map;
  *
  * @param footprints by partition; none if they are not known
  * @param capacities by node
+ * @param heaps the bytes of each node's heap
  * @param carried by node, how many partitions it may have whatever their size
  */
-public record Loads(List<Footprint> footprints, Map<Integer, Long> capacities, Map<Integer, Integer> carried) {
-    public static final Loads UNKNOWN = new Loads(List.of(), Map.of(), Map.of());
+public record Loads(
+        List<Footprint> footprints,
+        Map<Integer, Long> capacities,
+        Map<Integer, Long> heaps,
+        Map<Integer, Integer> carried) {
+    public static final Loads UNKNOWN = new Loads(List.of(), Map.of(), Map.of(), Map.of());
 
     /**
      * The share of a node's memory that its partitions may fill. It is above the share at which writes are refused, so
@@ -29,7 +34,11 @@ public record Loads(List<Footprint> footprints, Map<Integer, Long> capacities, M
      * @param leastCapacityBytes of the nodes when they last ran those, or 0 if that is not known
      */
     public static Loads of(
-            List<Footprint> footprints, Map<Integer, Long> capacities, int[] owners, long leastCapacityBytes) {
+            List<Footprint> footprints,
+            Map<Integer, Long> capacities,
+            Map<Integer, Long> heaps,
+            int[] owners,
+            long leastCapacityBytes) {
         Map<Integer, Integer> counts = new HashMap<>();
         Map<Integer, Long> bytes = new HashMap<>();
         for (int partition = 0; partition < owners.length; partition++) {
@@ -39,7 +48,7 @@ public record Loads(List<Footprint> footprints, Map<Integer, Long> capacities, M
         boolean isOutgrown = leastCapacityBytes > 0
                 && bytes.values().stream().anyMatch(owned -> owned > (long) (leastCapacityBytes * LIMIT_SHARE));
         counts.keySet().removeIf(node -> !isOutgrown || capacities.getOrDefault(node, 0L) < leastCapacityBytes);
-        return new Loads(footprints, capacities, counts);
+        return new Loads(footprints, capacities, heaps, counts);
     }
 
     public boolean fit(int node, Collection<Integer> partitions) {
@@ -53,7 +62,10 @@ public record Loads(List<Footprint> footprints, Map<Integer, Long> capacities, M
                 : partitions.stream()
                         .mapToLong(partition -> footprints.get(partition).pageBytes())
                         .sum();
-        return new Room(
-                Resource.MEMORY, node, bytes, (long) (capacities.getOrDefault(node, Long.MAX_VALUE) * LIMIT_SHARE));
+        Room heap = PartitionHeap.roomOf(node, partitions.size(), heaps.getOrDefault(node, Long.MAX_VALUE));
+        return heap.share() > 1
+                ? heap
+                : new Room(Resource.MEMORY, node, bytes, (long)
+                        (capacities.getOrDefault(node, Long.MAX_VALUE) * LIMIT_SHARE));
     }
 }

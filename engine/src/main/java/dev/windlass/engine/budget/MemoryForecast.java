@@ -1,7 +1,10 @@
 package dev.windlass.engine.budget;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -14,6 +17,12 @@ public final class MemoryForecast {
     public static final double LIMIT_SHARE = 0.9;
 
     /**
+     * The limit for windows without which no memory can be freed. Pages beyond a node's own lie in scratch files. At this share, a
+     * cluster is still below its usual limit once all its rows are free.
+     */
+    private static final double OVERDRAFT_SHARE = 1.5;
+
+    /**
      * The memory that each byte of input is expected to need. A link of 24 bytes between two new accounts takes about 80 bytes of
      * pages for good. Its history is not counted, since that is spilled every second, however much input is waiting.
      */
@@ -21,27 +30,50 @@ public final class MemoryForecast {
 
     private MemoryForecast() {}
 
-    /** Returns the forecast for the worker with the least room, of those that are up. */
+    /** Returns the forecast for the worker with the least room, of those that are up. Freed rows count as room. */
     public static Optional<Forecast> of(Layout layout, Map<Integer, Usage> live, long pendingBytes) {
-        Map<Integer, Long> owned = layout.owned(Footprint::takenBytes);
-        Map<Integer, Long> toCome = layout.toCome(Footprint::takenBytes);
-        return layout.workers().stream()
-                .flatMap(node -> Optional.ofNullable(live.get(node))
-                        .map(usage -> new Room(
-                                Resource.MEMORY,
-                                node,
-                                owned.getOrDefault(node, 0L) + toCome.getOrDefault(node, 0L),
-                                (long) (usage.pageCapacityBytes() * LIMIT_SHARE)))
-                        .stream())
-                .map(room -> Forecast.of(room, pendingBytes, PAGE_BYTES_PER_INPUT_BYTE * layout.shareOf(room.node())))
-                .reduce(Forecast::orTighter);
+        return of(layout, live, pendingBytes, Footprint::takenBytes, LIMIT_SHARE);
+    }
+
+    /** Like {@link #of}, for the job's own work. Freed rows are no room for that, since only new keys can use them. */
+    public static Optional<Forecast> forJob(Layout layout, Map<Integer, Usage> live, long pendingBytes) {
+        return of(layout, live, pendingBytes, Footprint::pageBytes, LIMIT_SHARE);
+    }
+
+    /** Like {@link #of}, with the higher limit for windows without which no memory can be freed. */
+    public static Optional<Forecast> withOverdraft(Layout layout, Map<Integer, Usage> live, long pendingBytes) {
+        return of(layout, live, pendingBytes, Footprint::takenBytes, OVERDRAFT_SHARE);
+    }
+
+    private static Optional<Forecast> of(
+            Layout layout,
+            Map<Integer, Usage> live,
+            long pendingBytes,
+            ToLongFunction<Footprint> bytes,
+            double limitShare) {
+        Map<Integer, Long> owned = layout.owned(bytes);
+        Map<Integer, Long> toCome = layout.toCome(bytes);
+        List<Forecast> forecasts = new ArrayList<>();
+        for (int node : layout.workers()) {
+            Usage usage = live.get(node);
+            if (usage != null) {
+                long neededBytes = owned.getOrDefault(node, 0L) + toCome.getOrDefault(node, 0L);
+                Room pages =
+                        new Room(Resource.MEMORY, node, neededBytes, (long) (usage.pageCapacityBytes() * limitShare));
+                Room heap = PartitionHeap.roomOf(node, layout.mostOf(node), usage.heapBytes());
+                forecasts.add(
+                        heap.share() > 1
+                                ? new Forecast(heap, 0)
+                                : Forecast.of(pages, pendingBytes, PAGE_BYTES_PER_INPUT_BYTE * layout.shareOf(node)));
+            }
+        }
+        return forecasts.stream().reduce(Forecast::orTighter);
     }
 
     /**
      * Returns the forecast for the next window to close, which may use more room than later windows. Their input must not keep it
      * out, since their real need is known only after it is published. At worst they then use up the reserve for a lost node, but
-     * they still fit their present nodes. That last room is counted to the byte, since the nodes have kept it for this window. Freed
-     * rows count as taken there, since they fit only keys of their own length.
+     * they still fit their present nodes. That last room is counted to the byte, since the nodes have kept it for this window.
      *
      * @param settle adjusts the forecast that leaves out the later windows' input
      */
@@ -51,7 +83,7 @@ public final class MemoryForecast {
             long pendingBytes,
             long laterBytes,
             UnaryOperator<Forecast> settle) {
-        Map<Integer, Long> owned = layout.owned(Footprint::pageBytes);
+        Map<Integer, Long> owned = layout.owned(Footprint::takenBytes);
         Stream<Forecast> withoutLoss = live.entrySet().stream()
                 .filter(node -> owned.containsKey(node.getKey()))
                 .map(node -> new Room(

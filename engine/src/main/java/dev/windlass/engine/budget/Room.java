@@ -17,6 +17,11 @@ public record Room(Resource resource, int node, long neededBytes, long limitByte
         return limitBytes <= 0 ? 1 : (double) neededBytes / limitBytes;
     }
 
+    /** Returns this room with {@code bytes} more needed. */
+    public Room needing(long bytes) {
+        return new Room(resource, node, neededBytes + bytes, limitBytes);
+    }
+
     public boolean deservesWarning() {
         return share() >= WARNING_SHARE;
     }

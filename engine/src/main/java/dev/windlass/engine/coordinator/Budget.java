@@ -2,6 +2,7 @@ package dev.windlass.engine.coordinator;
 
 import dev.windlass.api.Aggregate;
 import dev.windlass.api.Finish;
+import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.budget.Allowance;
 import dev.windlass.engine.budget.DiskForecast;
 import dev.windlass.engine.budget.Footprints;
@@ -57,6 +58,12 @@ final class Budget {
     /** How many copies of the data the disks hold: three in ledgers, the owner's and the standby's. */
     private static final int DISK_COPIES = 5;
 
+    /**
+     * A window that has been overdue for this long in a shortage may {@linkplain #overdraftBytes overdraw} the memory. The wait keeps
+     * a sender that is not behind from overdrawing more than a batch at a time.
+     */
+    private static final long OVERDUE_MILLIS = 10_000;
+
     private static final long REMINDER_MILLIS = 3_600_000;
     private static final long AT_REST_MILLIS = 2_000;
 
@@ -76,6 +83,9 @@ final class Budget {
 
     /** The bytes of each resource that the job has asked to reserve for its own work. They are included in what the cluster needs. */
     private final Map<Resource, Long> reserved = new EnumMap<>(Resource.class);
+
+    /** How full each resource is for the job's own work, without the reserve. */
+    private final Map<Resource, Room> roomsForJob = new EnumMap<>(Resource.class);
 
     private final Map<Integer, Allowance> allowances = new HashMap<>();
     private Version reached = Version.EMPTY;
@@ -103,8 +113,11 @@ final class Budget {
         return footprints;
     }
 
-    /** Updates the forecasts and the nodes' allowances, if that is due. {@code running} tells whether a pass is under way. */
-    void review(Control control, boolean running) {
+    /**
+     * Updates the forecasts and the nodes' allowances, if that is due. {@code running} tells whether a pass is under way, and
+     * {@code firstHeld} is the first window that a writer keeps open.
+     */
+    void review(Control control, boolean running, long firstHeld) {
         Plan plan = control.plan();
         Version next = new Version(control.published() + 1, control.passes().count());
         if (!next.equals(reached)) {
@@ -138,9 +151,16 @@ final class Budget {
                 .or(() -> MemoryForecast.of(layout, live, pendingBytes).map(this::settle))
                 .ifPresent(memory -> forecasts.put(Resource.MEMORY, memory));
         boolean allUp = live.size() == roster.lineup().count();
-        Forecast disk = settle(DiskForecast.of(layout, live, allUp, pendingBytes));
+        Forecast plainDisk = DiskForecast.of(layout, live, allUp, pendingBytes);
+        roomsForJob.clear();
+        roomsForJob.put(Resource.DISK, plainDisk.room());
+        Optional.ofNullable(overload)
+                .or(() -> MemoryForecast.forJob(layout, live, pendingBytes).map(Forecast::room))
+                .ifPresent(memory -> roomsForJob.put(Resource.MEMORY, memory));
+        Forecast disk = settle(plainDisk);
         forecasts.put(Resource.DISK, disk);
-        diskAfterAnyLoss = DiskForecast.afterAnyLoss(layout, live, allUp, pendingBytes);
+        diskAfterAnyLoss =
+                DiskForecast.afterAnyLoss(layout, live, allUp, pendingBytes).needing(reservedOf(Resource.DISK));
         nodesToSpare = DiskForecast.nodesToSpare(layout, live);
         Stream.of(RowForecast.of(layout, pendingBytes), MetadataForecast.of(layout, live, pendingBytes))
                 .flatMap(Optional::stream)
@@ -176,12 +196,24 @@ final class Budget {
                         .map(besideMemory::orTighter)
                         .orElse(besideMemory)
                         .inputBytes();
+        long overdrawnBelow = overload == null ? overdrawnBelow(control, firstHeld) : 0;
+        if (overdrawnBelow > 0) {
+            ownBytes = Math.min(besideMemory.inputBytes(), overdraftBytes(layout, live, pendingBytes - laterBytes));
+        }
         idle.runWhile(!running
                 && control.published() + 1 >= control.watermark().firstOpen()
                 && !EarlyPasses.isPossible(node, control, reports.values()));
         long afterCloseBytes =
                 overload == null && idle.hasReached(IDLE_MILLIS) ? roomWithoutInput(layout, live, allUp) : 0;
-        shareOut(tightest, nextWindow, ownBytes, afterCloseBytes, reports, plan);
+        shareOut(
+                tightest,
+                nextWindow,
+                ownBytes,
+                afterCloseBytes,
+                overload == null ? besideMemory.inputBytes() : 0,
+                overdrawnBelow,
+                reports,
+                plan);
         log();
     }
 
@@ -212,17 +244,51 @@ final class Budget {
                 .reduce(Long.MAX_VALUE, Math::min);
     }
 
-    /** Returns by how much every partition may grow before a resource runs short. It is 0 until there is a forecast. */
-    long spareForEachPartition(Resource resource, Plan plan) {
-        Forecast forecast = forecasts.get(resource);
-        if (forecast == null) {
+    /**
+     * Returns the end of the windows that may overdraw the memory, or 0 if none may. They may if a writer has long been holding one
+     * open in a shortage, while the clock has reached those in which the job frees memory. The writer would otherwise wait for room
+     * that only its own progress can bring.
+     */
+    private long overdrawnBelow(Control control, long firstHeld) {
+        if (shortage == null || control.watermark().clock() != ClockMode.WALL) {
             return 0;
         }
-        long reserve = reservedOf(resource);
-        long limit = forecast.room().limitBytes();
-        long needed = forecast.room().neededBytes() - reserve;
-        long spare = Math.max((long) (limit * RELIEVED_SHARE) - needed, Math.min(reserve, limit - needed));
+        long dueTime = node.view().clusterTime() - node.settings().grace().toMillis();
+        long overdueBelow = node.settings().windowOf(dueTime - OVERDUE_MILLIS);
+        boolean keepsJobWaiting = firstHeld != Long.MIN_VALUE
+                && firstHeld < overdueBelow
+                && control.results().latest(Finish.FREES_MEMORY_FROM)
+                        < node.settings().windowOf(dueTime);
+        return keepsJobWaiting ? overdueBelow : 0;
+    }
+
+    /** Returns how much more input fits into the memory above the limit. */
+    private long overdraftBytes(Layout layout, Map<Integer, Usage> live, long waitingBytes) {
+        return MemoryForecast.withOverdraft(layout, live, waitingBytes)
+                .map(forecast -> forecast.reserving(reservedOf(Resource.MEMORY)).inputBytes())
+                .orElse(0L);
+    }
+
+    /**
+     * Returns by how much every partition may grow before a resource runs short, the job's reserve included. It is 0 until there is
+     * a forecast.
+     */
+    long spareForEachPartition(Resource resource, Plan plan) {
+        Room room = roomsForJob.get(resource);
+        if (room == null) {
+            return 0;
+        }
+        // Pages can overflow, so the reserve of memory holds even if input has taken more than was forecast.
+        long reserve = resource == Resource.MEMORY
+                ? reservedOf(resource)
+                : Math.min(reservedOf(resource), room.limitBytes() - room.neededBytes());
+        long spare = Math.max((long) (room.limitBytes() * RELIEVED_SHARE) - room.neededBytes(), reserve);
         return Math.max(0, spare) / takersOf(resource, plan);
+    }
+
+    /** Returns how much of {@link #spareForEachPartition} is the job's reserve. */
+    long reservedForEachPartition(Resource resource, Plan plan) {
+        return Math.min(reservedOf(resource) / takersOf(resource, plan), spareForEachPartition(resource, plan));
     }
 
     /**
@@ -255,9 +321,12 @@ final class Budget {
     /** Returns what fits where after a plan, by the latest reports. */
     Loads loadsAfter(Plan plan) {
         Map<Integer, Long> capacities = new HashMap<>();
-        liveReports()
-                .forEach((node, report) -> capacities.put(node, report.usage().pageCapacityBytes()));
-        return Loads.of(footprints.all(), capacities, plan.owners(), footprints.leastCapacityBytes());
+        Map<Integer, Long> heaps = new HashMap<>();
+        liveReports().forEach((node, report) -> {
+            capacities.put(node, report.usage().pageCapacityBytes());
+            heaps.put(node, report.usage().heapBytes());
+        });
+        return Loads.of(footprints.all(), capacities, heaps, plan.owners(), footprints.leastCapacityBytes());
     }
 
     /** Notes the node that the next plan would overload, if that is what keeps it from being made. */
@@ -288,7 +357,7 @@ final class Budget {
     }
 
     private Allowance emptyAllowance(long incarnation) {
-        return new Allowance(incarnation, 0, 0, shortage, isDiskScarce(), 0, 0, warnings(), 0, 0, 0);
+        return new Allowance(incarnation, 0, 0, shortage, isDiskScarce(), 0, 0, warnings(), 0, 0, 0, 0, 0);
     }
 
     private boolean isDiskScarce() {
@@ -368,6 +437,8 @@ final class Budget {
             Forecast nextWindow,
             long ownBytes,
             long afterCloseBytes,
+            long besideMemoryBytes,
+            long overdrawnBelow,
             Map<Integer, Report> reports,
             Plan plan) {
         long shareBytes = Math.ceilDiv(tightest.inputBytes(), plan.ownerNodes().length);
@@ -388,7 +459,9 @@ final class Budget {
                         warnings,
                         ownBytes == 0 ? 0 : report.usage().admittedBytes() + ownShareBytes,
                         ownBytes,
-                        afterCloseBytes)));
+                        afterCloseBytes,
+                        besideMemoryBytes,
+                        overdrawnBelow)));
     }
 
     /** Logs a warning now and then while a resource is nearly used up. An actual shortage goes to the {@link FailureLog} instead. */

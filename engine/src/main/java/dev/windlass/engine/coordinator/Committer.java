@@ -289,6 +289,7 @@ final class Committer {
                 control.passes().count(),
                 isEarly,
                 budget.spareForEachPartition(Resource.MEMORY, control.plan()),
+                budget.reservedForEachPartition(Resource.MEMORY, control.plan()),
                 budget.spareForEachPartition(Resource.DISK, control.plan()),
                 control.watermark().clock() == ClockMode.WALL && !ReplayPace.appliesTo(windows[0], control)
                         ? control.watermark().firstOpen() - 1

@@ -401,7 +401,7 @@ final class Coordinator {
         next = closing.advance(next, writers.firstHeld())
                 .withVoters(voterCount.after(stored.knownVoters(), node.lineup().voters()));
         decidedFirstOpen = next.watermark().firstOpen();
-        budget.review(stored, running != null);
+        budget.review(stored, running != null, writers.firstHeld());
         if (planner.hasPlanned()) {
             placement.review(stored.plan());
         }

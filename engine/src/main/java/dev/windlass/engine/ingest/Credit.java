@@ -118,7 +118,12 @@ public final class Credit {
         if (allowance == null || allows(allowance, rank, bytes, spareBytes, backlogBytes)) {
             return false;
         }
-        if (ownWindow <= firstOpen && allowance.shortage() != null && allowsAsOwn(allowance, parts, firstOpen)) {
+        if (Submission.isCovering(batch.key()) && bytes > 0 && bytes <= allowance.besideMemoryBytes()) {
+            // It removes records, which is how a full cluster gets room.
+            return false;
+        }
+        boolean isUrgent = ownWindow <= firstOpen || ownWindow < allowance.overdrawnBelow();
+        if (isUrgent && allowance.shortage() != null && allowsAsOwn(allowance, parts, firstOpen)) {
             return true;
         }
         boolean keepsWindowOpen = rank <= firstOpen

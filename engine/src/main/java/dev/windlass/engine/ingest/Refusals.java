@@ -38,13 +38,24 @@ final class Refusals {
      * @param unreadSince when it was first turned away, unless somebody has read it
      * @param firstNotDue the first window that the queue behind it may need
      * @param bytes the room that it needs on this node
+     * @param isKeptRoomFor whether batches of later windows must leave that room free
      * @param until the monotonic time at which it is given up
      * @param isAnswered whether it has its verdict, and only its sender's next batch is waited for
      */
     private record Refusal(
-            long window, @Nullable Since unreadSince, long firstNotDue, long bytes, long until, boolean isAnswered) {
+            long window,
+            @Nullable Since unreadSince,
+            long firstNotDue,
+            long bytes,
+            boolean isKeptRoomFor,
+            long until,
+            boolean isAnswered) {
         Refusal(long window, @Nullable Since unreadSince, long firstNotDue, long bytes, long until) {
-            this(window, unreadSince, firstNotDue, bytes, until, /* isAnswered= */ false);
+            this(window, unreadSince, firstNotDue, bytes, /* isKeptRoomFor= */ true, until, /* isAnswered= */ false);
+        }
+
+        long keptBytes() {
+            return isKeptRoomFor ? bytes : 0;
         }
 
         long firstOwed() {
@@ -74,9 +85,16 @@ final class Refusals {
         add(key, window, NONE, 0, waitMillis);
     }
 
+    /**
+     * Adds a batch that needs {@code bytes} of room. If room is being kept for earlier windows, that may be why it was refused. It
+     * then gets room kept only once it has come back, or the refusals of a sender that never retries would each cause the next.
+     */
     void add(String key, long window, long firstNotDue, long bytes, long waitMillis) {
         if (hasRoomFor(key)) {
-            put(key, new Refusal(window, null, firstNotDue, bytes, monotonicMillis.getAsLong() + waitMillis));
+            boolean keepsRoom =
+                    awaitsRetry(key) || bytesByWindow.headMap(window).isEmpty();
+            long until = monotonicMillis.getAsLong() + waitMillis;
+            put(key, new Refusal(window, null, firstNotDue, bytes, keepsRoom, until, /* isAnswered= */ false));
         } else {
             addUnread(key, Math.min(window, firstNotDue), waitMillis);
         }
@@ -136,7 +154,16 @@ final class Refusals {
 
     /** Ends the wait for a retry, and keeps a window open for its sender's next batch. */
     void noteAnswered(String key, long window, long waitMillis) {
-        put(key, new Refusal(window, null, NONE, 0, monotonicMillis.getAsLong() + waitMillis, /* isAnswered= */ true));
+        put(
+                key,
+                new Refusal(
+                        window,
+                        null,
+                        NONE,
+                        0,
+                        /* isKeptRoomFor= */ false,
+                        monotonicMillis.getAsLong() + waitMillis,
+                        /* isAnswered= */ true));
     }
 
     void remove(String key) {
@@ -191,7 +218,7 @@ final class Refusals {
         return byKey.values().stream().flatMap(refusal -> Stream.ofNullable(refusal.unreadSince()));
     }
 
-    /** Returns the room that the batches of earlier windows need. */
+    /** Returns the room that is kept for the batches of earlier windows. */
     long bytesBefore(long window) {
         return bytesByWindow.headMap(window).values().stream()
                 .mapToLong(Long::longValue)
@@ -204,12 +231,12 @@ final class Refusals {
 
     private void put(String key, Refusal refusal) {
         release(byKey.put(key, refusal));
-        count(refusal.window(), refusal.bytes());
+        count(refusal.window(), refusal.keptBytes());
     }
 
     private void release(@Nullable Refusal refusal) {
         if (refusal != null) {
-            count(refusal.window(), -refusal.bytes());
+            count(refusal.window(), -refusal.keptBytes());
         }
     }
 

@@ -9,6 +9,7 @@ import java.util.function.IntUnaryOperator;
  */
 public record PassHeadroom(
         long memoryBytes,
+        long reservedBytes,
         long diskBytes,
         long heapBytes,
         IntUnaryOperator superstepsAfter,
@@ -22,11 +23,19 @@ public record PassHeadroom(
     /** Creates one with a single partition for each thread, for callers where that is so or where time does not matter. */
     public PassHeadroom(
             long memoryBytes, long diskBytes, long heapBytes, IntUnaryOperator superstepsAfter, boolean isBehind) {
-        this(memoryBytes, diskBytes, heapBytes, superstepsAfter, /* isClosed= */ isBehind, isBehind, 1, Retry.NONE);
+        this(memoryBytes, 0, diskBytes, heapBytes, superstepsAfter, /* isClosed= */ isBehind, isBehind, 1, Retry.NONE);
     }
 
     public PassHeadroom with(Retry next) {
         return new PassHeadroom(
-                memoryBytes, diskBytes, heapBytes, superstepsAfter, isClosed, isBehind, partitionsPerThread, next);
+                memoryBytes,
+                reservedBytes,
+                diskBytes,
+                heapBytes,
+                superstepsAfter,
+                isClosed,
+                isBehind,
+                partitionsPerThread,
+                next);
     }
 }

@@ -223,6 +223,7 @@ public final class WindowLoop {
     private Headroom headroom() {
         return new Headroom(
                 limits.spare().memoryBytes(),
+                limits.spare().reservedBytes(),
                 limits.spare().diskBytes(),
                 limits.spare().heapBytes(),
                 Math.min(limits.spare().heapBytes(), Long.MAX_VALUE / shares.size()) * shares.size(),

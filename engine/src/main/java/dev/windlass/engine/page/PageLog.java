@@ -10,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
@@ -24,10 +25,13 @@ import org.jspecify.annotations.Nullable;
  * there, and used only from that copy.
  */
 public final class PageLog implements AutoCloseable {
+    /** Stands for the memory of a last page whose bytes have all been dropped. The next write outgrows it. */
+    private static final MemorySegment UNUSED = MemorySegment.ofArray(new byte[0]);
+
     private final PagePool pool;
     private final PagePool scraps;
-    private final PageFiles files;
-    private final BlockCache cache;
+    private final Folder folder;
+    private final String name;
     private final Consumer<String> onDamage;
     private final int pageBytes;
     private final int pageShift;
@@ -36,6 +40,9 @@ public final class PageLog implements AutoCloseable {
     private volatile Page[] pages = {};
 
     private int pageCount;
+
+    /** Null until the log has been longer than a page. A partition has hundreds of logs, and most never are. */
+    private @Nullable OnDisk onDisk;
 
     private long firstPage;
     private long firstInMemory;
@@ -46,6 +53,8 @@ public final class PageLog implements AutoCloseable {
      * of the earlier pages.
      */
     public record Outline(long end, int[] checksums, long[] cuts) {}
+
+    private record OnDisk(PageFiles files, BlockCache cache) {}
 
     /** A page that is spilled has a checksum instead of memory. */
     private static final class Page {
@@ -68,8 +77,8 @@ public final class PageLog implements AutoCloseable {
         this.scraps = pool.scraps();
         this.pageBytes = pool.pageBytes();
         this.pageShift = Integer.numberOfTrailingZeros(pageBytes);
-        this.files = new PageFiles(folder, name, pageBytes);
-        this.cache = new BlockCache(pool, files.blockBytes(), this::readSpilled);
+        this.folder = folder;
+        this.name = name;
         this.onDamage = onDamage;
     }
 
@@ -111,7 +120,7 @@ public final class PageLog implements AutoCloseable {
     public long getLong(long index) {
         long offset = index * Long.BYTES;
         return isSpilled(offset)
-                ? cache.getLong(offset)
+                ? onDisk().cache.getLong(offset)
                 : pageAt(offset).get(JAVA_LONG_UNALIGNED, offsetInPage(offset));
     }
 
@@ -133,21 +142,28 @@ public final class PageLog implements AutoCloseable {
             dropPages(last + 1, endPage());
             page(last).memory = pool.take().copyFrom(kept);
             firstInMemory = last;
-            cache.clear();
+            onDisk().cache.clear();
         } else {
             dropPages(Math.min(last + 1, endPage()), endPage());
         }
         end = newEnd;
     }
 
-    /** Frees the pages that end by an offset. */
+    /** Frees the pages that end by an offset. A log that is left without a byte keeps no memory. */
     public void dropBefore(long offset) {
         long first = offset >>> pageShift;
         if (first > firstPage) {
             dropPages(firstPage, first);
             firstPage = first;
             firstInMemory = Math.max(firstInMemory, first);
-            files.deleteBefore(first);
+            onDisk().files.deleteBefore(first);
+            if (spilledBytes() == 0) {
+                onDisk().cache.clear();
+            }
+        }
+        if (offset == end && pageCount > 0 && pageAt(offset).byteSize() > scraps.pageBytes()) {
+            free(page(first));
+            page(first).memory = UNUSED;
         }
     }
 
@@ -166,7 +182,7 @@ public final class PageLog implements AutoCloseable {
             return false;
         }
         MemorySegment memory = pageAt(firstInMemory << pageShift);
-        int checksum = files.write(firstInMemory, memory);
+        int checksum = onDisk().files.write(firstInMemory, memory);
         Page page = page(firstInMemory++);
         page.checksum = checksum;
         free(page);
@@ -192,7 +208,7 @@ public final class PageLog implements AutoCloseable {
         while (firstInMemory < last) {
             spillBefore(upTo);
         }
-        image.syncFirst(files.openNames());
+        image.syncFirst(onDisk == null ? List.of() : onDisk.files.openNames());
         image.add(() -> {
             Rows lastPage = new Rows(1);
             lastPage.add();
@@ -204,7 +220,7 @@ public final class PageLog implements AutoCloseable {
                 Arrays.stream(pages, 0, (int) (last - firstPage))
                         .mapToInt(page -> page.checksum)
                         .toArray(),
-                files.cuts());
+                onDisk == null ? new long[0] : onDisk.files.cuts());
     }
 
     /** Makes this empty log what {@link #save} described. */
@@ -212,7 +228,9 @@ public final class PageLog implements AutoCloseable {
         firstInMemory = outline.end() >>> pageShift;
         end = firstInMemory << pageShift;
         firstPage = firstInMemory - outline.checksums().length;
-        files.reopen(firstPage, firstInMemory, outline.cuts());
+        if (firstInMemory > 0 || outline.cuts().length > 0) {
+            onDisk().files.reopen(firstPage, firstInMemory, outline.cuts());
+        }
         for (int checksum : outline.checksums()) {
             addPage().checksum = checksum;
         }
@@ -223,8 +241,19 @@ public final class PageLog implements AutoCloseable {
     @Override
     public void close() {
         dropPages(firstPage, endPage());
-        cache.clear();
-        files.close();
+        if (onDisk != null) {
+            onDisk.cache.clear();
+            onDisk.files.close();
+        }
+    }
+
+    /** Readers call this only for spilled pages, so only the thread that changes the log ever creates it. */
+    private OnDisk onDisk() {
+        if (onDisk == null) {
+            PageFiles created = new PageFiles(folder, name, pageBytes);
+            onDisk = new OnDisk(created, new BlockCache(pool, created.blockBytes(), this::readSpilled));
+        }
+        return onDisk;
     }
 
     /** Returns the memory of the page that has an offset. That page must not be spilled. */
@@ -236,7 +265,7 @@ public final class PageLog implements AutoCloseable {
     private void copy(long offset, MemorySegment target) {
         if (isSpilled(offset)) {
             readSpilled(offset, target);
-        } else {
+        } else if (!pageAt(offset).equals(UNUSED)) {
             MemorySegment.copy(pageAt(offset), offsetInPage(offset), target, 0, target.byteSize());
         }
     }
@@ -244,7 +273,7 @@ public final class PageLog implements AutoCloseable {
     private void readSpilled(long offset, MemorySegment target) {
         long number = offset >>> pageShift;
         try {
-            files.read(number, page(number).checksum, offsetInPage(offset), target);
+            onDisk().files.read(number, page(number).checksum, offsetInPage(offset), target);
         } catch (DamagedCopy | UncheckedIOException e) {
             String problem = String.valueOf(e.getMessage());
             onDamage.accept(problem);
@@ -269,7 +298,7 @@ public final class PageLog implements AutoCloseable {
     }
 
     private MemorySegment outgrow(long offset) {
-        MemorySegment whole = pool.take().copyFrom(pageAt(offset));
+        MemorySegment whole = pool.take().fill((byte) 0).copyFrom(pageAt(offset));
         VarHandle.releaseFence();
         page(offset >>> pageShift).memory = whole;
         return whole;
@@ -281,7 +310,7 @@ public final class PageLog implements AutoCloseable {
         boolean isScrap = memory.equals(scrap);
         page.memory = null;
         page.scrap = null;
-        if (!isScrap) {
+        if (!isScrap && !memory.equals(UNUSED)) {
             pool.give(memory);
         }
         if (scrap != null) {

@@ -12,6 +12,7 @@ import dev.windlass.api.Retry;
  * @param early whether this is a pass over one window that is still open
  * @param spareMemoryBytes with {@code spareDiskBytes}, by how much each partition may grow beyond what the
  *     accepted input needs
+ * @param reservedMemoryBytes how much of that memory is the job's reserve
  * @param lastDue the latest window that the wall clock has closed, or 0 on the manual clock
  * @param spareTime the time for the job's own work in the first window and in the last. The others have none,
  *     unless it is overtime.
@@ -26,6 +27,7 @@ public record Batch(
         int pass,
         boolean early,
         long spareMemoryBytes,
+        long reservedMemoryBytes,
         long spareDiskBytes,
         long lastDue,
         SpareTime spareTime,

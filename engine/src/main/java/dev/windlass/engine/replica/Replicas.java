@@ -104,7 +104,9 @@ public final class Replicas implements LocalCopies {
     public void follow(int partition) {
         held.add(partition);
         standbys.computeIfAbsent(
-                partition, _ -> new Standby(node, partition, replicaOf(partition), upkeep, this::wantedPageBytes));
+                partition,
+                _ -> new Standby(
+                        node, partition, replicaOf(partition), upkeep, this::wantedPageBytes, this::wantedCopies));
     }
 
     /** Unloads as many standbys as it takes to restore the partitions that have just been {@linkplain #own taken}. */
@@ -239,6 +241,14 @@ public final class Replicas implements LocalCopies {
                                                 : largest)
                                         - replica.footprint().pageBytes()))
                         .sum();
+    }
+
+    /** Counts the copies that are in memory, and the node's own partitions that are about to be. */
+    private int wantedCopies() {
+        return (int) replicas.entrySet().stream()
+                .filter(copy ->
+                        owned.contains(copy.getKey()) || copy.getValue().state().isInMemory())
+                .count();
     }
 
     private static boolean isRestoring(Replica owned) {

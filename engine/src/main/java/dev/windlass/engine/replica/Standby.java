@@ -3,6 +3,7 @@ package dev.windlass.engine.replica;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.Tuning;
 import dev.windlass.engine.budget.MemoryForecast;
+import dev.windlass.engine.budget.PartitionHeap;
 import dev.windlass.engine.fiber.Scope;
 import dev.windlass.engine.fiber.Signal;
 import dev.windlass.engine.log.JournalView;
@@ -13,6 +14,7 @@ import dev.windlass.engine.protocol.TimeLimits;
 import dev.windlass.engine.state.CarriedState;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -53,6 +55,7 @@ final class Standby {
     private final Upkeep upkeep;
     private final PagePool pages;
     private final LongSupplier wantedPageBytes;
+    private final IntSupplier wantedCopies;
     private final HandedRecords handed = new HandedRecords();
     private final Signal changed;
     private Scope scope;
@@ -77,8 +80,16 @@ final class Standby {
      * Starts to follow.
      *
      * @param wantedPageBytes the pages that the node uses, and those that it is about to restore its own partitions into
+     * @param wantedCopies how many partitions those pages are for
      */
-    Standby(NodeContext node, int partition, Replica replica, Upkeep upkeep, LongSupplier wantedPageBytes) {
+    Standby(
+            NodeContext node,
+            int partition,
+            Replica replica,
+            Upkeep upkeep,
+            LongSupplier wantedPageBytes,
+            IntSupplier wantedCopies) {
+        this.wantedCopies = wantedCopies;
         this.wantedPageBytes = wantedPageBytes;
         this.node = node;
         this.partition = partition;
@@ -311,6 +322,10 @@ final class Standby {
     private boolean fitsWithin(double share) {
         long wanted =
                 wantedPageBytes.getAsLong() + (isLoaded() ? 0 : replica.space().memoryBytes());
-        return wanted <= pages.capacityBytes() * share;
+        int copies = wantedCopies.getAsInt() + (isLoaded() ? 0 : 1);
+        return wanted <= pages.capacityBytes() * share
+                && PartitionHeap.roomOf(node.id(), copies, node.memory().heapBytes())
+                                .share()
+                        <= share;
     }
 }

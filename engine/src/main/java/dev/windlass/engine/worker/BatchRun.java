@@ -273,6 +273,7 @@ final class BatchRun {
                 memory,
                 new PassHeadroom(
                         batch.spareMemoryBytes(),
+                        batch.reservedMemoryBytes(),
                         batch.spareDiskBytes(),
                         spareHeapBytes(),
                         spareSupersteps(index),

@@ -54,6 +54,38 @@ class ForecastTest {
     }
 
     @Test
+    void emptyPartitionsThatWouldFillAHeapNeitherFitNorLeaveRoom() {
+        List<Integer> all = IntStream.range(0, 1_000).boxed().toList();
+        List<Footprint> empty =
+                all.stream().map(partition -> new Footprint(partition, 0, 0)).toList();
+        int[] owners = all.stream().mapToInt(partition -> partition % 5).toArray();
+        Loads loads = Loads.of(empty, Map.of(0, 100 * MIB), Map.of(0, 120 * MIB), owners, 0);
+
+        assertThat(loads.fit(0, all.subList(0, 200))).isTrue();
+        assertThat(loads.fit(0, all.subList(0, 334))).isFalse();
+        assertThat(MemoryForecast.of(new Layout(empty, owners, FIVE), nodes(5, _ -> usage(0, 0, 0, 0)), 0)
+                        .orElseThrow()
+                        .inputBytes())
+                .isZero();
+    }
+
+    @Test
+    void freedRowsAreRoomForTheNextWindowButNotForTheJob() {
+        List<Footprint> emptied = IntStream.range(0, PARTITIONS)
+                .mapToObj(partition -> new Footprint(partition, 13 * MIB, 0, 0, 0, 0, 12 * MIB))
+                .toList();
+        Layout layout = new Layout(emptied, owners(5), FIVE);
+        Map<Integer, Usage> live = nodes(5, _ -> usage(0, 0, 0, 0));
+
+        assertThat(MemoryForecast.forNextWindow(layout, live, 0, 0, forecast -> forecast)
+                        .orElseThrow()
+                        .inputBytes())
+                .isPositive();
+        assertThat(MemoryForecast.forJob(layout, live, 0).orElseThrow().room().share())
+                .isGreaterThan(1);
+    }
+
+    @Test
     void theNextWindowMayUseTheRoomOfLaterOnesAsFarAsTheNodesCouldHoldBoth() {
         Map<Integer, Usage> live = nodes(5, _ -> usage(0, 0, 0, 0));
 

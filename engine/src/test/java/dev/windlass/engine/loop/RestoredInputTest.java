@@ -74,7 +74,8 @@ class RestoredInputTest {
                         catalog,
                         limits(),
                         new Mailbox(mail(), 0),
-                        new Headroom(0, 0, 0, 0, 1, 0, /* isClosed= */ false, /* isBehind= */ false, 1, Retry.NONE)));
+                        new Headroom(
+                                0, 0, 0, 0, 0, 1, 0, /* isClosed= */ false, /* isBehind= */ false, 1, Retry.NONE)));
     }
 
     private static Position position(int superstep) {

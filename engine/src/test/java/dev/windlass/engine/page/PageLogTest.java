@@ -32,6 +32,27 @@ class PageLogTest {
         }
     }
 
+    @Test
+    void aLogWhoseBytesAreAllDroppedKeepsNoMemoryAndGoesOn() {
+        PagePool pool = new PagePool(PAGE_BYTES, Long.MAX_VALUE, Arena.ofAuto());
+        try (var log = new PageLog(pool, folder, "log", _ -> {})) {
+            log.append(new long[PAGE_BYTES / Long.BYTES * 3 / 2]);
+            assertThat(log.spill()).isTrue();
+            assertThat(log.getLong(0)).isZero();
+            long end = log.end();
+
+            log.dropBefore(end);
+            assertThat(pool.usedBytes()).isZero();
+
+            log.append(new long[] {7});
+            log.truncate(end);
+            log.dropBefore(end);
+            log.append(new long[] {8});
+            assertThat(log.getLong(end / Long.BYTES)).isEqualTo(8);
+        }
+        assertThat(pool.usedBytes()).isZero();
+    }
+
     private long sizeOf(String name) {
         try (Folder.File file = folder.open(name)) {
             return file.size();

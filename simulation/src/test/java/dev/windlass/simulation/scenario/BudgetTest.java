@@ -9,8 +9,11 @@ import dev.windlass.api.Rows;
 import dev.windlass.api.unstable.RowLimit;
 import dev.windlass.components.ComponentsJob;
 import dev.windlass.components.contraction.removal.Expiry;
+import dev.windlass.components.contraction.removal.RetractionRows;
+import dev.windlass.components.link.AccountId;
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.Failure;
+import dev.windlass.engine.WriterTerms;
 import dev.windlass.engine.budget.MemoryForecast;
 import dev.windlass.engine.budget.Resource;
 import dev.windlass.engine.budget.Room;
@@ -19,6 +22,8 @@ import dev.windlass.engine.calls.ClusterStatus.NodeState;
 import dev.windlass.engine.memory.Reservation;
 import dev.windlass.engine.memory.Use;
 import dev.windlass.engine.platform.Lineup;
+import dev.windlass.knownbugs.KnownBug;
+import dev.windlass.simulation.check.Writer;
 import dev.windlass.simulation.platform.Site;
 import dev.windlass.simulation.workload.Churn;
 import dev.windlass.simulation.workload.Components;
@@ -26,11 +31,13 @@ import dev.windlass.simulation.workload.RetractedLinks;
 import dev.windlass.simulation.workload.Sums;
 import dev.windlass.simulation.workload.Workload;
 import dev.windlass.simulation.world.Machine;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -155,6 +162,102 @@ class BudgetTest {
             s.clients.readWhole(nextWindow);
 
             assertThat(workload.reusedSlots()).isGreaterThan((int) windowsThatFit * BATCH_RECORDS / 12);
+        });
+    }
+
+    @Test
+    void aClusterWhoseMemoryIsFullTakesARetraction() {
+        s.nodes = 1;
+        s.partitions = 1;
+        var workload = new RetractedLinks(1_000_000, 16_384, Map.of());
+        s.workload = workload;
+        s.run(() -> {
+            restartWithPages(s.cluster.nodes(), PAGE_BYTES);
+            fill(Resource.MEMORY);
+            RetractionRows names = new RetractionRows();
+            names.addAccount(AccountId.of(-1));
+
+            s.clients.expect("retract", () -> s.clients.newWriter().submitInOrder(workload.retraction(names, null)));
+        });
+    }
+
+    @Test
+    void theStatusWarnsOfTheDiskThatExpiryHasReserved() {
+        s.nodes = 1;
+        s.partitions = 1;
+        s.workload = new RetractedLinks(1_000_000, 16_384, Map.of(Expiry.AGES, "%2A=100000000"));
+        s.run(() -> {
+            s.cluster.site().setDiskBytes(0, 4 * DISK_BYTES);
+
+            fill(Resource.DISK);
+        });
+    }
+
+    /** The writer has a backlog: its links are a third more than the cluster holds, and it sends them with their own times. */
+    @Test
+    void aWriterThatHoldsTheWindowsOfAFullClusterGetsThroughToTheirExpiryWithNoLateLink() {
+        int batches = 240;
+        fillByWriter(
+                /* ageMillis= */ 60_000, batches, accepted -> {
+                    s.world.sleep(120_000);
+
+                    assertThat(accepted).hasSize(batches).containsOnly(true);
+                    assertThat(status().reserves().shortage()).isNull();
+                });
+    }
+
+    @Test
+    @KnownBug(fails = "the batches that have a verdict")
+    void soDoesAWriterWhoseBacklogIsTwiceWhatTheClusterHolds() {
+        int batches = 400;
+        fillByWriter(
+                /* ageMillis= */ 60_000, batches, accepted -> {
+                    s.world.sleep(120_000);
+
+                    assertThat(accepted.size())
+                            .as("the batches that have a verdict")
+                            .isEqualTo(batches);
+                });
+    }
+
+    @Test
+    void aWriterOverdrawsNothingWhileNoLinkIsOldEnoughToExpire() {
+        fillByWriter(
+                /* ageMillis= */ 3_600_000,
+                /* batches= */ 240,
+                accepted -> {
+                    int before = accepted.size();
+                    s.world.sleep(60_000);
+
+                    assertThat(accepted).hasSize(before);
+                });
+    }
+
+    private void fillByWriter(long ageMillis, int batches, Consumer<List<Boolean>> whenFull) {
+        s.nodes = 1;
+        s.partitions = 1;
+        s.keptWindows = 3;
+        s.clock = ClockMode.WALL;
+        s.workload = new Churn(new RetractedLinks(
+                0, 16_384, Map.of(Expiry.AGES, "%2A=" + ageMillis, Expiry.EVERY, "10000", Expiry.FORGETS, "true")));
+        s.run(() -> {
+            restartWithPages(s.cluster.nodes(), 3 * PAGE_BYTES);
+            Writer feed = s.clients.newWriter();
+            feed.sayWriter("feed");
+            List<Boolean> accepted = new ArrayList<>();
+            long start = now();
+            s.world.start(() -> {
+                for (long time = start; accepted.size() < batches; time += 100) {
+                    s.world.sleep(Math.max(0, time - now()));
+                    long[] times = new long[BATCH_RECORDS];
+                    Arrays.fill(times, time);
+                    feed.mark("feed", time, WriterTerms.lasting(Duration.ofHours(1)));
+                    accepted.add(feed.submitAt(times).accepts(time));
+                }
+                feed.endWriter("feed");
+            });
+            s.await("run short", () -> status().reserves().shortage() != null);
+            whenFull.accept(accepted);
         });
     }
 

@@ -81,7 +81,7 @@ public final class HeightKeeper {
      */
     private static final int FREE_ROWS_PER_ENTRY = 4;
 
-    /** Those rows must also fit into half of the spare heap, since all partitions of a node add them in the same pass. */
+    /** Those rows must also fit into half of the spare heap and memory, since all partitions of a node add them in the same pass. */
     private static final int SHARE_OF_FREE_ROWS = 2;
 
     private static final int LEAST_FREE_ROWS = 4_096;
@@ -125,8 +125,8 @@ public final class HeightKeeper {
     public static final int MEMORY_PER_ACCOUNT = 8;
 
     /**
-     * The bytes reckoned for a row of {@link HeightParts#SPARSE_ROWS}. That is twice its real size, so a pass leaves half the spare
-     * memory free.
+     * The bytes reckoned for a row of {@link HeightParts#SPARSE_ROWS}. That is twice its real size, so half the spare memory stays
+     * free for the accounts that a repair has to move.
      */
     private static final int MEMORY_PER_SPARSE_ROW = 96;
 
@@ -223,7 +223,10 @@ public final class HeightKeeper {
         // In a pass's first superstep the other partitions have not reported yet, so assume that they have work.
         knowsOthers = step.number() > 0;
         stateOfAll = knowsOthers ? step.aggregated(wires.state) : IS_SENDING | IS_FLOODING;
-        long fitting = step.headroom().heapBytes() / HEAP_BYTES_PER_WRITE * ROWS_PER_ENTRY / SHARE_OF_FREE_ROWS;
+        long fitting = Math.min(
+                        step.headroom().heapBytes() / HEAP_BYTES_PER_WRITE * ROWS_PER_ENTRY,
+                        step.headroom().unreservedBytes() / MEMORY_PER_ACCOUNT)
+                / SHARE_OF_FREE_ROWS;
         counts.set(
                 Count.FREE_ROWS,
                 Math.min((long) FREE_ROWS_PER_ENTRY * sliceEntries, Math.max(LEAST_FREE_ROWS, fitting)));
@@ -247,13 +250,15 @@ public final class HeightKeeper {
         counts.add(Count.WRITES, lowered.size());
         int allowed = allowance.mayFlood ? entriesFor(step.headroom(), allowance.isWanted) : 0;
         long missingBytes = missingBytes(step, heights);
-        boolean needsRows = missingBytes > 0 && hasManySparseRows(step, heights);
+        boolean needsRows = missingBytes > 0
+                && (hasManySparseRows(step, heights) || (allowance.isWanted && floodRoom(step, heights) == 0));
         // Giving every account a row in the dense table of heights takes long, so while a proof waits for the flood,
         // sparse rows are used as long as they are few.
         boolean wantsRows = needsRows || (missingBytes > 0 && !allowance.isWanted && hasLargeTree(step, heights));
         boolean grows = allowed > 0
                 && wantsRows
-                && missingBytes <= step.headroom().memoryBytes() - (needsRows ? 0 : allowance.keptBytes);
+                && missingBytes <= step.headroom().unreservedBytes()
+                && (needsRows || missingBytes <= step.headroom().memoryBytes() - allowance.keptBytes);
         int entries = allowed;
         if (grows) {
             heights.growTo(Math.min(step.table(Forest.ACCOUNTS).size(), heights.size() + ROWS_PER_ENTRY * allowed));
@@ -261,9 +266,7 @@ public final class HeightKeeper {
         } else if (missingBytes > 0) {
             // The dense table of heights is not growing now, so flood only as far as rows fit into the sparse table. If
             // the dense table should grow but cannot, flood only for a proof that is waiting.
-            entries = wantsRows && !allowance.isWanted
-                    ? 0
-                    : Math.clamp(sparseRoom(step, heights) - counts.get(Count.WRITES), 0, allowed);
+            entries = wantsRows && !allowance.isWanted ? 0 : (int) Math.min(floodRoom(step, heights), allowed);
         }
         if (allowance.mayFlood && entries == 0 && !counts.is(Count.WRITES)) {
             counts.set(Count.LACKED_ROOM, true);
@@ -331,9 +334,14 @@ public final class HeightKeeper {
     /** Returns the bytes of memory that this partition lacks to give every account a row of heights, or 0 while sparse rows still fit. */
     long lackingMemory(Superstep step) {
         Heights heights = new Heights(step, context.partition());
-        return sparseRoom(step, heights) > 0
+        return floodRoom(step, heights) > 0
                 ? 0
-                : Math.max(0, missingBytes(step, heights) - step.headroom().memoryBytes());
+                : Math.max(0, missingBytes(step, heights) - step.headroom().unreservedBytes());
+    }
+
+    /** Tells whether this pass has written many heights although no memory is spare. */
+    boolean overdraws(Superstep step) {
+        return step.headroom().unreservedBytes() == 0 && counts.get(Count.WRITES) > FREE_SPARSE_ROWS;
     }
 
     /** Returns how many more accounts of this partition can be given a height with the memory that there is. */
@@ -418,7 +426,17 @@ public final class HeightKeeper {
 
     /** Returns how many rows a pass may add to {@link HeightParts#SPARSE_ROWS} with the memory that is spare. */
     private static long sparseRoom(Superstep step, Heights heights) {
-        return Math.max(FREE_SPARSE_ROWS - heights.sparseRows(), step.headroom().memoryBytes() / MEMORY_PER_SPARSE_ROW);
+        return Math.max(
+                FREE_SPARSE_ROWS - heights.sparseRows(), step.headroom().unreservedBytes() / MEMORY_PER_SPARSE_ROW);
+    }
+
+    /**
+     * Like {@link #sparseRoom}, for the flood. The rows that there are count against it, or pass after pass would take half of what
+     * is left, until nothing is.
+     */
+    private static long floodRoom(Superstep step, Heights heights) {
+        long most = Math.max(FREE_SPARSE_ROWS, step.headroom().unreservedBytes() / MEMORY_PER_SPARSE_ROW);
+        return Math.max(0, most - heights.sparseRows());
     }
 
     /**

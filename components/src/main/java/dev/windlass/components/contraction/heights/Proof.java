@@ -56,8 +56,8 @@ public final class Proof {
     private static final long WANTS_HEARING = 128;
 
     /**
-     * Set together with {@link #WANTS_FLOOD} if an end needs the flood to go beyond the first accounts of a new tree,
-     * which have priority.
+     * Set together with {@link #WANTS_FLOOD} if an end needs the flood of a large ring to go beyond the first accounts of
+     * a new tree, which have priority.
      */
     private static final long WANTS_GROWN_TREE = 512;
 
@@ -334,9 +334,12 @@ public final class Proof {
         return searches.greatestAge();
     }
 
-    /** Returns the bytes of memory that this partition lacks for heights, or 0 unless an end is waiting for that memory. */
-    public long lackingMemory(Superstep step) {
-        return terms.is(Term.AWAITS_MEMORY) ? keeper.lackingMemory(step) : 0;
+    /**
+     * Returns the bytes of memory that this partition lacks for heights, or 0 unless an end is waiting for that memory. Searches
+     * store the heights of their paths without asking, so too many of those count as well if {@code mayGiveWay}.
+     */
+    public long lackingMemory(Superstep step, boolean mayGiveWay) {
+        return terms.is(Term.AWAITS_MEMORY) || (mayGiveWay && keeper.overdraws(step)) ? keeper.lackingMemory(step) : 0;
     }
 
     /** Tells whether a search of this partition has hit the limits of the {@link Reach}, so that the proof must be given up. */
@@ -422,7 +425,7 @@ public final class Proof {
         state[0] |= (region.exists() ? HAS_REGION : 0) | (region.isBusy() ? HAS_REGION | REGION_IS_BUSY : 0);
         state[0] |= searches.isBusy() || rings.isWaiting() || detours.isOutdated() ? IS_SEARCHING : 0;
         state[0] |= searches.isHeldBack() || region.isHeldBack() ? IS_HELD_BACK : 0;
-        state[0] |= searches.wantsFlood() ? WANTS_FLOOD | WANTS_GROWN_TREE : 0;
+        state[0] |= searches.wantedQueues() != 0 ? toWaitFor(searches.wantedQueues()) : 0;
         if (region.wantsFlood(heights)) {
             state[0] |= WANTS_FLOOD;
             step.contribute(TREE_OF_REGION, region.strongestTree());
@@ -432,6 +435,11 @@ public final class Proof {
         if (state[0] != 0 || hasParked || isWaiting()) {
             step.voteToContinue();
         }
+    }
+
+    /** Returns the flags for a wait on some of the flood's queues. A wait in a small ring must not make a large one's flood go on. */
+    private static long toWaitFor(long queues) {
+        return Flood.hasLargeRings(queues) ? WANTS_FLOOD | WANTS_GROWN_TREE : WANTS_FLOOD;
     }
 
     /**
@@ -512,7 +520,7 @@ public final class Proof {
             long tree = ends.treesOf(heights, end).current();
             if (goal == 0 || !ends.coverageOf(heights, end).hasReached(goal)) {
                 long wants =
-                        tree == Tree.NONE ? WANTS_FLOOD : keeper.isFlooding(tree) ? WANTS_FLOOD | WANTS_GROWN_TREE : 0;
+                        tree == Tree.NONE ? WANTS_FLOOD : keeper.isFlooding(tree) ? toWaitFor(Flood.bitOf(tree)) : 0;
                 return HAS_PARKED | (goal > 0 ? wants : 0);
             }
         }

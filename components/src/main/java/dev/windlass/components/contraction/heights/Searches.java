@@ -171,7 +171,7 @@ final class Searches {
          */
         PIONEER,
         IS_HELD_BACK,
-        WANTS_FLOOD,
+        WANTED_QUEUES,
         GREATEST_AGE,
         IS_STUCK
     }
@@ -267,11 +267,11 @@ final class Searches {
     }
 
     /**
-     * Tells whether a long search that started in a ring's previous tree is looking for the current tree, which the flood is still
-     * growing.
+     * Returns the {@linkplain Flood#bitOf queues} of the trees that long searches are looking for, while the flood is still growing
+     * them.
      */
-    boolean wantsFlood() {
-        return counts.is(Count.WANTS_FLOOD);
+    long wantedQueues() {
+        return counts.get(Count.WANTED_QUEUES);
     }
 
     long greatestAge() {
@@ -435,7 +435,7 @@ final class Searches {
                     || seen > growthAfter(ends.hearingsOf(end)) * VISITS_BEFORE_HEARING) {
                 stop(search, Ends.State.AWAITING_HEARING);
             } else if (awaitsFlood && seen > reach.firstVisits()) {
-                counts.set(Count.WANTS_FLOOD, true);
+                wantFlood(current);
             }
         } else if (searches.get(search, HAS_MET_SENIOR) != 0 && seen > yieldsFrom && !choosesAnchor) {
             stop(search, Ends.State.PARKED);
@@ -461,9 +461,13 @@ final class Searches {
             plant(heights, search);
             awaitFlood(search, coverage);
         } else if (awaitsFlood && isRanked && seen > reach.firstVisits()) {
-            counts.set(Count.WANTS_FLOOD, true);
+            wantFlood(current);
         }
         return isRunning(search);
+    }
+
+    private void wantFlood(long tree) {
+        counts.set(Count.WANTED_QUEUES, wantedQueues() | Flood.bitOf(tree));
     }
 
     private static long growthAfter(int tries) {
@@ -564,7 +568,7 @@ final class Searches {
                         .sum();
         entriesLeft = HeapCosts.entriesPerSuperstep(step);
         counts.set(Count.IS_HELD_BACK, false);
-        counts.set(Count.WANTS_FLOOD, false);
+        counts.set(Count.WANTED_QUEUES, 0);
         boolean isOldest = true;
         for (int search = 0; search < searches.size(); search++) {
             if (!isRunning(search) || !goesOn(step, heights, search, isOldest)) {

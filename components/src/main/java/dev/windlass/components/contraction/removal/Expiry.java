@@ -185,6 +185,10 @@ public record Expiry(SortedMap<String, Long> ages, long everyMillis, boolean for
             return;
         }
         noteStart(finish, start, end);
+        if (forgets) {
+            long firstInput = new RetractionLog(finish, start).afterQuiet(0);
+            finish.publish(Finish.FREES_MEMORY_FROM, firstInput / length + Collections.min(ages.values()) / length);
+        }
         if (lastUntil(finish, start) == end
                 && finish.sets(LinkStore.LINKS).fences(Lane.SLOW.number).anyMatch(until -> until == end)) {
             // An expiry was just made, so ask for the next window too, in which it takes effect.

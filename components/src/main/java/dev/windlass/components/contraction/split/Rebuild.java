@@ -13,6 +13,7 @@ import dev.windlass.api.Rows;
 import dev.windlass.api.SetsView;
 import dev.windlass.api.Superstep;
 import dev.windlass.api.Table;
+import dev.windlass.api.TableView;
 import dev.windlass.components.contraction.heights.Heights;
 import dev.windlass.components.contraction.removal.Cut;
 import dev.windlass.components.contraction.removal.Expired;
@@ -86,9 +87,13 @@ public final class Rebuild {
      * replaces {@link #ACCOUNTS_PER_EXTRA_NODE} if memory is tight, since further extra nodes would take the memory for
      * the rebuild that alone can free them.
      */
-    static final int ACCOUNTS_PER_EXTRA_NODE_IF_TIGHT = 16;
+    private static final int ACCOUNTS_PER_EXTRA_NODE_IF_TIGHT = 16;
 
     private static final int TOLERATED_EXTRA_NODES = 1 << 15;
+    private static final int TOLERATED_EXTRA_NODES_IF_TIGHT = 1 << 11;
+
+    /** The bytes of memory for an extra node's row. */
+    static final int MEMORY_PER_EXTRA_NODE = 40;
 
     /**
      * The bytes of memory that the second forest takes for each account: a row without a key, and a share of larger roots and of
@@ -98,6 +103,9 @@ public final class Rebuild {
 
     /** The bytes of disk that a rebuild writes for each account: a hook, a share of a group, and the old values of two writes. */
     public static final int DISK_PER_ACCOUNT = 80;
+
+    /** A slot without an account takes only the old values of two writes. */
+    private static final int DISK_PER_VACANT_SLOT = 48;
 
     /** Resetting or counting this many rows of the second forest takes about the time of joining one link. */
     private static final int ROWS_PER_ENTRY = 8;
@@ -261,9 +269,14 @@ public final class Rebuild {
 
     /** Tells whether this partition has the memory and the disk for a rebuild. */
     public static boolean wouldFit(Superstep step) {
-        NodeTable nodes = ForestPhase.nodes(ForestPhase.building(step));
         return memoryToBuild(step) <= step.headroom().memoryBytes()
-                && (long) nodes.size() * DISK_PER_ACCOUNT <= step.headroom().diskBytes();
+                && diskToBuild(step) <= step.headroom().diskBytes();
+    }
+
+    /** Returns the disk that a whole rebuild writes in this partition. */
+    static long diskToBuild(LoopPhase phase) {
+        TableView ids = phase.table(Forest.ACCOUNTS);
+        return (long) (ids.size() - ids.vacancies()) * DISK_PER_ACCOUNT + (long) ids.vacancies() * DISK_PER_VACANT_SLOT;
     }
 
     /** Returns the memory that a rebuild still has to take in this partition. */
@@ -330,11 +343,14 @@ public final class Rebuild {
 
     private static boolean isUntidy(Superstep step, ForestPhase live, Effort effort) {
         NodeTable nodes = ForestPhase.nodes(live);
-        boolean isTight = step.headroom().memoryBytes() < 2 * memoryToBuild(step);
-        return nodes.extraRows()
-                > Math.max(
-                        Math.min(TOLERATED_EXTRA_NODES, effort.mostForRepair()),
-                        nodes.size() / (isTight ? ACCOUNTS_PER_EXTRA_NODE_IF_TIGHT : ACCOUNTS_PER_EXTRA_NODE));
+        int usual = Math.max(
+                Math.min(TOLERATED_EXTRA_NODES, effort.mostForRepair()), nodes.size() / ACCOUNTS_PER_EXTRA_NODE);
+        int ifTight = Math.max(
+                Math.min(TOLERATED_EXTRA_NODES_IF_TIGHT, effort.mostForRepair()),
+                nodes.size() / ACCOUNTS_PER_EXTRA_NODE_IF_TIGHT);
+        boolean isTight = step.headroom().memoryBytes() < 2 * memoryToBuild(step)
+                || step.headroom().unreservedBytes() < (long) usual * MEMORY_PER_EXTRA_NODE;
+        return nodes.extraRows() > (isTight ? ifTight : usual);
     }
 
     public void beginSlice(Superstep step) {
@@ -358,10 +374,8 @@ public final class Rebuild {
                 .mapToInt(spec -> building.table(spec).size())
                 .max()
                 .orElseThrow();
-        boolean hasRoom = hasRoom(
-                building,
-                (long) nodes.missingRows() * MEMORY_PER_ACCOUNT,
-                (long) Math.max(0, nodes.size() - from) * DISK_PER_ACCOUNT);
+        boolean hasRoom = hasRoom(building, (long) nodes.missingRows() * MEMORY_PER_ACCOUNT, (long)
+                (diskToBuild(building) * (Math.max(0, nodes.size() - from) / Math.max(1.0, nodes.size()))));
         int to = hasRoom ? Math.min(end, from + rows(building)) : from;
         nodes.reset(Math.min(from, nodes.size()), Math.min(to, nodes.size()));
         fill(building.table(SizeIndex.SIZES), from, to, SizeIndex.ROOTS, 0);

@@ -562,22 +562,32 @@ public final class Repair {
     void requireRoomToMove(Superstep step, long lackingForHeights) {
         long moves = leaving.size() + (task() == Task.WHOLE ? 0L : new Staged(step).size());
         long bytes = Math.max(0, moves - FREE_MOVES) * (task() == Task.WHOLE ? BYTES_PER_MOVE : BYTES_PER_STAGED);
+        // The rows that a rebuild has freed in the table of extra nodes are used first.
+        long freedBytes =
+                (long) (step.table(Nodes.EXTRA).size() - ForestPhase.nodes(step).extraRows())
+                        * Rebuild.MEMORY_PER_EXTRA_NODE;
         requireRoom(
                 step,
-                lackingForHeights + Math.max(0, bytes - step.headroom().memoryBytes()),
+                lackingForHeights
+                        + Math.max(
+                                0,
+                                Math.max(0, bytes - freedBytes)
+                                        - step.headroom().unreservedBytes()),
                 Math.max(0, bytes - step.headroom().diskBytes()));
     }
 
     /**
      * Records the room that is lacking, and keeps the stage going until there is enough. After a while it gives up instead, if a
-     * rebuild would fit. A repair of the second forest gives up at once, since that forest gets no links meanwhile.
+     * rebuild would fit, and at once in a cluster whose memory is full. So does a repair of the second forest, since that forest
+     * gets no links meanwhile.
      */
     void requireRoom(Superstep step, long lackingMemory, long lackingDisk) {
         terms.set(Term.LACKING_MEMORY, lackingMemory);
         terms.set(Term.LACKING_DISK, lackingDisk);
         boolean hasLasted =
                 startOfWindow() - beganAt() >= Math.max(LASTING_MILLIS, LASTING_WINDOWS * context.windowMillis());
-        if (lacksRoom() && isLive && !(hasLasted && Rebuild.wouldFit(step))) {
+        boolean isFull = lackingMemory > 0 && step.headroom().unreservedBytes() == 0;
+        if (lacksRoom() && isLive && !((hasLasted || isFull) && Rebuild.wouldFit(step))) {
             step.voteToContinue();
         } else if (lacksRoom()) {
             giveUp(Obstacle.LACK_OF_ROOM);

@@ -135,7 +135,7 @@ final class Survey {
             slice.noteSearched(step);
         }
         repair.requireHeap(step);
-        repair.requireRoom(step, proof.lackingMemory(step), 0);
+        repair.requireRoom(step, proof.lackingMemory(step, Rebuild.wouldFit(step)), 0);
         account(step);
     }
 
@@ -147,7 +147,7 @@ final class Survey {
     private void read(Superstep step) {
         proof.checking(step, mostLinks());
         slice.noteLeftToRead(step);
-        repair.requireRoomToMove(step, proof.lackingMemory(step));
+        repair.requireRoomToMove(step, proof.lackingMemory(step, Rebuild.wouldFit(step)));
         account(step);
     }
 
@@ -169,7 +169,7 @@ final class Survey {
     private void check(Superstep step) {
         proof.checking(step, mostLinks());
         countLeavers(step);
-        repair.requireRoomToMove(step, proof.lackingMemory(step));
+        repair.requireRoomToMove(step, proof.lackingMemory(step, Rebuild.wouldFit(step)));
         if (!Losses.stillHold(step, repair)) {
             repair.noteOutdated();
         }

@@ -52,7 +52,8 @@ public enum Generation {
                             spec.width(),
                             true,
                             spec.packing(),
-                            spec.isNumbered() || spec.equals(Forest.ACCOUNTS))));
+                            spec.isNumbered() || spec.equals(Forest.ACCOUNTS),
+                            spec.allowsRemoval() && !spec.equals(Forest.ACCOUNTS))));
     private static final Map<String, ArchiveSpec> SECOND_ARCHIVES = ARCHIVES.stream()
             .collect(Collectors.toMap(ArchiveSpec::name, spec -> new ArchiveSpec(spec.name() + SUFFIX, spec.width())));
 

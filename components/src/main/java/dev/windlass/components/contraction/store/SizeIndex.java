@@ -10,8 +10,11 @@ import dev.windlass.api.TableView;
  * reached it. An entry goes stale when its root grows or is attached, which a reader sees in the {@link Forest}.
  */
 public final class SizeIndex {
-    /** A row for each size of ring: the size, how many roots have it now, and the head of its {@link SizeList}. */
-    public static final TableSpec SIZES = new TableSpec("sizes", 3);
+    /**
+     * A row for each size of ring: the size, how many roots have it now, and the head of its {@link SizeList}. Rows without a root
+     * are removed now and then, since a growing ring has a new size in every pass.
+     */
+    public static final TableSpec SIZES = new TableSpec("sizes", 3).withRemoval();
 
     /**
      * The entries of all sizes' lists. A row has a root's slot packed with the previous entry of the same size, how

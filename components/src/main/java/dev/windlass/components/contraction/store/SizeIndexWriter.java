@@ -25,6 +25,11 @@ final class SizeIndexWriter {
      */
     private static final int MOST_EARLIER_STALE = 1 << 19;
 
+    /** The rows of sizes that no root has are removed each time that this many sizes have been added. */
+    private static final int SIZES_PER_SWEEP = 64;
+
+    private static final byte[] NO_BYTES = {};
+
     private static final int ROOT = 0;
     private static final int GROWTH = 1;
     private static final int SIZE = 2;
@@ -75,12 +80,28 @@ final class SizeIndexWriter {
         }
         int[] order = CountingSort.order(keys, COMMON_SIZES + 1);
         entries.reserve(order.length);
+        int sizesBefore = sizesInTable();
         for (int next = 0; next < order.length; ) {
             next = listRun(order, next);
         }
         entries.flush();
         for (int row = 0; row < searched.size(); row++) {
             noteGaps((int) searched.get(row, 0), searched.get(row, 1));
+        }
+        if (sizesInTable() / SIZES_PER_SWEEP > sizesBefore / SIZES_PER_SWEEP) {
+            removeUnusedSizes();
+        }
+    }
+
+    private int sizesInTable() {
+        return sizes.size() - sizes.vacancies();
+    }
+
+    private void removeUnusedSizes() {
+        for (int slot = 0; slot < sizes.size(); slot++) {
+            if (sizes.get(slot, SizeIndex.ROOTS) == 0 && !sizes.isVacant(slot)) {
+                sizes.remove(slot);
+            }
         }
     }
 
@@ -116,7 +137,8 @@ final class SizeIndexWriter {
      */
     private int listRun(int[] order, int start) {
         long size = listed.get(order[start], SIZE);
-        int slot = sizes.insert(size);
+        int found = sizes.reuse(size, NO_BYTES, 0, 0);
+        int slot = found == KeyedRows.ABSENT ? sizes.insert(size) : found;
         long roots = sizes.get(slot, SizeIndex.ROOTS);
         long head = roots == 0 ? SizeList.head(Forest.NONE, Forest.NONE) : sizes.get(slot, SizeIndex.HEAD);
         int newest = SizeList.newestIn(head);
