@@ -71,6 +71,13 @@ and names classes as they were then. One that is superseded says so at its top. 
 | [The brief and a deployment](decisions/testing/the-brief-and-a-deployment-on-one-machine.md) | Do a hundred small nodes still hold the brief, and what do TLS, caps and expiry cost? |
 | [Checking 0.7.0](decisions/testing/checking-0.7.0.md) | What did the last check from outside record, and did each promise hold? |
 | [A cluster that would not stop](decisions/testing/process-ids-come-back.md) | Why did a test hang only on a slow machine? |
+| [What may run beside what](decisions/state/what-may-run-beside-what.md) | Which removals can meet, and what happens to each table when they do? |
+| [The job checks its own answers](decisions/state/the-job-checks-its-own-answers.md) | Which mistakes stop a window before its commit? |
+| [Mending what 0.7.0 spoiled](decisions/state/mending-what-0.7.0-spoiled.md) | How does an upgrade make wrong rings right? |
+| [The last resort of removals](decisions/loop/the-last-resort-of-removals.md) | Why does a wrong estimate cost only time? |
+| [One rule for the end of a ledger](decisions/storage/one-rule-for-the-end-of-a-ledger.md) | When may a ledger be sealed without a copy? |
+| [Watching calls to the disk](decisions/cluster/watching-calls-to-the-disk.md) | Who notices a call that never returns? |
+| [One writer in two languages](decisions/client/one-writer-in-two-languages.md) | What keeps Python's writer the same as Java's? |
 | [The simulation](decisions/testing/simulation.md) | What do seeded faults find? |
 
 ## By area
@@ -85,6 +92,7 @@ A decision weighs designs. A bug's entry gives its symptom, cause, fix and cost.
 | state | tables, standbys, budgets and backups | [decisions](decisions/state), [bugs](bugs/state) |
 | storage | ledgers and metadata | [decisions](decisions/storage), [bugs](bugs/storage) |
 | cluster | health, plans, the network and resizing | [decisions](decisions/cluster), [bugs](bugs/cluster) |
+| restores | restores and replays | [decisions](decisions/restores), [bugs](bugs/restores) |
 | reads | lookups, exports and watchlists | [decisions](decisions/reads), [bugs](bugs/reads) |
 | http | the HTTP server | [decisions](decisions/http), [bugs](bugs/http) |
 | security | TLS, tokens and the audit log | [decisions](decisions/security), [bugs](bugs/security) |
