@@ -177,6 +177,22 @@ class RepairProgressTest {
         }
     }
 
+    /** The way round the cycle takes more supersteps than a repair may have while there is room for a rebuild. */
+    @Test
+    void aLongChainIsLeftToARebuildOnlyIfEveryPartitionHasRoomForOne() {
+        int length = 1_400;
+        try (RetractingRun run = new RetractingRun(new Contraction(), OPTIONS)) {
+            LongStream.range(0, length).forEach(account -> run.link(account, (account + 1) % length));
+            run.retractPair(AccountId.of(0), AccountId.of(1), null);
+            // That is enough for the smaller partition, and not for the larger.
+            spare(run, (long) Rebuild.DISK_PER_ACCOUNT * length / 2, 1_000);
+            IntStream.range(0, 8).forEach(_ -> run.close(10));
+
+            assertThat(run.hasPending()).as("the pair is pending").isFalse();
+            SplitChecks.assertLabels(run, run.window() - 1);
+        }
+    }
+
     @Test
     void aHubThatIsTooLargeForOneRepairGoesWhereARebuildHasNoRoom() {
         try (RetractingRun run = new RetractingRun(new Contraction().with(new Effort(16, 600, 1_000)), OPTIONS)) {

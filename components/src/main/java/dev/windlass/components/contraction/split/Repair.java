@@ -201,7 +201,8 @@ public final class Repair {
 
     private static final Set<Obstacle> OF_SIZE =
             EnumSet.of(Obstacle.TOO_MANY_LINKS, Obstacle.TOO_MANY_ENTRIES, Obstacle.TOO_MUCH_WORK);
-    private static final Set<Obstacle> PASSING = EnumSet.of(Obstacle.LACK_OF_ROOM, Obstacle.TOO_MANY_FAILURES);
+    private static final Set<Obstacle> PASSING =
+            EnumSet.of(Obstacle.LACK_OF_ROOM, Obstacle.TOO_MANY_SUPERSTEPS, Obstacle.TOO_MANY_FAILURES);
     private static final List<Task> TASKS = List.of(Task.values());
     private static final List<Outcome> OUTCOMES = List.of(Outcome.values());
 
@@ -549,12 +550,14 @@ public final class Repair {
 
     /**
      * Counts a superstep, and gives the repair up after too many. Only those spent following long chains count, since a rebuild
-     * handles chains faster. If there is no room for a rebuild, the live forest's repair has no limit.
+     * handles chains faster. If any partition has no room for a rebuild, the live forest's repair has no limit.
      */
     void countSuperstep(Superstep step, boolean isSlowedByWork, long longestSearch) {
         terms.add(Term.SUPERSTEPS_SPENT, isSlowedByWork || (Stages.signalsIn(step) & LACKS_ROOM) != 0 ? 0 : 1);
+        terms.set(Term.SIGNALS, terms.get(Term.SIGNALS) & ~CANNOT_REBUILD);
+        raise(isLive && !Rebuild.wouldFit(step) ? CANNOT_REBUILD : 0);
         if (Math.max(terms.get(Term.SUPERSTEPS_SPENT), longestSearch) > terms.get(Term.SUPERSTEPS_ALLOWED)
-                && (!isLive || Rebuild.wouldFit(step))) {
+                && (Stages.signalsIn(step) & CANNOT_REBUILD) == 0) {
             giveUp(Obstacle.TOO_MANY_SUPERSTEPS);
         }
     }
