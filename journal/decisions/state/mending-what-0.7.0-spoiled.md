@@ -17,7 +17,7 @@ A cluster of 0.7.0 may hold [wrong rings](what-may-run-beside-what.md), and noth
 
 `split/Mending` looks at the state in the first pass after the upgrade, or after the restore of an old backup.
 
-1. If the caps differ, `Recount` reads the links of each id below the largest cap that is full, or whose bound is above its cap. The links that are left were all there in their windows, so the date that it finds is never too early. It reads up to 256 ids in a pass.
+1. If the caps differ, `Recount` reads the links of each id below the largest cap that is full, or whose bound is above its cap. The links that are left were all there in their windows, so the date that it finds is never too early. It reads up to 1,024 ids in a pass.
 2. A rebuild follows if that found any, if one has run beside caps, or if a range of time was retracted in a cluster that has prepared a removal or has links that do not bind.
 
 A running rebuild or preparation of 0.7.0 starts again, since it may be spoiled too. A rebuild without room gives way to repairs as usual, and is tried again every ten minutes.

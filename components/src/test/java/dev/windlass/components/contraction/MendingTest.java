@@ -17,6 +17,7 @@ import dev.windlass.components.link.Link;
 import dev.windlass.components.testing.BindingOracle;
 import dev.windlass.components.testing.Harness;
 import dev.windlass.engine.loop.PassHeadroom;
+import dev.windlass.knownbugs.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -80,24 +81,20 @@ class MendingTest {
     }
 
     @Test
-    void ringsThatAPreparedRemovalLeftJoinedAreSplitOnceThereIsRoom() {
-        LoopWatcher spoiler = (context, finish) -> {
-            forgetMending(context, finish);
-            if (context.window() == UPGRADE - 1) {
-                Register.PREPARATION_SERVED.set(finish, 1);
-                Register.SUSPENDED_REPAIR.set(finish, 0);
-                Retractions.apply(finish, Retractions.marked(finish));
-            }
-        };
-        try (RetractingRun run = runWith(spoiler, NO_CAPS)) {
-            IntStream.range(0, 100).forEach(account -> run.link(account, account % 2));
-            IntStream.range(0, UPGRADE - 2).forEach(_ -> run.close(1));
-            run.link(0, 1);
-            run.retractSeen(run.window() * WINDOW_MILLIS, (run.window() + 1) * WINDOW_MILLIS);
-            run.spare(0);
-            run.close(1);
-            run.close(1);
+    @KnownBug(fails = "the rings of an idle cluster")
+    void aClusterThatGetsNoInputIsMendedToo() {
+        try (RetractingRun run = withRingsLeftJoined()) {
+            run.spare(1_000);
+            IntStream.range(0, 12).forEach(_ -> run.close(10));
+            assertThat(ringsIn(run, run.window() - 1))
+                    .as("the rings of an idle cluster")
+                    .isEqualTo(2);
+        }
+    }
 
+    @Test
+    void ringsThatAPreparedRemovalLeftJoinedAreSplitOnceThereIsRoom() {
+        try (RetractingRun run = withRingsLeftJoined()) {
             run.runner.setSpare(new PassHeadroom(0, Long.MAX_VALUE, Long.MAX_VALUE, _ -> 1_000, /* isBehind= */ false));
             run.link(5, 7);
             IntStream.range(0, 4).forEach(_ -> run.close(10));
@@ -125,6 +122,49 @@ class MendingTest {
             }
             assertThat(run.runner.open(run.window() - 1L).total(Finish.WAKE)).isGreaterThan(1_000);
         }
+    }
+
+    @Test
+    void aLargeCapDoesNotSlowTheRecountOfIdsWithASmallOne() {
+        int[] passes = {0};
+        LoopWatcher watcher = (context, finish) -> {
+            forgetMending(context, finish);
+            passes[0] += context.window() >= UPGRADE && context.partition() == 0 ? 1 : 0;
+        };
+        try (RetractingRun run =
+                runWith(watcher, new BindingOracle(List.of(), Map.of("1", 0, "2", 10_000), WINDOW_MILLIS))) {
+            run.runner.setSpare(new PassHeadroom(
+                    Long.MAX_VALUE, Long.MAX_VALUE, /* heapBytes= */ 4 << 20, _ -> 1_000, /* isBehind= */ false));
+            while (run.window() <= UPGRADE) {
+                IntStream.range(0, 30).forEach(account -> run.link(1_000 + 30L * run.window() + account, 5));
+                run.close(1);
+            }
+            run.close(40);
+            assertThat(passes[0]).isLessThan(5);
+        }
+    }
+
+    /** Returns a run at the upgrade, in which a range of time has taken effect without splitting its ring. No pass is due. */
+    private static RetractingRun withRingsLeftJoined() {
+        LoopWatcher spoiler = (context, finish) -> {
+            forgetMending(context, finish);
+            if (context.window() == UPGRADE - 2) {
+                Register.PREPARATION_SERVED.set(finish, 1);
+                Register.SUSPENDED_REPAIR.set(finish, 0);
+                Retractions.apply(finish, Retractions.marked(finish));
+            }
+        };
+        RetractingRun run = runWith(spoiler, NO_CAPS);
+        IntStream.range(0, 100).forEach(account -> run.link(account, account % 2));
+        IntStream.range(0, UPGRADE - 3).forEach(_ -> run.close(1));
+        run.link(0, 1);
+        run.retractSeen(run.window() * WINDOW_MILLIS, (run.window() + 1) * WINDOW_MILLIS);
+        run.spare(0);
+        run.close(1);
+        run.close(1);
+        run.link(0, 2);
+        run.close(1);
+        return run;
     }
 
     private static RetractingRun runWith(LoopWatcher watcher, BindingOracle rules) {

@@ -18,6 +18,7 @@ import dev.windlass.components.contraction.store.ForestPhase;
 import dev.windlass.components.contraction.store.HeapCosts;
 import dev.windlass.components.contraction.store.LinkStore;
 import dev.windlass.components.contraction.store.Nodes;
+import java.util.Arrays;
 
 /**
  * Works out from the stored links when some of a partition's accounts became full, and corrects {@link Binding#FULL}. Release 0.7.0
@@ -26,8 +27,8 @@ import dev.windlass.components.contraction.store.Nodes;
  * <p>It can only make a date earlier. If the links that are left exceed the cap in some window, so did those that were left then.
  */
 public final class Recount {
-    /** Asks a partition for its share of an account's links. A row has an address there, the account, and the time before which they count. */
-    private static final Channel QUESTIONS = Channel.byAddress("recount-questions", 3);
+    /** Asks a partition for its share of an account's links. A row has an address there, the account, the time before which they count, and its cap. */
+    private static final Channel QUESTIONS = Channel.byAddress("recount-questions", 4);
 
     /** Takes a link to its account's owner. A row has the account, the link's first time, and the neighbour. */
     private static final Channel LINKS = Channel.byAddress("recounted-links", 3);
@@ -36,12 +37,21 @@ public final class Recount {
     private static final int NEIGHBOUR = 2;
 
     private static final int SLOTS_PER_PASS = 1 << 18;
-    private static final int MOST_READ_PER_PASS = 256;
+    private static final int BYTES_PER_NEIGHBOUR = 128;
+
+    /** A pass reads about this many entries of the link store for the partition's own accounts, and counts each read as a page of them. */
+    private static final int ENTRIES_PER_PASS = 1 << 18;
+
+    private static final int LEAST_ENTRIES_PER_READ = 256;
     private static final int ENTRIES_PER_READ = 4_096;
 
     private final LoopContext context;
     private final BindingRules rules;
     private final Rows heard;
+
+    // What the reads of this superstep have cost: entries of the link store, and neighbours that may be sent.
+    private long entriesRead;
+    private long neighboursDue;
 
     public Recount(LoopContext context, BindingRules rules) {
         this.context = context;
@@ -58,11 +68,10 @@ public final class Recount {
         TableView accounts = accounts(step);
         Binding binding = Binding.of(step);
         NeighbourBounds bounds = new NeighbourBounds(step, rules);
-        // No account has had more neighbours than the largest cap before it was stored as full.
-        long bytesOfEach = (rules.largestCap() + 1L) * HeapCosts.BYTES_PER_LINK;
-        int left = Math.clamp(step.headroom().heapBytes() / bytesOfEach, 1, MOST_READ_PER_PASS);
+        long mostDue = step.headroom().heapBytes() / BYTES_PER_NEIGHBOUR;
+        int end = first + Math.min(accounts.size() - first, SLOTS_PER_PASS);
         int slot = first;
-        for (; slot < accounts.size() && slot - first < SLOTS_PER_PASS && left > 0; slot++) {
+        for (; slot < end && entriesRead < ENTRIES_PER_PASS && neighboursDue <= mostDue; slot++) {
             if (Nodes.of(accounts, slot) == KeyedRows.ABSENT) {
                 continue;
             }
@@ -71,8 +80,7 @@ public final class Recount {
                     && cap < rules.largestCap()
                     && (binding.isFull(slot) || bounds.get(slot) > cap)) {
                 long before = Math.min(binding.fullSince(slot), context.window() * context.windowMillis());
-                read(step, Keys.address(context.partition(), slot), before);
-                left--;
+                read(step, Keys.address(context.partition(), slot), before, cap);
             }
         }
         return slot;
@@ -82,7 +90,7 @@ public final class Recount {
     public void advance(Superstep step) {
         for (Rows questions : step.inbox(QUESTIONS)) {
             for (int row = 0; row < questions.size(); row++) {
-                read(step, questions.get(row, 1), questions.get(row, 2));
+                read(step, questions.get(row, 1), questions.get(row, 2), (int) questions.get(row, 3));
             }
         }
         Deferred.addAll(step.inbox(LINKS), heard);
@@ -111,14 +119,16 @@ public final class Recount {
         return corrected;
     }
 
-    private void read(Superstep step, long account, long before) {
+    /** Sends the owner an account's earliest neighbours in this partition, up to one more than its cap. */
+    private void read(Superstep step, long account, long before, int cap) {
         Binding binding = Binding.of(step);
         long key = LinkStore.keyOf(account, context.partition());
         int atOnce = HeapCosts.entriesPerRead(step, ENTRIES_PER_READ);
-        long lastValue = LinkStore.valueOf(account);
-        long lastTime = 0;
-        for (SetsView.Position from = SetsView.Position.ofKey(key); ; ) {
+        // No account has had more neighbours than the largest cap before it was stored as full, so these are few.
+        KeyedRows firstTimes = new KeyedRows(TIME + 1);
+        for (SetsView.Position from = SetsView.Position.ofKey(key); from != null; ) {
             Rows entries = step.sets(LinkStore.LINKS).read(from, key, atOnce);
+            entriesRead += Math.max(LEAST_ENTRIES_PER_READ, entries.size());
             for (int row = 0; row < entries.size(); row++) {
                 long value = entries.get(row, SetsView.VALUE);
                 long time = entries.get(row, SetsView.FIRST_TIME);
@@ -126,21 +136,23 @@ public final class Recount {
                     continue;
                 }
                 if (LinkStore.isMark(value)) {
-                    step.outbox(QUESTIONS).send(value, account, before);
-                } else if (time < before
-                        && binding.mayBind(entries, row)
-                        && (value != lastValue || binding.windowOf(time) < binding.windowOf(lastTime))) {
-                    // Of a pair's many kinds, only those that are earlier than the ones before are sent.
-                    step.outbox(LINKS).send(account, time, LinkStore.neighbourIn(value));
-                    lastValue = value;
-                    lastTime = time;
+                    step.outbox(QUESTIONS).send(value, account, before, cap);
+                    neighboursDue += cap + 1;
+                } else if (time < before && binding.mayBind(entries, row)) {
+                    int known = firstTimes.size();
+                    int neighbour = firstTimes.insert(LinkStore.neighbourIn(value));
+                    firstTimes.set(
+                            neighbour,
+                            TIME,
+                            neighbour == known ? time : Math.min(time, firstTimes.get(neighbour, TIME)));
                 }
             }
-            if (entries.size() < atOnce) {
-                return;
-            }
-            from = SetsView.Position.after(entries, atOnce - 1);
+            from = entries.size() < atOnce ? null : SetsView.Position.after(entries, atOnce - 1);
         }
+        Arrays.stream(RowOrder.by(firstTimes.rows(), TIME, 0))
+                .limit(cap + 1L)
+                .forEach(row -> step.outbox(LINKS).send(account, firstTimes.get(row, TIME), firstTimes.get(row, 0)));
+        neighboursDue += Math.min(cap + 1, firstTimes.size());
     }
 
     private TableView accounts(LoopPhase phase) {
