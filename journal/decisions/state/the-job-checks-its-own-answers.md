@@ -25,3 +25,10 @@ A failed pass is run again from stored state, without the work for removals. The
 **Inherited damage.** Each partition notes its surplus at the upgrade, and subtracts it until the next rebuild. The rebuild's audit is silent while [the mending](mending-what-0.7.0-spoiled.md) is pending. A dissolved ring's size was first checked in `ForestWriter.dissolve`. That was a false alarm in 140 tests, since the root's account has left by then. It is now checked before anybody leaves.
 
 **Not built:** comparing owner and standby, sampling heights, and requiring that a freed row has no height. The last is no invariant, since a rebuild leaves the rows of invalid trees.
+
+## Cost and false alarms
+
+On one node with 10,000 links and 100 removals a second, 44 of 15,120 samples were in the checks or the mending: 0.3% of its processor time. That is one run on a crowded machine.
+
+No check stopped a pass in 1,100 new seeds of the simulation with caps. Three of them failed for slow progress: 901804, 901866 and 901895. All three save their loop after every superstep, have passes of at most 1,024 bytes, and were still publishing. They were not run without this change.
+The simulation does not notice the two checks that only log. The random tests of the job do.

@@ -71,3 +71,8 @@ This is from reading. It missed the notes, which a tester then found.
 | A shared loop is given up | 23 |
 
 The counts earned their place at once: four of the first six workloads passed without ever getting to their meeting. Getting there was not enough either. Three reached it and still passed on the old code, for the reasons in their bugs' notes.
+
+## Left open
+
+Four rules of removal still have no test that needs them: [two in the final check](removal-by-heights.md), [stopping a flood at a staged account](preparing-a-large-removal.md), and [cancelling a hearing](detours-in-deep-rings.md). Each only makes a proof stricter. They were not taken out again to see whether the steered runs notice.
+In a cluster that stays late, each repair's hold also puts a running rebuild off for another 20 s, unless its arrears are large. That was read and not tried. It delays a rebuild, and changes no answer.
