@@ -15,6 +15,8 @@ A text that rows have only with other capitals stops the command too, and one th
 
 The same file with marks between its thousands then showed a second gap: `1,300.00` could not be compared, so the rows with the largest amounts were skipped, with only a note. Such numbers are now read if they have one meaning, and stop the command otherwise.
 
-**Tests.** `WhereTest.aLimitIsReadAs…`, `aLimitThatDoesNotFit…` and `aValueThatNoRowHas…`. 28 of their 32 cases failed before.
+**What a tester of the fix found** (a model). `segment = F` also kept `N`, since both spell false, so a limit of one letter is a text again. `12.500` was 12.5 beside `2.500.000`, and now stops, as a limit too. A row that one condition leaves out stopped the command for another's sake, and `0000-00-00` could not be named. All four have cases that failed.
+
+**Tests.** `WhereTest.aLimitIsReadAs…`, `aLimitThatDoesNotFit…` and `aValueThatNoRowHas…`. Most of their cases failed before.
 
 **Cost.** `amount > '50'` now compares numbers, and a limit such as `2024-04` on a column of dates stops. Both compared letters before.

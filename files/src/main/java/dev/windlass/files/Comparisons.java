@@ -47,6 +47,9 @@ final class Comparisons {
     private final String limit;
     private final List<String> firstValues;
 
+    /** Whether some of the first values show that a point is no decimal sign in this column. */
+    private final boolean pointsMayGroup;
+
     private Comparisons(Layout layout, Columns columns, Condition condition, int column) {
         this.layout = layout;
         this.columns = columns;
@@ -57,6 +60,9 @@ final class Comparisons {
                 .cells(column)
                 .filter(value -> truthIn(value) != null || !Placeholders.include(value))
                 .toList();
+        pointsMayGroup = firstValues.stream()
+                .anyMatch(value -> WITH_DECIMAL_COMMA.matcher(value).matches()
+                        || (GROUPED.matcher(value).matches() && value.matches("[^,]*\\.[0-9]{3}[.,].*")));
     }
 
     /** Returns a function that tells how a row's value compares with the limit: negative, zero, positive or {@link #INCOMPARABLE}. */
@@ -94,14 +100,16 @@ final class Comparisons {
             return true;
         }
         if (columns.holdsDates(column)) {
-            return condition.isAboutOrder() || Sample.hasDigit(limit);
+            return condition.isAboutOrder() || (Sample.hasDigit(limit) && !limit.startsWith("0000"));
         }
         return Dates.looksLikeDate(limit) && (condition.isAboutOrder() || firstValues.isEmpty() || holdsNumbers());
     }
 
     private boolean areTruths() {
         return limit.matches("(?i)true|false")
+                // A single letter is as likely one code among others, as F and N are.
                 || (!condition.isAboutOrder()
+                        && limit.matches("(?i)yes|no|1|0")
                         && !firstValues.isEmpty()
                         && firstValues.stream().allMatch(value -> truthIn(value) != null)
                         && !(holdsNumbers() && Sample.isNumber(limit)));
@@ -147,10 +155,9 @@ final class Comparisons {
         if (condition.isAboutOrder()) {
             requireAny(value -> numberIn(value) != null);
         }
-        boolean hasDecimalCommas = firstValues.stream().anyMatch(WITH_DECIMAL_COMMA.asMatchPredicate());
         return row -> {
             String text = row.text(column).strip();
-            BigDecimal own = hasDecimalCommas && MAYBE_GROUPED.matcher(text).matches() ? null : numberIn(text);
+            BigDecimal own = numberIn(text);
             // To skip it would drop just the rows with the largest amounts.
             if (own == null && condition.isAboutOrder() && Sample.hasDigit(text) && !Placeholders.include(text)) {
                 throw new CommandFailure("%s: line %d has %s, which is no plain number. Export it as 1300.50"
@@ -192,6 +199,9 @@ final class Comparisons {
     }
 
     private @Nullable BigDecimal numberIn(String text) {
+        if (pointsMayGroup && MAYBE_GROUPED.matcher(text).matches()) {
+            return null;
+        }
         if (NUMBER.matcher(text).matches()) {
             return new BigDecimal(text);
         }

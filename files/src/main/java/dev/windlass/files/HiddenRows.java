@@ -58,7 +58,7 @@ final class HiddenRows {
             return;
         }
         if (!startsWithId) {
-            if (looksLikeARow(line) || (line.length() == length && line.cell(0).matches("#[^\\s#]\\S*"))) {
+            if (looksLikeARow(line) || (line.length() == length && line.cell(0).matches("(?s)#[^\\s#].*"))) {
                 throw commentOrRow(line);
             }
         } else if (line.width() <= mostValues && line.cell(0).matches("(?s)#[^\\s#].*")) {

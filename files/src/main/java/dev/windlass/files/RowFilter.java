@@ -2,6 +2,7 @@ package dev.windlass.files;
 
 import static dev.windlass.files.Comparisons.INCOMPARABLE;
 
+import dev.windlass.text.CommandFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -43,12 +44,27 @@ final class RowFilter {
     }
 
     boolean passes(Row row) {
+        return passes(row, /* isNoted= */ true);
+    }
+
+    /** A value that does not fit its condition stops the command, unless another condition leaves its row out. */
+    private boolean passes(Row row, boolean isNoted) {
         boolean passes = true;
+        CommandFailure misfit = null;
         for (Test test : tests) {
-            int order = test.orderOf(row);
-            boolean isMet = test.isMetAt(order);
-            test.misses.note(row, test.column, isMet, order);
-            passes &= isMet;
+            try {
+                int order = test.orderOf(row);
+                boolean isMet = test.isMetAt(order);
+                if (isNoted) {
+                    test.misses.note(row, test.column, isMet, order);
+                }
+                passes &= isMet;
+            } catch (CommandFailure e) {
+                misfit = e;
+            }
+        }
+        if (passes && misfit != null) {
+            throw misfit;
         }
         return passes;
     }
@@ -60,7 +76,7 @@ final class RowFilter {
                 : layout.body().where(line -> {
                     Row row = Row.of(line);
                     layout.addFolderColumns(row);
-                    return tests.stream().allMatch(test -> test.isMetAt(test.orderOf(row)));
+                    return passes(row, /* isNoted= */ false);
                 });
     }
 }

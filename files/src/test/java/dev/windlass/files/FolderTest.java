@@ -124,6 +124,13 @@ class FolderTest {
     }
 
     @Test
+    void aFileThatIsOnlyNamedAsAnExportsIsRead() throws IOException {
+        write("export.json", "{\"src\": 1, \"dst\": 2, \"time\": 5}\n");
+
+        assertThat(read().pairs()).isEqualTo("1-2");
+    }
+
+    @Test
     void aFolderWithoutRowsOrWithALoopStops() throws IOException {
         write("_SUCCESS", "");
         assertStops("no files with rows");

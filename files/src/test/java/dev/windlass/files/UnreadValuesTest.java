@@ -47,6 +47,9 @@ class UnreadValuesTest {
             "deleted_at": [2024, 3, 2]                                     | true
             "is_deleted": {"BOOL": true}                                   | true
             "op": {"string": "d"}                                          | true
+            "deleted_at": {"_nanoseconds": 0, "_seconds": 1709337600}      | true
+            "deleted_at": {"Valid": true, "Time": "2024-03-02T00:00:00Z"}  | true
+            "deleted_at": {"$date": {"$numberLong": "-62135596800000"}}    | false
             "is_deleted": {"NULL": true}                                   | false
             "is_deleted": {"Bool": false, "Valid": true}                   | false
             "deleted_at": {"Time": "0001-01-01T00:00:00Z", "Valid": false} | false
@@ -95,6 +98,7 @@ class UnreadValuesTest {
                         .collect(Collectors.joining());
 
         assertStops(rows + "#2001\tann@example.org\tc7\tok\n", "--link=email,card", "--no-comments");
+        assertStops(rows + "#2001 refund\tann@example.org\tc7\tok\n", "--link=email,card", "--no-comments");
         assertStops(
                 rows + "W40\tann@example.org\tc7\t\"urgent\nW41\tbob@example.org\tc7\tscreen 15\"\n",
                 "--link=email,card",

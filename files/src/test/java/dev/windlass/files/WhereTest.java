@@ -103,6 +103,8 @@ class WhereTest {
             v != true             | f                    | t                         | F                   | 1 5
             v != true             | 0                    | 1                         | 0.0                 | 1 5
             v = 1                 | True                 | false                     | true                | 1 5
+            v = F                 | F                    | N                         | F                   | 1 5
+            v != 0000-00-00       | 2024-03-31           | 0000-00-00                | 2023-12-31          | 1 5
             v = yes               | Y                    | N                         | y                   | 1 5
             v != unknown          | 17                   | unknown                   | 18                  | 1 5
             v < 10:00             | 09:30                | 10:15                     | 00:01               | 1 5
@@ -121,6 +123,8 @@ class WhereTest {
             v > 100        | 9          | 1,300      | 3          | line 3 has '1,300'
             v > 100        | 9,50       | 1.300      | 3,25       | line 3 has '1.300'
             v > 100        | 9          | EUR 200    | 3          | line 3 has 'EUR 200'
+            v > 100        | 2.500.000  | 12.500     | 3          | line 3 has '12.500'
+            v > 10.000     | 950,00     | 12.500,00  | 3,00       | holds numbers
             v > high       | 9          | 20000      | 3          | holds numbers
             v > 100        | $9.00      | $200.00    | $3.00      | cannot be compared
             v < last week  | 2024-03-01 | 2024-03-02 | 2024-03-03 | about the time
@@ -141,6 +145,15 @@ class WhereTest {
         assertThat(Reading.of(TABLE, "--where=state != declined").told())
                 .contains("--where 'state != declined' leaves out no row");
         assertThat(Reading.of(TABLE, "--where=state != ok").told()).contains("'OK'");
+    }
+
+    @Test
+    void aRowThatOneConditionLeavesOutNeedNotFitAnother() throws IOException {
+        String text = "src,dst,event,value\n1,2,pay,200\n3,4,login,10.0.0.1\n";
+
+        assertThat(Reading.of(text, "--where=value > 100", "--where=event = pay")
+                        .pairs())
+                .isEqualTo("1-2");
     }
 
     private static String tableWith(String first, String second, String third) {

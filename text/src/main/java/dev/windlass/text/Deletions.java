@@ -14,6 +14,9 @@ import tools.jackson.core.JsonToken;
 public final class Deletions {
     private static final String WORDS = "(gap_)?deleted?|removed?|update_(preimage|before)";
 
+    private static final Pattern TYPE = Pattern.compile(
+            "(?i)\\$.*|[sn]|string|bool(ean)?|long|int[0-9]*|date|time.*|.*value|iso|.*(?<!nano)seconds?");
+
     /** A way in which a field marks a deletion. The field's name tells which. */
     public enum Mark {
         /** As Debezium's op, Delta Lake's _change_type and Snowflake's METADATA$ACTION. */
@@ -29,7 +32,7 @@ public final class Deletions {
         /** As Debezium's __deleted and Fivetran's _fivetran_deleted. */
         FLAG("true|t|yes|y|1|1\\.0"),
         /** As Airbyte's _ab_cdc_deleted_at. A table that allows no null has a zero or an extreme date for "never". */
-        TIME("(?!0001-|1970-01-01|1900-01-01|9999-).*[1-9].*");
+        TIME("(?!-|0001-|1970-01-01|1900-01-01|9999-).*[1-9].*");
 
         private final Pattern saysDeleted;
 
@@ -93,23 +96,27 @@ public final class Deletions {
     }
 
     /**
-     * Returns a value's text, or the first one within it. MongoDB writes a time as <code>{"$date": ...}</code>, and Avro and
-     * DynamoDB wrap each value in the name of its type.
+     * Returns a value's text, or the one that it wraps: a list's first, or that under the name of a type. MongoDB writes a time as
+     * <code>{"$date": ...}</code>, and Avro, DynamoDB, Go and Firestore have such names too.
      */
     private static String unwrapped(JsonParser value) {
         if (value.currentToken().isScalarValue()) {
             return value.getString();
         }
-        String first = null;
+        boolean isList = value.currentToken() == JsonToken.START_ARRAY;
+        String wrapped = null;
         for (int depth = 1; depth > 0; ) {
             JsonToken token = value.nextToken();
             depth += token.isStructStart() ? 1 : token.isStructEnd() ? -1 : 0;
-            if (first == null && token.isScalarValue()) {
-                // DynamoDB's null is {"NULL": true}.
-                first = "NULL".equals(value.currentName()) ? "" : value.getString();
+            if (wrapped == null && token.isScalarValue() && (isList || namesAType(value.currentName()))) {
+                wrapped = value.getString();
             }
         }
-        return first == null ? "" : first;
+        return wrapped == null ? "" : wrapped;
+    }
+
+    private static boolean namesAType(@Nullable String key) {
+        return key != null && TYPE.matcher(key).matches();
     }
 
     /** Throws the refusal, if there is one. */

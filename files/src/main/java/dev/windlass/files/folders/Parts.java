@@ -122,7 +122,7 @@ public final class Parts {
     }
 
     private void addFolder(Path folder, String named) throws IOException {
-        if (new ExportFolder(folder).isExport()) {
+        if (new ExportFolder(folder).isExport() && Files.isDirectory(folder.resolve("links"))) {
             throw new CommandFailure("%s is an export of a cluster, which only ingest loads whole. Its links are in %s"
                     .formatted(folder, folder.resolve("links")));
         }
