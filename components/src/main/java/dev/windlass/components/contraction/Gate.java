@@ -14,6 +14,7 @@ import dev.windlass.components.contraction.caps.Census;
 import dev.windlass.components.contraction.caps.FullAccounts;
 import dev.windlass.components.contraction.caps.HeldEdges;
 import dev.windlass.components.contraction.caps.Standing;
+import dev.windlass.components.contraction.split.Rebuild;
 import dev.windlass.components.contraction.stages.Variables;
 import dev.windlass.components.contraction.store.Edge;
 import dev.windlass.components.contraction.store.Handle;
@@ -175,7 +176,7 @@ final class Gate {
         state.add(State.UNFINISHED, finish.aggregated(UNFINISHED));
         full.store(finish, context.window());
         if (isClosing()) {
-            full.forgetGone(finish);
+            full.forgetGone(finish, Rebuild.isFollowing(finish));
         }
         if (!isSettled() && (wantsClose || HeldEdges.left(finish) > 0 || full.hasGone(finish))) {
             finish.awaitClose();

@@ -2,6 +2,7 @@ package dev.windlass.components.contraction;
 
 import static dev.windlass.components.contraction.RetractingRun.WINDOW_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import dev.windlass.api.Finish;
 import dev.windlass.api.JobPlan;
@@ -14,6 +15,7 @@ import dev.windlass.components.contraction.split.Mending;
 import dev.windlass.components.contraction.store.Register;
 import dev.windlass.components.link.AccountId;
 import dev.windlass.components.link.Link;
+import dev.windlass.components.read.RingReader;
 import dev.windlass.components.testing.BindingOracle;
 import dev.windlass.components.testing.Harness;
 import dev.windlass.engine.loop.PassHeadroom;
@@ -104,6 +106,15 @@ class MendingTest {
             IntStream.range(0, 12).forEach(_ -> run.close(10));
             assertThat(ringsIn(run, run.window() - 1)).isEqualTo(2);
             SplitChecks.assertExact(run, run.window() - 1, new Random(1));
+        }
+    }
+
+    @Test
+    void aPathAcrossARingThatIsNotMendedYetIsOutOfReach() {
+        try (RetractingRun run = withRingsLeftJoined()) {
+            RingReader reader = Contraction.reader(run.runner.open(run.window() - 1L));
+            assertThatExceptionOfType(RingReader.PathOutOfReachException.class)
+                    .isThrownBy(() -> reader.path(AccountId.of(2), AccountId.of(3)));
         }
     }
 

@@ -10,7 +10,6 @@ import dev.windlass.api.TableView;
 import dev.windlass.components.contraction.backlog.Deferred;
 import dev.windlass.components.contraction.removal.Cut;
 import dev.windlass.components.contraction.removal.Retractions;
-import dev.windlass.components.contraction.split.Rebuild;
 import dev.windlass.components.contraction.store.Binding;
 import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.Nodes;
@@ -60,17 +59,18 @@ public final class FullAccounts {
     }
 
     /**
-     * Resets the removed full accounts that no link has brought back, so that they are not full if they return. Call it after the
-     * window's last link.
+     * Resets the removed full accounts that no link has brought back, so that they are not full if they return. Call it after the window's last link.
+     *
+     * @param isRebuilding whether a rebuild may still judge their removed links
      */
-    public void forgetGone(Finish finish) {
+    public void forgetGone(Finish finish, boolean isRebuilding) {
         TableView gone = gone(finish);
         for (int row = 0; row < gone.size(); row++) {
             int slot = (int) gone.get(row, 0);
             if (Nodes.of(finish.table(Forest.ACCOUNTS), slot) == KeyedRows.ABSENT) {
                 set(finish, slot, Binding.NEVER);
                 new NeighbourBounds(finish, rules).reset(slot, 0);
-                if (Rebuild.isFollowing(finish)) {
+                if (isRebuilding) {
                     Table dates = finish.table(Binding.GONE_WHILE_FULL);
                     dates.set(dates.insert(slot), 1, (context.window() + 1) * context.windowMillis());
                 }

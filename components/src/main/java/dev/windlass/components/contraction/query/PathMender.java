@@ -88,7 +88,7 @@ final class PathMender implements AutoCloseable {
     }
 
     /**
-     * Returns binding links that lead from one end to the other, or null if the search has exceeded its limits.
+     * Returns binding links that lead from one end to the other, or null if the search has found none within its limits.
      *
      * @param chain the links of the original path along the hooks, or an empty list if that was too long
      * @param left for each of those links, what {@linkplain PairLinks#leftOf remains} of it
@@ -193,7 +193,8 @@ final class PathMender implements AutoCloseable {
         if (!putSteps(found)) {
             return isTooFar ? null : searchGapByGap();
         }
-        return Objects.requireNonNull(checkedPath(), "No links that bind join two accounts of one component");
+        // There is none in a ring that release 0.7.0 has joined wrongly, until that is mended.
+        return checkedPath();
     }
 
     /**
@@ -214,9 +215,9 @@ final class PathMender implements AutoCloseable {
             long after = passed.subList(passed.lastIndexOf(before) + 1, passed.size()).stream()
                     .filter(account -> !cutOff.contains(account))
                     .findFirst()
-                    .orElseThrow();
+                    .orElse(to);
             ShortestPath.Result found = ShortestPath.between(window, before, after, Follow.BINDING, REACH_IN_GAP);
-            if (!putSteps(found)) {
+            if (!putSteps(found) || (after == to && Boolean.FALSE.equals(found.connected()))) {
                 return null;
             }
             if (Boolean.FALSE.equals(found.connected())) {
