@@ -13,7 +13,9 @@ import pytest
 
 from windlass import Client
 from windlass._batches import rows_of
+from windlass._columns import times_in
 from windlass._frame_links import FrameLinks
+from windlass._values import millis_of_all
 
 NOON = datetime(2026, 3, 1, 12, tzinfo=timezone.utc)
 NOON_MS = 1_772_366_400_000
@@ -155,3 +157,21 @@ def test_a_frame_of_another_library_is_named() -> None:
 def test_seconds_of_the_1990s_are_refused() -> None:
     with pytest.raises(ValueError, match="seconds"):
         links_of(pd.DataFrame({"time": [900_000_000], "src": 1, "dst": 2}))
+
+
+@pytest.mark.parametrize(
+    ("name", "times", "unit"),
+    [
+        ("time_ms", [NOON_MS // 1000] * 3, None),
+        ("time", [NOON_MS * 1000, NOON_MS * 1000, NOON_MS], "us"),
+        ("time", [NOON_MS, NOON_MS // 1000], None),
+    ],
+)
+def test_seconds_pass_for_milliseconds_under_no_name_and_in_no_share(name: str, times: list[int], unit: Any) -> None:
+    with pytest.raises(ValueError, match="unit"):
+        times_in(pd.Series(times, name=name), unit)
+
+
+def test_seconds_beside_milliseconds_are_refused_in_any_call() -> None:
+    with pytest.raises(ValueError, match="another unit"):
+        millis_of_all([NOON_MS, NOON_MS, NOON_MS // 1000], None)

@@ -58,7 +58,8 @@ def as_text(values: Array) -> Array:
 
 def times_in(column: "pd.Series[Any]", unit: TimeUnit | None) -> NDArray[np.int64]:
     """Returns milliseconds since 1970. A timestamp without a zone is in UTC, as in the files that the commands read."""
-    unit = _units.checked(unit) or _units.unit_in(column.name)
+    is_stated = _units.checked(unit) is not None
+    unit = unit or _units.unit_in(column.name)
     missing = column.isna().to_numpy()
     if missing.any():
         raise ValueError(f"The column {column.name!r} has no time at position {missing.argmax()}")
@@ -81,11 +82,15 @@ def times_in(column: "pd.Series[Any]", unit: TimeUnit | None) -> NDArray[np.int6
     numbers = times.to_numpy()
     if not np.isfinite(numbers).all() or numbers.dtype in (np.float16, np.float32):
         raise ValueError(f"The column {column.name!r} has numbers that are too coarse or too large for times")
-    if unit is None:
+    if not is_stated and unit in (None, "ms"):
         _require_millis(numbers, f"in the column {column.name!r}")
     if np.abs(numbers.astype(np.float64)).max() * NANOSECONDS[unit or "ms"] / NANOSECONDS["ms"] >= 2**62:
         raise ValueError(f"The column {column.name!r} has numbers that are too large for times")
-    return _scaled(numbers if numbers.dtype == np.float64 else numbers.astype(np.int64), unit or "ms")
+    millis = _scaled(numbers if numbers.dtype == np.float64 else numbers.astype(np.int64), unit or "ms")
+    later = millis[ROWS_SAMPLED:]
+    suspects = later[(later >= _units.FIRST_SECONDS) & (later < _units.END_OF_SECONDS)][:1].tolist()
+    _units.refuse_stray_unit(millis[:ROWS_SAMPLED].tolist() + suspects, f"in the column {column.name!r}")
+    return millis
 
 
 def _require_millis(numbers: NDArray[Any], where: str) -> None:

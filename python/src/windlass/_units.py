@@ -62,9 +62,16 @@ def require_millis(numbers: Sequence[float], where: str, remedy: str, is_column:
 
 
 def are_dated(millis: Sequence[float]) -> bool:
-    """Tells whether most times are real dates, and do not count from a replay's start."""
+    """Tells whether at least half of the times are real dates, and do not count from a replay's start."""
     first = [number for number in millis[:ROWS_SAMPLED] if number]
-    return 2 * sum(map(_is_recent_millis, first)) > len(first)
+    return 2 * sum(map(_is_recent_millis, first)) >= len(first) > 0
+
+
+def refuse_stray_unit(millis: Sequence[float], where: str) -> None:
+    """Raises for a time that is a thousand times too small beside real dates, and so would lie in January 1970."""
+    if are_dated(millis):
+        for stray in (number for number in millis if FIRST_SECONDS <= number < END_OF_SECONDS):
+            raise ValueError(f"A time {where} has another unit than most: it would be {stray} ms after 1970")
 
 
 def _is_recent_millis(number: float) -> bool:

@@ -50,15 +50,17 @@ def millis_of_all(times: Sequence[Time], unit: TimeUnit | None, is_column: bool 
     read = [unchecked_millis(time) for time in times]
     if _units.checked(unit):
         scale = NANOSECONDS[unit or "ms"]
-        return [
+        read = [
             number if isinstance(time, datetime) else number * scale // NANOSECONDS["ms"]
             for time, number in zip(times, read)
         ]
-    numbers = [number for time, number in zip(times, read) if not isinstance(time, datetime)]
-    _units.require_millis(numbers, "among the times", "Give time_unit, or datetimes", is_column)
-    if is_column and _units.are_dated(read):
-        for stray in (number for number in numbers if number and not FIRST_MILLIS <= number < END_OF_MILLIS):
-            raise ValueError(f"{stray} among the times has another unit than most, which are milliseconds")
+    else:
+        numbers = [number for time, number in zip(times, read) if not isinstance(time, datetime)]
+        _units.require_millis(numbers, "among the times", "Give time_unit, or datetimes", is_column)
+        if is_column and _units.are_dated(read):
+            for stray in (number for number in numbers if number and not FIRST_MILLIS <= number < END_OF_MILLIS):
+                raise ValueError(f"{stray} among the times has another unit than most, which are milliseconds")
+    _units.refuse_stray_unit(read, "of this call")
     return read
 
 
