@@ -30,5 +30,5 @@ A failed pass is run again from stored state, without the work for removals. The
 
 On one node with 10,000 links and 100 removals a second, 44 of 15,120 samples were in the checks or the mending: 0.3% of its processor time. That is one run on a crowded machine.
 
-No check stopped a pass in 1,100 new seeds of the simulation with caps. Three of them failed for slow progress: 901804, 901866 and 901895. All three save their loop after every superstep, have passes of at most 1,024 bytes, and were still publishing. They were not run without this change.
+No check stopped a pass in 2,000 new seeds of the simulation with caps. Three of them failed for slow progress: 901804, 901866 and 901895. All three save their loop after every superstep, have passes of at most 1,024 bytes, and were still publishing. They were not run without this change.
 The simulation does not notice the two checks that only log. The random tests of the job do.
