@@ -51,7 +51,7 @@ A script filled nodes of `384m` until they refused, let everything expire, and b
 |---|---|---|
 | One node, one ring, integers | 1,016, 1,200, 1,136, 1,136, 1,136 | 31% to 39% |
 | One node, pairs, ids of 15 bytes | 576, 568, 560, 560, 560 | 25% to 33% |
-| Five nodes, pairs, integers, a kill in each round | 2,112, 2,424, 1,920, 1,880, 2,408 | 49% to 59% |
+| Five nodes, pairs, integers, a kill in each round | 2,112, 2,424, 1,920, 1,880, 2,408, 2,400, 2,344, 2,368, 2,336, 2,288 | 49% to 59% |
 
 0.7.0 held about 790,000 integer ids on that one node, since its reserve was larger. The five nodes' rounds vary by a fifth. The likely cause is that pairs can expire without a rebuild, after which each new account in an old row needs an extra node. That was not checked.
 

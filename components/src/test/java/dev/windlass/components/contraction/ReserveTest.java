@@ -69,19 +69,23 @@ class ReserveTest {
 
     @Test
     void aFloodLeavesTheMemoryToMoveThePieceThatItIsFor() {
-        int accounts = 40_000;
-        long spare = 5L * accounts;
+        int accounts = 60_000;
+        long spare = 7L * accounts;
         addRing(0, accounts);
-        addRing(accounts, 1_000);
+        addRing(accounts, 2_000);
         run.link(999, accounts + 5);
-        run.close(1);
+        // This gives the giant a tree, whose flood then rests.
+        offer(spare, 0);
+        run.retractPair(run.links.get(accounts).src(), run.links.get(accounts).dst(), null);
+        applyAll();
         run.retractPair(AccountId.of(999), AccountId.of(accounts + 5), null);
 
-        while (run.hasPending() || run.window() == 1) {
+        do {
             assertThat(run.window()).as("The retraction is pending").isLessThan(8);
             offer(Math.max(0, spare - heightBytes()), 0);
             run.close(1);
-        }
+        } while (run.hasPending());
+        assertThat(heightBytes()).isLessThan(spare * 2 / 3);
         SplitChecks.assertExact(run, run.window() - 1, random);
     }
 

@@ -175,7 +175,7 @@ class BudgetTest {
             restartWithPages(s.cluster.nodes(), PAGE_BYTES);
             fill(Resource.MEMORY);
             RetractionRows names = new RetractionRows();
-            names.addAccount(AccountId.of(-1));
+            LongStream.rangeClosed(1, 3 * BATCH_RECORDS).forEach(id -> names.addAccount(AccountId.of(-id)));
 
             s.clients.expect("retract", () -> s.clients.newWriter().submitInOrder(workload.retraction(names, null)));
         });
