@@ -8,6 +8,6 @@
 
 **Fix.** The count of cells is enough. A line stops the command if it has just the table's cells and its `#` starts a word. So do quoted lines that each have just the table's cells.
 
-**A wrong guess.** I first applied the second rule to any two lines. An existing case, an address whose second line is `Mill Lane,Leeds,UK`, showed that chance does that with commas. There it takes three lines, or the old rule.
+**A wrong guess.** I first applied the second rule to any two lines. An existing case, an address whose second line is `Mill Lane,Leeds,UK`, showed that chance does that with commas. There it takes three lines, or a digit in a column whose ids have one. A tester of the fix (a model) added that, blank lines between the quotes, and `#2001 refund`.
 
 **Test.** `UnreadValuesTest.aRowThatLooksLikeAComment…`, which failed before.

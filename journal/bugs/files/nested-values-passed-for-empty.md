@@ -6,9 +6,9 @@
 
 **Cause.** Such a value became an empty cell. That was harmless while an empty cell refused its row, but `--link` and `--where` gave it a meaning.
 
-**Fix.** A row notes which cells are empty only because they could not be read. `NeededCells` stops the command if one of those is an end, a kind, a weight, a named mark or a condition's column. An empty list is still no value.
+**Fix.** A row notes which cells are empty only because they could not be read. `NeededCells` stops the command if one of those is an end, a kind, a weight, a named mark or a condition's column. A tester of the fix added verdicts such as `is_match`. An empty list is still no value.
 Reading a list as several links was not built, since that is a feature.
 
 **Tests.** `UnreadValuesTest.aJsonValueThatIsNeeded…` and `aNestedColumnOfParquet…`, which failed before.
 
-**Left.** With `--link p,/device/id`, the Kafka source makes no link and no letter where `device` is an array.
+**Left.** A nested `deleted_at` in Parquet is not looked at.

@@ -77,18 +77,28 @@ final class HiddenRows {
     /** Databases write tabs and pipes with no quoting, so two stray quotes would swallow every row between them. */
     private void checkQuoted(Row row) {
         List<String> lines = row.joined(separator.character).lines().toList();
-        // One line of an address may have just enough commas by chance.
-        boolean areAllWhole = (separator != Separator.COMMA || lines.size() > 2)
-                && lines.stream()
-                        .allMatch(text -> separator.line(0, text, false).length() == length);
+        List<Line> filled = lines.stream()
+                .filter(text -> !text.isBlank())
+                .map(text -> separator.line(0, text, false))
+                .toList();
+        // One line of an address may have just enough commas by chance, so it must also have a digit where ids do.
+        boolean areAllWhole = filled.size() > 1
+                && filled.stream().allMatch(line -> line.length() == length)
+                && (separator != Separator.COMMA || filled.size() > 2 || hasANumberedId(filled.getLast()));
         for (int i = 1; i < lines.size(); i++) {
             Line line = separator.line(row.line() + i, lines.get(i), false);
-            if (areAllWhole || (line.length() >= length && looksLikeARow(line))) {
+            if (line.length() >= length && (areAllWhole || looksLikeARow(line))) {
                 throw new CommandFailure("%s could be a row, or part of a value whose quote opens in line %d."
                                 .formatted(line.describe(), row.line())
                         + " Add --no-quotes if quotes are plain text in this file, or else --quotes");
             }
         }
+    }
+
+    private boolean hasANumberedId(Line line) {
+        return shapes.keySet().stream()
+                .anyMatch(column ->
+                        Sample.hasDigit(line.cell(column)) && layout.body().mostly(column, Sample::hasDigit));
     }
 
     private boolean looksLikeARow(Line line) {

@@ -2,8 +2,10 @@ package dev.windlass.files;
 
 import dev.windlass.text.CommandFailure;
 import dev.windlass.text.Excerpts;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -61,6 +63,7 @@ final class NonMatches {
 
     private final Map<Integer, Verdict> verdicts = new TreeMap<>();
     private final Columns columns;
+    private final NeededCells needed;
     private final boolean comparesRecords;
 
     /** Whether the user has said which rows are links. */
@@ -82,6 +85,9 @@ final class NonMatches {
             verdicts.clear();
         }
         verdicts.keySet().removeAll(filtered);
+        Set<Integer> plainVerdicts = new HashSet<>(verdicts.keySet());
+        plainVerdicts.removeIf(column -> Objects.requireNonNull(verdicts.get(column)).onlyByWords);
+        needed = new NeededCells(layout, columns, plainVerdicts);
     }
 
     /** Tells whether a column of this name could say, in some table, that a pair is no match. */
@@ -166,6 +172,7 @@ final class NonMatches {
     }
 
     void check(Row row) {
+        needed.check(row);
         verdicts.forEach((column, verdict) -> {
             if ((verdict.onlyByWords ? mayBeNegated(row, column) : row.length(column) > 0)
                     && verdict.saysNo.test(row.text(column).strip())) {

@@ -34,6 +34,11 @@ class UnreadValuesTest {
     }
 
     @Test
+    void aWrappedVerdictIsNotTakenForNone() {
+        assertStops("{\"src\": 1, \"dst\": 2, \"is_match\": {\"boolean\": false}}\n", "--src=src", "'is_match'");
+    }
+
+    @Test
     void anEmptyListIsNoValue() throws IOException {
         assertThat(Reading.of("{\"src\": 1, \"dst\": 2, \"v\": []}\n", "--link=src,dst", "--link=src,v")
                         .pairs())
@@ -103,6 +108,9 @@ class UnreadValuesTest {
                 rows + "W40\tann@example.org\tc7\t\"urgent\nW41\tbob@example.org\tc7\tscreen 15\"\n",
                 "--link=email,card",
                 "--no-quotes");
+        String strays = "W40\tann@example.org\tc7\t\"urgent\n\nW41\tbob@example.org\tc7\tscreen 15\"\n";
+        assertStops(rows + strays, "--link=email,card", "--no-quotes");
+        assertStops((rows + strays).replace("\n\n", "\n").replace('\t', ','), "--link=email,card", "--no-quotes");
     }
 
     private static void assertStops(String text, String option, String... causes) {

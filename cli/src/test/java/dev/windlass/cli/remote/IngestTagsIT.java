@@ -218,7 +218,14 @@ class IngestTagsIT {
     void aFileOfTagsHasTheChecksOfAFileOfLinks() throws IOException {
         String links = pairsFrom(START);
         try (RunningCluster _ = start("--clock", "manual")) {
-            for (String verdict : List.of("is_fraud,1,0", "label,true,False", "Status,confirmed,cleared", "mule,Y,N")) {
+            for (String verdict : List.of(
+                    "is_fraud,1,0",
+                    "label,true,False",
+                    "Status,confirmed,cleared",
+                    "mule,Y,N",
+                    "fraud_bool,1,0",
+                    "case_status,not_paid,cleared",
+                    "label,mule,normal")) {
                 String[] cells = verdict.split(",", -1);
                 String tags = file(
                         "account,time," + cells[0] + "\n",
