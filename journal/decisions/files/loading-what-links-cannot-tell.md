@@ -31,6 +31,13 @@ Links of that window wait at the gate anyway, so the order within the window doe
 
 They are sent only if the window, the kinds and all caps are the same. A move to other caps is meant to work the rings out anew.
 
+## Checks
+
+A cluster with windows of a second, a cap and forgetting expiries exported 121,998 links, 200,000 lone accounts and 38,569 full ids, so most ids were full by links that had expired. Three nodes loaded that in 18 s on four shared cores,
+although the command and a node were killed once all was sent and the command was run again. All labels and full ids were the same. An export of 300,000 accounts that had each lost four links took 5 s, as it did with those links.
+
 ## What does not move
 
 That an id was once retracted. The old cluster has only hashes of most such ids, and a new cluster is the manual's way to be rid of them.
+
+The removal of a tag whose name the old cluster has never had. Storing it would give a mistyped name one of the 64 tags for good.

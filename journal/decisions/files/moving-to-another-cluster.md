@@ -21,6 +21,7 @@ Nodes write the Parquet, and the command only copies bytes, so the work spreads 
 The links go through `ingest`'s usual sorting, keys and watermarks, but not through its reader of tables. That reader doubts ids and guesses units, and its horizon refuses rows far past the rest, while a cluster has already published these.
 
 No row of input makes an account without making a link. A link to itself does it, and stays visible among that account's links. Retracting it afterwards would hide it, but would need windows after the export's last.
+Release 0.8.0 [has such a row](loading-what-links-cannot-tell.md).
 
 Tags are plain changes in the export's last window, since the store has no times for them. The deny-list comes last, because it may name accounts whose earlier links still count.
 

@@ -7,6 +7,7 @@ import dev.windlass.client.Removal;
 import dev.windlass.client.Retraction;
 import dev.windlass.client.WindlassClient;
 import dev.windlass.fixtures.RunningCluster;
+import dev.windlass.knownbugs.KnownBug;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -58,9 +59,7 @@ class MoveIT {
             for (int round = 0; round < ROUNDS_BEFORE; round++) {
                 old.play(seed, round);
             }
-            String export = directory.resolve("export").toString();
-            old.succeed("export", export);
-            assertThat(moved.succeed("ingest", export)).contains(" 0 refused");
+            move(old, moved);
 
             assertThat(moved.answers()).isEqualTo(old.answers());
             for (int round = ROUNDS_BEFORE; round < ROUNDS_BEFORE + ROUNDS_AFTER; round++) {
@@ -79,13 +78,51 @@ class MoveIT {
             old.client.tag("risky").add(List.of("ip:1"));
             old.client.tag("risky").remove(List.of("proxy:1"));
             old.cluster.publish(0);
-            String export = directory.resolve("export").toString();
-            old.succeed("export", export);
 
-            moved.succeed("ingest", export);
+            move(old, moved);
 
             assertThat(moved.succeed("account", "a", "b", "c").lines().skip(1))
                     .containsExactly("a,a,2,1", "b,b,2,0", "c,c,2,1");
+        }
+    }
+
+    @Test
+    @KnownBug(fails = "the id that was cleared")
+    void soDoesTheRemovalOfATagThatWasNeverGiven() throws IOException {
+        try (Site old = start("old", List.of());
+                Site moved = start("new", List.of("--tag-prefix=risky=proxy:"))) {
+            old.cluster.send(0, "links", "proxy:1,a,5");
+            old.client.tag("risky").remove(List.of("proxy:1"));
+            old.cluster.publish(0);
+
+            move(old, moved);
+
+            assertThat(moved.succeed("account", "a"))
+                    .as("the id that was cleared")
+                    .endsWith("a,a,2,0\n");
+        }
+    }
+
+    @Test
+    @KnownBug(fails = "the accounts after the last link of a retracted id")
+    void aRetractedIdStillExistsOnlyWhileItHasALink() throws IOException {
+        try (Site old = start("old", List.of());
+                Site moved = start("new", List.of())) {
+            var _ = old.client.retractions().submit(Removal.ofAccounts(List.of("bob")));
+            old.awaitRemovals(0);
+            old.cluster.publish(WINDOWS_IN_A_ROUND - 1);
+            old.cluster.send(0, "links", "ann,bob," + WINDOWS_IN_A_ROUND * MINUTE);
+            old.cluster.publish(WINDOWS_IN_A_ROUND);
+            move(old, moved);
+
+            for (Site site : List.of(old, moved)) {
+                var _ = site.client.retractions().submit(Removal.ofLinks(List.of(new Removal.Pair("ann", "bob"))));
+                site.awaitRemovals(WINDOWS_IN_A_ROUND + 1);
+            }
+
+            assertThat(moved.answers())
+                    .as("the accounts after the last link of a retracted id")
+                    .isEqualTo(old.answers());
         }
     }
 
@@ -135,6 +172,12 @@ class MoveIT {
         }
     }
 
+    private void move(Site from, Site to) {
+        String export = directory.resolve("export").toString();
+        from.succeed("export", export);
+        assertThat(to.succeed("ingest", export)).contains(" 0 refused");
+    }
+
     private Site start(String name, List<String> options, String... further) throws IOException {
         return new Site(RunningCluster.create(
                 Files.createDirectory(directory.resolve(name)),
@@ -177,7 +220,10 @@ class MoveIT {
             client.tag("risky").add(List.of("device:" + random.nextInt(DEVICES)));
             client.tag("risky").remove(List.of("device:" + random.nextInt(DEVICES)));
             client.tag("fraud").add(List.of(Integer.toString(random.nextInt(CUSTOMERS))));
-            client.denyList().add(List.of("once:" + (window + WINDOWS_IN_A_ROUND - 2)));
+            // A change of the deny-list takes seconds, so there is only one. It refuses a link after the move.
+            if (round == ROUNDS_BEFORE - 1) {
+                client.denyList().add(List.of("once:" + (window + WINDOWS_IN_A_ROUND - 2)));
+            }
             pairs.removeIf(_ -> random.nextInt(5) > 0);
             pairs.add(new Removal.Pair("once:" + (window - 1), "twice:" + (window - 1)));
             var _ = client.retractions()
@@ -186,7 +232,7 @@ class MoveIT {
             cluster.publish(first + WINDOWS_IN_A_ROUND - 1);
         }
 
-        private void awaitRemovals(long firstOpen) {
+        void awaitRemovals(long firstOpen) {
             long window = firstOpen;
             do {
                 cluster.publish(window++);

@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.windlass.knownbugs.KnownBug;
 import dev.windlass.server.http.User;
 import java.io.IOException;
 import java.util.List;
@@ -154,6 +156,20 @@ class RevocationsTest {
 
         assertThatThrownBy(() -> revocations.requireOtherCredentials(null, List.of()))
                 .hasMessageContaining("0.6.0 or earlier");
+    }
+
+    @Test
+    @KnownBug(fails = "credentials that the original got later")
+    void soAreCredentialsThatTheOriginalGotAfterTheBackup() throws InterruptedException {
+        TokenRegister original = new TokenRegister(new FlakyMetadata());
+        original.update(list -> list.adopting(TokenList.of(List.of(first))));
+        List<String> saved = new Revocations(original.metadata()).firstTokens();
+        original.update(list -> list.adopting(TokenList.of(List.of(other))).withoutFirst(List.of(other.sha256())));
+        register.update(list -> list.adopting(TokenList.of(List.of(other))));
+
+        assertThat(catchThrowable(() -> revocations.requireOtherCredentials(saved, List.of())))
+                .as("the refusal of credentials that the original got later")
+                .isNotNull();
     }
 
     @Test
