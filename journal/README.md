@@ -76,8 +76,10 @@ and names classes as they were then. One that is superseded says so at its top. 
 | [Mending what 0.7.0 spoiled](decisions/state/mending-what-0.7.0-spoiled.md) | How does an upgrade make wrong rings right? |
 | [The last resort of removals](decisions/loop/the-last-resort-of-removals.md) | Why does a wrong estimate cost only time? |
 | [One rule for the end of a ledger](decisions/storage/one-rule-for-the-end-of-a-ledger.md) | When may a ledger be sealed without a copy? |
+| [Room that comes back](decisions/state/room-that-comes-back.md) | How does a full cluster get back to empty, and what is left to build? |
 | [Watching calls to the disk](decisions/cluster/watching-calls-to-the-disk.md) | Who notices a call that never returns? |
 | [One writer in two languages](decisions/client/one-writer-in-two-languages.md) | What keeps Python's writer the same as Java's? |
+| [The first testers of 0.8.0](decisions/testing/first-testers-of-0.8.0.md) | What did they find in 0.7.0 and in its fixes, and which leads are left? |
 | [The simulation](decisions/testing/simulation.md) | What do seeded faults find? |
 
 ## By area

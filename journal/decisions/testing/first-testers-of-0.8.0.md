@@ -1,0 +1,35 @@
+# The first testers of 0.8.0
+
+Seven testers ran the real programs, each for 25 to 50 minutes on four cores. All were models. Three had release 0.7.0 and no fix, and four read the fixes and tried to break them. Each find has its own file under `bugs/`, or a row in the known issues.
+
+| Part | Finds | The worst |
+|---|--:|---|
+| The core, with a record | 3 | Retracted accounts outlived their last link. |
+| Clients and connectors | 16 | Nested JSON values passed for empty ones, and dropped links. |
+| The operator's tools | 5 | A backup that ran across an upgrade was mixed, and verified. |
+| The fixes of ledgers and waits | 2 | A cluster of five waited for one node, since an idle ledger never got a notary again. |
+| The fixes of removals | 4 | An upgraded cluster kept a forest that 0.7.0 had spoiled. |
+| The fixes of clients and files | 9 | `--where 'segment = F'` took `N` for the same truth. |
+| The fixes of restores and moves | FINDS | The mending of 0.7.0's rings put off a replay's retractions. |
+
+Many finds of the last four were caused by the fixes. Their mends have had no tester.
+
+## The record
+
+The first tester judged about 8 million links on 0.7.0, through some 60 kills, pauses, cuts and resets, with its own fuzzer and the two outside checks. No acknowledged link was lost. Both runs of the check with retractions missed its 60 s for `fully_replicated`, and the cause was not confirmed.
+
+## Changed tests
+
+Second readers found the tests that the fixes changed as strict as before, apart from those that had asserted a bug. `BadDiskTest` no longer requires two of three nodes to seal without the third, which was the loss itself. The clients' tests no longer require a replay to end after 5 s of fresh links.
+
+## Leads that nobody has run
+
+- The heap that `Notes.forgetThrough` takes with many partitions, and `Arrears.noteJoined` with caps and a huge window.
+- A failure inside a `Move`, a rebuild without room after three setbacks, and restoring a backup that 0.7.0 had spoiled beside other work.
+- With a grid and expiry, rebuilds ran back to back. After an unrelated retraction, a path of over 10,000 links took 27 to 43 s, against 12 to 14 s in 0.7.0, under another load.
+- `Readiness` may count a full disk with a stopped bookie as empty. `hasReconnected` fires only once in a spell without a leader. A newcomer that dies just after its admission may leave three voters without a majority.
+- A certificate that expires during a restart's handover may still cost a minute.
+- `export.json` has no checksum, and `nodes add` does not check the newcomer's memory.
+- The Java client and `watch` learn the nodes only once. Python keeps retired nodes in its list, may deadlock in a forked child, and cannot shrink its batches after a proxy's 413.
+- A Debezium update that changes the field of `--account` should leave the old account tagged.
+- Seen once by hand: two columns `src_type` give `send_frame` an `AttributeError`. A folder `src=web` displaces the file's own `payer`. `watch --from` a future window prints earlier ones.
