@@ -127,6 +127,25 @@ class MoveIT {
     }
 
     @Test
+    @KnownBug(fails = "the link that was accepted before the denial")
+    void aLaterLinkIsNotDeniedByAStillLaterEntry() throws IOException {
+        String later = "ann,card:1," + MINUTE;
+        try (Site old = start("old", List.of());
+                Site moved = start("new", List.of())) {
+            old.cluster.send(0, "first", "cy,di,5");
+            old.cluster.publish(0);
+            old.cluster.send(0, "later", later);
+            old.client.denyList().add(List.of("card:1"));
+
+            move(old, moved);
+
+            assertThat(moved.cluster.send(0, "later", later).get("accepted").asInt())
+                    .as("the link that was accepted before the denial")
+                    .isOne();
+        }
+    }
+
+    @Test
     void anExportOnTheWallClockWaitsForARetraction() throws IOException {
         try (Site old = new Site(RunningCluster.create(directory, 1, "--window=1s", "--future-windows=60"))) {
             // A link that is dated ahead keeps its retraction pending until its window has closed.
