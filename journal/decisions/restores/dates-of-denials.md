@@ -16,4 +16,5 @@ One call's entries share a date, because the search returns one number.
 The rough date is stored before the entry, and replaced once the entry is in force. So a crash or a recovering partition leaves a date that loses nothing, and the denial itself never fails for it.
 The dates have a key of their own, since a full deny-list already fills its value.
 
+After `go-live` [only links from before the switch](../../bugs/restores/denied-account-links-after-go-live.md) are spared.
 A link is spared only until the windows pass the date. Otherwise a late link could be restamped into the present for ever. A repeat of its batch must still get the same reply, so the verdict's note lists the spared links.

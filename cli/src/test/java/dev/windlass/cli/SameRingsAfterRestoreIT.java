@@ -142,6 +142,23 @@ class SameRingsAfterRestoreIT {
     }
 
     @Test
+    void aDenialWhoseDateIsStillAheadTakesForceAtGoLive() throws IOException {
+        start("first", "--window", "1s", "--grace", "1s", "--future-windows", "3600");
+        assertThat(sendToCard("ann", 3_000_000).rejected()).isEmpty();
+        client.denyList().add(List.of("card:1"));
+        RunningCluster.await(
+                "a published window", () -> cluster.get(0, "/v1/labels").status() == 200);
+        windlass("backup", directory.resolve("backup")).output();
+
+        restore();
+        windlass("go-live").output();
+
+        assertThat(sendToCard("bob", 60_000).rejected())
+                .map(Verdict.Rejection::reason)
+                .containsExactly("denied");
+    }
+
+    @Test
     void anExpiryThatTheNodesWereGivenReplacesTheBackups() throws IOException {
         start("first", SETTINGS);
         var _ = send(List.of(new Link("ann", "bob", 0, null)));
@@ -154,6 +171,11 @@ class SameRingsAfterRestoreIT {
         assertThat(cluster.get(0, "/v1/labels?window=50").text()).contains("bob,ann");
         cluster.publish(100);
         assertThat(cluster.get(0, "/v1/labels?window=100").text()).doesNotContain("bob");
+    }
+
+    private Verdict sendToCard(String account, long aheadMillis) {
+        return client.send(Batch.of(
+                account, List.of(new Link(account, "card:1", System.currentTimeMillis() + aheadMillis, null))));
     }
 
     /** Returns links for half a window. One in ten is late. */

@@ -101,6 +101,11 @@ public interface Engine {
         return () -> {};
     }
 
+    /** Returns when the cluster switched to the wall clock, if this node has heard of a switch. It does not block. */
+    default OptionalLong liveAt() {
+        return OptionalLong.empty();
+    }
+
     /** Returns the time by which the wall clock closes windows, unless this node has no contact with a coordinator. */
     default OptionalLong clusterTime() {
         return OptionalLong.empty();

@@ -125,7 +125,8 @@ record Control(
                 knownVoters(),
                 history().kept(),
                 history().emptyBefore(),
-                replayedBelow());
+                replayedBelow(),
+                replay().liveAt());
     }
 
     /** Returns the first window after those of a restored cluster's replay, or 0 in any other cluster. */

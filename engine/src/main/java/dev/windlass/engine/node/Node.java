@@ -232,6 +232,12 @@ public final class Node implements Engine {
     }
 
     @Override
+    public OptionalLong liveAt() {
+        long time = context.view().progress().liveAt();
+        return time == 0 ? OptionalLong.empty() : OptionalLong.of(time);
+    }
+
+    @Override
     public OptionalLong clusterTime() {
         return fibers.enter(() ->
                 context.view().isInContact() ? OptionalLong.of(context.view().clusterTime()) : OptionalLong.empty());

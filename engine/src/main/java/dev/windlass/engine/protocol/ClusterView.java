@@ -57,7 +57,7 @@ public final class ClusterView {
     private volatile int[] formerOwners = NO_NODES;
     private long planHeardAt;
     private int announcedFollowers;
-    private Progress progress;
+    private volatile Progress progress;
     private volatile @Nullable Commit latest;
     private int coordinator = NO_COORDINATOR;
     private long term;
@@ -82,7 +82,18 @@ public final class ClusterView {
         this.latestTime = new LatestTime(fibers::now);
         this.plan = Plan.none(shape);
         this.progress = new Progress(
-                0, settings.clock(), 0, CarriedState.NO_WINDOW, Version.EMPTY, 0, null, Voters.UNKNOWN, Kept.ALL, 0, 0);
+                0,
+                settings.clock(),
+                0,
+                CarriedState.NO_WINDOW,
+                Version.EMPTY,
+                0,
+                null,
+                Voters.UNKNOWN,
+                Kept.ALL,
+                0,
+                0,
+                0);
         this.followers = Followers.none(settings.partitions());
     }
 

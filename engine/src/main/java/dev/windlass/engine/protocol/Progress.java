@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param kept what has not expired, unless 0.3.0 stored the control record
  * @param emptyBefore all earlier windows were published without input
  * @param replayedBelow all earlier windows belong to a restored cluster's replay, even if they run after it has gone live
+ * @param liveAt the cluster's time at its switch to the wall clock, or 0 if there has been none
  */
 public record Progress(
         long epoch,
@@ -30,7 +31,8 @@ public record Progress(
         Voters voters,
         @Nullable Kept kept,
         long emptyBefore,
-        long replayedBelow) {
+        long replayedBelow,
+        long liveAt) {
     public Publication publication() {
         return new Publication(published, epoch, voters, kept == null ? Kept.ALL : kept);
     }

@@ -29,6 +29,6 @@ class ProgressTest {
 
     private static Progress published(long window, @Nullable Origin origin) {
         return new Progress(
-                1, ClockMode.MANUAL, window + 1, window, Version.EMPTY, 0, origin, Voters.UNKNOWN, null, 0, 0);
+                1, ClockMode.MANUAL, window + 1, window, Version.EMPTY, 0, origin, Voters.UNKNOWN, null, 0, 0, 0);
     }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.windlass.api.Keys;
 import dev.windlass.components.contraction.removal.IdCover;
+import dev.windlass.components.link.LinkRows;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.calls.Engine;
@@ -132,7 +133,7 @@ public final class DenyDates {
         return List.copyOf(later.values());
     }
 
-    /** Returns which of a list's links a replay lets pass from now on. Outside a replay that is none. */
+    /** Returns which of a list's links a replay lets pass from now on, by the dates that the windows have not passed. */
     SparedLinks sparedOf(Entries list) {
         Map<Long, Date> known = byEntry(value.read());
         known.values().removeIf(date -> !date.spares());
@@ -147,6 +148,16 @@ public final class DenyDates {
                         (entry, isPrefix) -> Optional.ofNullable(known.get(keyOf(entry, isPrefix)))
                                 .map(Date::from)
                                 .orElse(0L));
+    }
+
+    /**
+     * Narrows these to the links from before the switch to the wall clock, which a writer that is behind may still replay. Later links
+     * are new, though a date can be hours ahead. It asks for each link, so that the switch needs no new copy of the list.
+     */
+    AccountFilter.Sparing untilLive(SparedLinks spared) {
+        return (links, row) -> spared.spares(links, row)
+                && LinkRows.time(links, row)
+                        < ask(Engine::liveAt).orElseGet(OptionalLong::empty).orElse(Long.MAX_VALUE);
     }
 
     /** Tells whether the windows have passed one of these dates. An earlier link could then get in only by being restamped past it. */

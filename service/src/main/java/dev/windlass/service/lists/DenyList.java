@@ -256,7 +256,7 @@ public final class DenyList {
             // An entry's date is stored before the entry, so it is there by now.
             SparedLinks spared =
                     stored.value().equals(Entries.NONE) ? SparedLinks.NONE : dates.sparedOf(stored.value());
-            read = new Copy(AccountFilter.of(stored.value(), edition, spared), spared, start);
+            read = new Copy(AccountFilter.of(stored.value(), edition, dates.untilLive(spared)), spared, start);
         }
         copy = read;
         return read;
