@@ -51,7 +51,15 @@ public final class Broker implements AutoCloseable {
 
     /** Adds a broker to the cluster of another. */
     public Broker(int id, Broker first) throws IOException {
+        this(id, first, /* isReachable= */ true);
+    }
+
+    /** One that is not reachable is listed with a port on which nothing listens, like a broker that has just crashed. */
+    public Broker(int id, Broker first, boolean isReachable) throws IOException {
         this.id = id;
+        if (!isReachable) {
+            properties.setProperty("advertised.listeners", "PLAINTEXT://127.0.0.1:" + (port + 1));
+        }
         clusterId = first.clusterId;
         controllerPort = first.controllerPort;
         formatAndStart("broker", "");

@@ -20,6 +20,7 @@ import dev.windlass.components.testing.BindingOracle;
 import dev.windlass.components.testing.Harness;
 import dev.windlass.engine.loop.PassHeadroom;
 import dev.windlass.knownbugs.KnownBug;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -115,6 +116,39 @@ class MendingTest {
             RingReader reader = Contraction.reader(run.runner.open(run.window() - 1L));
             assertThatExceptionOfType(RingReader.PathOutOfReachException.class)
                     .isThrownBy(() -> reader.path(AccountId.of(2), AccountId.of(3)));
+        }
+    }
+
+    /** A replay needs that, to fill the same ids as the cluster that was backed up. */
+    @Test
+    @KnownBug(fails = "the windows with a pending retraction")
+    void retractionsTakeEffectAsEarlyAsWithoutTheMending() {
+        List<Integer> usual = windowsWithPendingRetractions((_, _) -> {});
+        assertThat(usual).isEmpty();
+        assertThat(windowsWithPendingRetractions(MendingTest::forgetMending))
+                .as("the windows with a pending retraction")
+                .isEqualTo(usual);
+    }
+
+    /** Retracts a link in each window after the upgrade, and returns those that do not show the retraction of the window before. */
+    private static List<Integer> windowsWithPendingRetractions(LoopWatcher watcher) {
+        try (RetractingRun run = runWith(watcher, new BindingOracle(List.of(), Map.of("1", 3), WINDOW_MILLIS))) {
+            run.spare(1_000);
+            IntStream.range(0, 30).forEach(account -> run.link(200 + account, 300 + account));
+            run.retractPairWithEmptyRange(AccountId.of(200), AccountId.of(300));
+            while (run.window() < UPGRADE) {
+                run.link(400, 401);
+                run.close(40);
+            }
+            List<Integer> late = new ArrayList<>();
+            for (int window = UPGRADE; window < UPGRADE + 8; window++) {
+                run.retractAccount(AccountId.of(200 + window));
+                run.close(40);
+                if (window > UPGRADE && !run.wasRetractedBy(window, AccountId.of(199 + window))) {
+                    late.add(window);
+                }
+            }
+            return late;
         }
     }
 

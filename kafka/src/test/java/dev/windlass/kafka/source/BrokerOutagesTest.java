@@ -3,9 +3,11 @@ package dev.windlass.kafka.source;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.kafka.Broker;
+import dev.windlass.kafka.SourceStats.Dependency;
 import dev.windlass.kafka.source.brokers.SourceTopic;
 import dev.windlass.kafka.source.delivery.Commits;
 import dev.windlass.kafka.source.time.PartitionSighting;
+import dev.windlass.knownbugs.KnownBug;
 import java.time.Duration;
 import java.util.Map;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -31,30 +33,69 @@ class BrokerOutagesTest extends SourceFixture {
     }
 
     @Test
+    @KnownBug(fails = "the marks since the restart")
+    void soIsItByASourceThatStartsMeanwhile() throws Exception {
+        produce(0, 0, 1, 0);
+        Running first = start(Duration.ZERO, NEVER);
+        await(() -> committedOffsets() == 1);
+        first.stop();
+
+        broker.stop();
+        try {
+            long before = cluster.marks.get();
+            KafkaSource second = start(Duration.ZERO, NEVER).source();
+            await(() -> second.stats().waitingFor().contains(Dependency.KAFKA));
+            assertThat(cluster.marks.get()).as("the marks since the restart").isGreaterThan(before);
+        } finally {
+            broker.start();
+        }
+    }
+
+    @Test
     void anotherBrokersFailureHoldsUpATopicOnceItHasHadATransaction() throws Exception {
         // Kafka's own topics are created while they can only go to the broker that stays up.
         admin.listConsumerGroupOffsets(group).all().get();
-        try (var transactional = new KafkaProducer<>(
-                        Map.of("bootstrap.servers", broker.bootstrapServers(), "transactional.id", topic),
-                        new StringSerializer(),
-                        new StringSerializer());
+        try (var transactional = transactionalProducer();
                 SourceTopic topics = new SourceTopic(settings(NEVER, NEVER))) {
             transactional.initTransactions();
             Commits commits = topics.prepare(cluster.id);
             try (Broker other = new Broker(2, broker)) {
                 assertThat(showsFailureOf(other, topics, commits)).isFalse();
 
-                transactional.beginTransaction();
-                transactional
-                        .send(new ProducerRecord<>(topic, 0, null, link(0, 0)))
-                        .get();
-                transactional.commitTransaction();
+                commitALink(transactional);
 
                 // The source learns of the transaction a moment later.
                 await(() -> showsFailureOf(other, topics, commits));
                 await(() -> !showsFailure(topics, commits));
             }
         }
+    }
+
+    @Test
+    void soDoesThatOfOneWhichHasNeverAnsweredThisSource() throws Exception {
+        admin.listConsumerGroupOffsets(group).all().get();
+        try (var transactional = transactionalProducer();
+                SourceTopic topics = new SourceTopic(settings(NEVER, NEVER))) {
+            transactional.initTransactions();
+            commitALink(transactional);
+            Commits commits = topics.prepare(cluster.id);
+            try (var _ = new Broker(3, broker, /* isReachable= */ false)) {
+                await(() -> showsFailure(topics, commits));
+            }
+        }
+    }
+
+    private KafkaProducer<String, String> transactionalProducer() {
+        return new KafkaProducer<>(
+                Map.of("bootstrap.servers", broker.bootstrapServers(), "transactional.id", topic),
+                new StringSerializer(),
+                new StringSerializer());
+    }
+
+    private void commitALink(KafkaProducer<String, String> transactional) throws Exception {
+        transactional.beginTransaction();
+        transactional.send(new ProducerRecord<>(topic, 0, null, link(0, 0))).get();
+        transactional.commitTransaction();
     }
 
     private boolean showsFailureOf(Broker other, SourceTopic topics, Commits commits) throws Exception {

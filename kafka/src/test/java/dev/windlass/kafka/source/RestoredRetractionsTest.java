@@ -85,7 +85,10 @@ class RestoredRetractionsTest extends SourceFixture {
 
         assertThat(replay()).containsExactly("1@5000", "2@5000");
         // Another writer may have held windows for any time, so no timestamp is late enough to be sure.
-        assertThat(inDoubt()).hasSize(2).allMatch(letter -> letter.contains("counts here"));
+        assertThat(inDoubt())
+                .satisfiesExactly(
+                        letter -> assertThat(letter).contains("/0/1 ", "counts here"),
+                        letter -> assertThat(letter).contains("/0/2 ", "counts here"));
     }
 
     @Test

@@ -64,9 +64,10 @@ final class TransactionCoordinators {
         }
         List<Future<?>> awaited = new ArrayList<>();
         for (int broker : brokers) {
-            Long answeredAt = answeredAtNanos.get(broker);
+            // One that has never answered may have crashed just before this source started.
+            long answeredAt = answeredAtNanos.computeIfAbsent(broker, _ -> System.nanoTime());
             Future<?> answer = ask(broker);
-            if (answeredAt != null && System.nanoTime() - answeredAt < LONGEST_SILENCE.toNanos()) {
+            if (System.nanoTime() - answeredAt < LONGEST_SILENCE.toNanos()) {
                 awaited.add(answer);
             }
         }
