@@ -159,6 +159,24 @@ class SameRingsAfterRestoreIT {
     }
 
     @Test
+    void aReplayedFileIsNotRestampedPastTheRangeThatRemovedIt() throws IOException {
+        start("first", "--clock", "manual", "--window", "1s");
+        var _ = send(List.of(new Link("cy", "di", 0, null)));
+        cluster.publish(0);
+        windlass("backup", directory.resolve("backup")).output();
+        Path file = Files.writeString(directory.resolve("since.csv"), "src,dst,time\nann,bob,1970-01-01T00:00:01Z\n");
+
+        restore();
+        var _ = client.retractions().submit(Removal.ofSeen(1_000, 2_000).until(2_000));
+        CommandRun run = CommandRun.of(
+                "ingest", file.toString(), "--keep-open", "--late=restamp", "--url=http://127.0.0.1:" + cluster.port());
+        cluster.publish(LAST);
+
+        assertThat(cluster.get(0, "/v1/labels").text()).contains("di,cy").doesNotContain("bob,ann");
+        assertThat(run.out() + run.err()).contains("retracted");
+    }
+
+    @Test
     void anExpiryThatTheNodesWereGivenReplacesTheBackups() throws IOException {
         start("first", SETTINGS);
         var _ = send(List.of(new Link("ann", "bob", 0, null)));

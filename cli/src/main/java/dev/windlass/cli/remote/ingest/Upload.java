@@ -61,7 +61,9 @@ final class Upload {
             throws InterruptedException {
         FileBatches.followEarlierRelease(links, client);
         RetractedRows retracted = new RetractedRows(
-                client, links.hasNext() ? cluster.startOf(Math.max(0, links.nextWindow())) : Long.MAX_VALUE);
+                client,
+                links.hasNext() ? cluster.startOf(Math.max(0, links.nextWindow())) : Long.MAX_VALUE,
+                cluster.replaying());
         CountingLinks counting = countingBy(retracted);
         RetractionRecheck recheck = new RetractionRecheck(client, links, status, patience);
         ChangedFiles changed = new ChangedFiles(client, cluster, links, areNew);

@@ -44,6 +44,7 @@ public final class RetractedRows {
 
     private final WindlassClient client;
     private final long firstTime;
+    private final boolean isReplay;
 
     /** The ids of the retractions that were made before the file was sent, and of those that were applied by then. */
     private final Set<String> earlier;
@@ -65,22 +66,25 @@ public final class RetractedRows {
     private long end = Long.MIN_VALUE;
     private long endOfRecent = Long.MIN_VALUE;
 
-    public RetractedRows(WindlassClient client, long firstTime) {
-        this(client, firstTime, null, null);
+    /** In a replay, retractions are made again ahead of the links that they had removed. So the pending ones count as later than the file. */
+    public RetractedRows(WindlassClient client, long firstTime, boolean isReplay) {
+        this(client, firstTime, isReplay, null, null);
     }
 
     private RetractedRows(
             WindlassClient client,
             long firstTime,
+            boolean isReplay,
             @Nullable RetractedRows before,
             @Nullable Function<Pair, Collection<Long>> unpublished) {
         this.client = client;
         this.firstTime = firstTime;
+        this.isReplay = isReplay;
         this.unpublished = unpublished;
         List<Match> matches = client.retractions().matchesFrom(firstTime);
-        earlier = before != null ? before.earlier : idsOf(matches.stream());
         appliedEarlier =
                 before != null ? before.appliedEarlier : idsOf(matches.stream().filter(match -> !match.isPending()));
+        earlier = before != null ? before.earlier : isReplay ? appliedEarlier : idsOf(matches.stream());
         for (Match match : matches) {
             end = Math.max(end, match.to());
             endOfRecent = isRecent(match) ? Math.max(endOfRecent, match.until()) : endOfRecent;
@@ -95,12 +99,12 @@ public final class RetractedRows {
 
     /** Returns a copy that also knows the retractions that have been made since. */
     RetractedRows renewed() {
-        return new RetractedRows(client, firstTime, this, unpublished);
+        return new RetractedRows(client, firstTime, isReplay, this, unpublished);
     }
 
     /** Like {@link #renewed}, for when all rows have been sent. */
     RetractedRows atEnd(Function<Pair, Collection<Long>> timesInOpenWindows) {
-        return new RetractedRows(client, firstTime, this, timesInOpenWindows);
+        return new RetractedRows(client, firstTime, isReplay, this, timesInOpenWindows);
     }
 
     /**
