@@ -11,4 +11,4 @@ Reading a list as several links was not built, since that is a feature.
 
 **Tests.** `UnreadValuesTest.aJsonValueThatIsNeeded…` and `aNestedColumnOfParquet…`, which failed before.
 
-**Left.** A nested `deleted_at` in Parquet is not looked at.
+A nested `deleted_at` in Parquet stops the command too: `aNestedMarkOfDeletion…`.

@@ -71,3 +71,4 @@ write(
 )
 write("raw-bytes", {"src": ["ann", "bob"], "dst": [bytes.fromhex("00ff10a1"), bytes.fromhex("c3280fa2")]})
 write("half-floats", {"src": SRC, "dst": DST, "time": MILLIS, "score": pa.array([0.9, 0.5, 0.95]).cast(pa.float16())})
+write("nested-mark", {"src": SRC, "dst": DST, "deleted_at": [None, {"seconds": 1709337600}, None]})

@@ -3,8 +3,8 @@ package dev.windlass.files;
 import dev.windlass.text.CommandFailure;
 import dev.windlass.text.Excerpts;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 
 /** Stops the command at a row of a file of tags that says that its account is not to have the tag. Any thread may use it. */
 final class ClearedAccounts {
@@ -28,13 +28,10 @@ final class ClearedAccounts {
         Pattern name = Pattern.compile("(is|was|has)?(%s|bad|sar|tag|tagged|class|target|y)|.*(%s).*|.*(%s)"
                 .formatted(Pattern.quote(this.tag), FRAUD, RULING));
         boolean ignoresMarks = FileOptions.NO_COLUMN.equals(layout.options().op);
-        verdicts =
-                columns
-                        .freeWithFolders(column -> !ignoresMarks
-                                && name.matcher(Role.plain(columns.nameOf(column)))
-                                        .matches())
-                        .stream()
-                        .collect(Collectors.toSet());
+        Predicate<String> isOfAVerdict =
+                name.asMatchPredicate().and(MEASURE.asMatchPredicate().negate());
+        verdicts = Set.copyOf(columns.freeWithFolders(
+                column -> !ignoresMarks && isOfAVerdict.test(Role.plain(columns.nameOf(column)))));
     }
 
     Set<Integer> columns() {

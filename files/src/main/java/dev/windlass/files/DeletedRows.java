@@ -29,6 +29,12 @@ final class DeletedRows {
         for (int column : ignoresMarks ? List.<Integer>of() : columns.named()) {
             Mark mark = Deletions.markOf(columns.nameOf(column));
             if (mark != null && !own.contains(columns.nameOf(column))) {
+                // A nested column of a common name, such as event, is most likely about something else.
+                if (mark != Mark.WORD && layout.nested().contains(column)) {
+                    throw new CommandFailure(
+                            columns.describe(column)
+                                    + " is nested, so the deletions that it marks cannot be read. Give it one plain value in each row, or add --op none");
+                }
                 marks.put(column, List.of(mark));
             }
         }

@@ -88,6 +88,14 @@ class UnreadValuesTest {
     }
 
     @Test
+    void aNestedMarkOfDeletionInParquetStops() throws IOException {
+        byte[] file = Files.readAllBytes(Path.of("src/test/resources/parquet/nested-mark.parquet"));
+
+        assertThatThrownBy(() -> Reading.of(file)).hasMessageContaining("'deleted_at' is nested");
+        assertThat(Reading.of(file, "--op=none").links()).hasSize(3);
+    }
+
+    @Test
     void aNameThatTwoColumnsHaveChoosesNeither() throws IOException {
         String text = "id,id,card\ns1,u1,c1\n";
 

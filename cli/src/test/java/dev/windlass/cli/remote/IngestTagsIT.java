@@ -234,7 +234,7 @@ class IngestTagsIT {
                         .contains("line 3 has '%s' in '%s'".formatted(cells[2], cells[0]));
             }
 
-            String tags = file("account,time,retries,memo\n", Stream.of("a1,2024-01-01,0,\"a \\\"b\\\", c\""));
+            String tags = file("account,time,fraud_count,memo\n", Stream.of("a1,2024-01-01,0,\"a \\\"b\\\", c\""));
             String option = "--tags=fraud=" + tags;
             assertThat(run("ingest", links, option, "--backslash-escapes", "--src-prefix=u:", "--dst-prefix=c:")
                             .err())
