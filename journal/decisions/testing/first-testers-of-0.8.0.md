@@ -10,7 +10,7 @@ Seven testers ran the real programs, each for 25 to 50 minutes on four cores. Al
 | The fixes of ledgers and waits | 2 | A cluster of five waited for one node, since an idle ledger never got a notary again. |
 | The fixes of removals | 4 | An upgraded cluster kept a forest that 0.7.0 had spoiled. |
 | The fixes of clients and files | 9 | `--where 'segment = F'` took `N` for the same truth. |
-| The fixes of restores and moves | FINDS | The mending of 0.7.0's rings put off a replay's retractions. |
+| The fixes of restores and moves | 6 | The mending of 0.7.0's rings put off a replay's retractions. |
 
 Many finds of the last four were caused by the fixes. Their mends have had no tester.
 
@@ -28,6 +28,7 @@ Second readers found the tests that the fixes changed as strict as before, apart
 - A failure inside a `Move`, a rebuild without room after three setbacks, and restoring a backup that 0.7.0 had spoiled beside other work.
 - With a grid and expiry, rebuilds ran back to back. After an unrelated retraction, a path of over 10,000 links took 27 to 43 s, against 12 to 14 s in 0.7.0, under another load.
 - `Readiness` may count a full disk with a stopped bookie as empty. `hasReconnected` fires only once in a spell without a leader. A newcomer that dies just after its admission may leave three voters without a majority.
+- A letter that is tried twice, or across two restores, may count twice. A denial's rough date may stay if its node dies during the search.
 - A certificate that expires during a restart's handover may still cost a minute.
 - `export.json` has no checksum, and `nodes add` does not check the newcomer's memory.
 - The Java client and `watch` learn the nodes only once. Python keeps retired nodes in its list, may deadlock in a forked child, and cannot shrink its batches after a proxy's 413.
