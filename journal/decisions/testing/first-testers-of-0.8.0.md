@@ -18,6 +18,23 @@ Many finds of the last four were caused by the fixes. Their mends have had no te
 
 The first tester judged about 8 million links on 0.7.0, through some 60 kills, pauses, cuts and resets, with its own fuzzer and the two outside checks. No acknowledged link was lost. Both runs of the check with retractions missed its 60 s for `fully_replicated`, and the cause was not confirmed.
 
+The check with retractions then ran once on the fixes, at `3c9c7884`, for four minutes with caps, expiry, forgetting and bulk. It had 647,000 links, 195 retractions, 100,000 reads and ten faults, and all 87 of its rules held.
+
+## What the fixes cost
+
+The two commits ran in turn, three times each, on a virtual machine of 32 cores that ran nothing else. All answers were exact.
+
+    ./windlass bench whole --accounts 1000000 --hub 0 --cluster-option=--memory=2g --warm-up 10 --windows 20 --phases calm
+
+| | `cf1c6cc0` | `746917bd` |
+|---|---|---|
+| Processor time for a link, µs | 294; 297; 287 | 312; 316; 304 |
+| From acknowledgement until readable, p99, s | 1.10; 1.11; 1.06 | 1.64; 1.14; 1.07 |
+| Acknowledgement, p99, ms | 55; 48; 46 | 106; 62; 57 |
+| Retraction, median, s | 1.60; 2.59; 1.58 | 2.72; 1.62; 1.59 |
+
+In the worst run the machine's cores waited for their host about twice as long as in the others. The 6% of processor time showed in every pair, and has not been profiled. The checks explain only 0.3%. The larger probes and the watch on calls to the disk are guesses. The runs are short, so they include the compiler's work.
+
 ## Changed tests
 
 Second readers found the tests that the fixes changed as strict as before, apart from those that had asserted a bug. `BadDiskTest` no longer requires two of three nodes to seal without the third, which was the loss itself. The clients' tests no longer require a replay to end after 5 s of fresh links.
