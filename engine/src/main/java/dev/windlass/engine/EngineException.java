@@ -55,6 +55,11 @@ public final class EngineException extends RuntimeException {
         return new EngineException(Reason.NO_LONGER_KEPT, "Window " + window + " is no longer kept");
     }
 
+    /** Returns the exception for a read of the latest window, which has ceased to be kept meanwhile. */
+    public static EngineException overtakenRead() {
+        return unavailable("Later windows have overtaken this read");
+    }
+
     public static EngineException nonePublished() {
         return new EngineException(Reason.NOT_PUBLISHED, "No window is published yet");
     }

@@ -187,7 +187,9 @@ class RemoteCommandsIT {
         Path file = Files.write(
                 folder.resolve("trust.csv"), Files.readAllLines(whole).subList(0, 2_500));
 
-        assertThat(windlass("ingest", file.toString()).out()).contains("2500 accepted, 0 refused");
+        CommandRun ingest = windlass("ingest", file.toString());
+
+        assertThat(ingest.out()).as(ingest.err()).contains("2500 accepted, 0 refused");
 
         assertThat(windlass("labels").out().lines().filter(row -> Character.isDigit(row.charAt(0))))
                 .containsExactlyInAnyOrderElementsOf(CommandRun.of("components", file.toString())

@@ -310,7 +310,7 @@ public final class Backend {
     }
 
     /** Like {@link #windowInQuery(CallHead)}, for a call in which only some of those parameters have that meaning. */
-    Optional<Long> windowInQuery(CallHead call, List<String> parameters) {
+    private Optional<Long> windowInQuery(CallHead call, List<String> parameters) {
         List<Long> named = new ArrayList<>();
         for (String name : parameters) {
             call.parameter(name, text -> windowNamedBy(name, text)).ifPresent(named::add);
@@ -336,7 +336,20 @@ public final class Backend {
 
     /** Returns the window that a read names, or else the latest. */
     public long windowFor(Call call) {
-        return windowInQuery(call).orElseGet(this::latestWindow);
+        return windowNamedIn(call).orElseGet(this::latestWindow);
+    }
+
+    /** Like {@link #windowInQuery(CallHead)}, for a read that otherwise takes the latest window. */
+    public Optional<Long> windowNamedIn(CallHead call) {
+        return windowNamedIn(call, Route.WINDOW_PARAMETERS);
+    }
+
+    Optional<Long> windowNamedIn(CallHead call, List<String> parameters) {
+        Optional<Long> named = windowInQuery(call, parameters);
+        if (named.isEmpty()) {
+            call.noteReadsLatest();
+        }
+        return named;
     }
 
     /** Returns the window that a call's path names. Like every read, the call may also name it in its query. */
@@ -375,7 +388,7 @@ public final class Backend {
 
     /** Reads the window that a call names, or else the latest. The read may be repeated, so it must have no effect. */
     public <T> T read(Call call, Function<PublishedWindow, T> read) {
-        Optional<Long> named = windowInQuery(call);
+        Optional<Long> named = windowNamedIn(call);
         return named.isPresent() ? read.apply(engine().open(named.get())) : engine().readLatest(read);
     }
 }

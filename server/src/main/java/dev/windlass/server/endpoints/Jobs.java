@@ -85,7 +85,7 @@ record Jobs(Backend backend) {
         List<String> free = Route.WINDOW_PARAMETERS.stream()
                 .filter(name -> !keyColumnsOf(store).contains(name))
                 .toList();
-        long window = backend.windowInQuery(call, free).orElseGet(backend::latestWindow);
+        long window = backend.windowNamedIn(call, free).orElseGet(backend::latestWindow);
         List<Object> found = store.entry(backend.engine().open(window), key)
                 .orElseThrow(() -> new Problem(404, "The key has no value in window " + window).with("window", window));
         Map<String, Object> entry = new LinkedHashMap<>(Map.of("window", window));

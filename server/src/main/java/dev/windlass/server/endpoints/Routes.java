@@ -68,7 +68,7 @@ public final class Routes {
             try {
                 endpoint.answer(call, reply);
             } catch (EngineException e) {
-                throw Problem.of(e);
+                throw call.problemOf(e);
             } catch (RefusedStep e) {
                 throw new Problem(409, String.valueOf(e.getMessage()));
             } catch (ListFullException e) {

@@ -9,7 +9,6 @@ import dev.windlass.engine.EngineException;
 import dev.windlass.engine.WindowSummary;
 import dev.windlass.server.http.Call;
 import dev.windlass.server.http.Lane;
-import dev.windlass.server.http.Problem;
 import dev.windlass.server.http.Reply;
 import dev.windlass.server.http.Route;
 import dev.windlass.text.Durations;
@@ -53,7 +52,7 @@ record Windows(Backend backend, Lane waits) {
     }
 
     void latest(Call call, Reply reply) throws InterruptedException {
-        Optional<Long> named = backend.windowInQuery(call);
+        Optional<Long> named = backend.windowNamedIn(call);
         answer(
                 call,
                 reply,
@@ -77,7 +76,8 @@ record Windows(Backend backend, Lane waits) {
             reply.json(search.find(Duration.ZERO));
         } catch (EngineException e) {
             if (e.reason() == EngineException.Reason.NO_LONGER_KEPT) {
-                throw Problem.of(e).with("first_kept", backend.engine().kept().firstWindow());
+                throw call.problemOf(e)
+                        .with("first_kept", backend.engine().kept().firstWindow());
             }
             Duration left = wait.minusNanos(System.nanoTime() - startNanos);
             if (!mayPass(e) || !left.isPositive()) {

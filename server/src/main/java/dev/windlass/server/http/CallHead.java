@@ -1,5 +1,6 @@
 package dev.windlass.server.http;
 
+import dev.windlass.engine.EngineException;
 import dev.windlass.text.Excerpts;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,12 +17,24 @@ public abstract sealed class CallHead permits Call, QuickCall {
     private final String encodedArgument;
     private final Map<String, List<String>> parameters;
     private final HttpFields headers;
+    private volatile boolean readsLatest;
 
     CallHead(RouteTable.Match match, @Nullable String query, HttpFields headers) {
         // A plus sign means a space in a query only.
         this.encodedArgument = match.argument().replace("+", "%2B");
         this.parameters = query == null ? Map.of() : Query.parse(query);
         this.headers = headers;
+    }
+
+    /** Notes that the call reads whichever window is the latest. If that one goes meanwhile, the caller is told to ask again. */
+    public void noteReadsLatest() {
+        readsLatest = true;
+    }
+
+    /** Returns the reply to this call for a failure of the engine. */
+    public Problem problemOf(EngineException failure) {
+        boolean isOvertaken = readsLatest && failure.reason() == EngineException.Reason.NO_LONGER_KEPT;
+        return Problem.of(isOvertaken ? EngineException.overtakenRead() : failure);
     }
 
     /** Reads a body that is a JSON object with exactly one field, and returns what {@code reader} makes of its value. */

@@ -116,6 +116,7 @@ final class QuickCalls {
         private final Reservation room;
         private final StringBuilder ownHeaders = new StringBuilder(64);
         private Lane.@Nullable Pass pass;
+        private @Nullable QuickCall call;
 
         Answer(QuickParser.Parsed request, Client client, Guard.Visit visit, Reservation room) {
             this.request = request;
@@ -129,8 +130,7 @@ final class QuickCalls {
             Route.Quick quick = request.quick();
             try {
                 pass = quick.lane().enterWithoutThread(sender);
-                QuickCall call =
-                        new QuickCall(request, visit, room, LimitedConnector.pausesOf(client.connector()), ownHeaders);
+                call = new QuickCall(request, visit, room, LimitedConnector.pausesOf(client.connector()), ownHeaders);
                 call.requireOnlyParameters(quick.parameters());
                 return quick.endpoint().start(call);
             } catch (RuntimeException | Error e) {
@@ -188,7 +188,7 @@ final class QuickCalls {
                 case CompletionException wrapper
                 when wrapper.getCause() != null -> problemOf(Objects.requireNonNull(wrapper.getCause()));
                 case Problem problem -> problem;
-                case EngineException refusal -> Problem.of(refusal);
+                case EngineException refusal -> call == null ? Problem.of(refusal) : call.problemOf(refusal);
                 default -> {
                     LOG.error("Could not answer {}", request.match().name(), failure);
                     yield new Problem(HttpStatus.INTERNAL_SERVER_ERROR_500, "Internal error: " + failure);

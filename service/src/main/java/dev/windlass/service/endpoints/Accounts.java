@@ -109,7 +109,7 @@ record Accounts(Backend backend, Components components) {
      */
     private CompletableFuture<Found> walk(CallHead call, AccountIds accounts) {
         ComponentsJob job = components.requireJob();
-        Optional<Long> named = backend.windowInQuery(call);
+        Optional<Long> named = backend.windowNamedIn(call);
         if (named.isPresent()) {
             return backend.engine()
                     .readAsync(

@@ -83,7 +83,7 @@ record Removals(Backend backend, Components components) {
                     .sorted()
                     .anyMatch(this::writeInputFrom);
             if (!isRead && !writeInputFrom(Math.max(firstWindow, published + 1))) {
-                throw EngineException.unavailable("Later windows have overtaken this read");
+                throw EngineException.overtakenRead();
             }
             for (Retraction each : unwritten.values()) {
                 writeRange(each);

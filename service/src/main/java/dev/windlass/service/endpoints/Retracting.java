@@ -30,6 +30,7 @@ import dev.windlass.server.http.Call;
 import dev.windlass.server.http.Problem;
 import dev.windlass.server.http.Reply;
 import dev.windlass.server.http.Route;
+import dev.windlass.server.http.Route.Endpoint;
 import dev.windlass.service.lists.OwedRetractions.Owed;
 import dev.windlass.text.Excerpts;
 import dev.windlass.text.Numbers;
@@ -69,13 +70,22 @@ final class Retracting implements DenyThenRetract.Maker {
 
     List<Route> routes(Lanes lanes) {
         return List.of(
-                post("/v1/retractions", ADMIN, lanes.retractions(), this::submit)
+                post("/v1/retractions", ADMIN, lanes.retractions(), onLatest(this::submit))
                         .withBody(),
-                get("/v1/retractions", READ_OR_ADMIN, lanes.reads(), this::list).taking("limit", "cursor"),
-                get("/v1/removals", INGEST, lanes.reads(), new Removals(backend, components)::export)
+                get("/v1/retractions", READ_OR_ADMIN, lanes.reads(), onLatest(this::list))
+                        .taking("limit", "cursor"),
+                get("/v1/removals", INGEST, lanes.reads(), onLatest(new Removals(backend, components)::export))
                         .taking("from"),
-                get("/v1/retractions/{id}", READ_OR_ADMIN, lanes.reads(), this::show),
-                get("/v1/keys/{key}/retraction", READ_OR_ADMIN, lanes.reads(), this::showByKey));
+                get("/v1/retractions/{id}", READ_OR_ADMIN, lanes.reads(), onLatest(this::show)),
+                get("/v1/keys/{key}/retraction", READ_OR_ADMIN, lanes.reads(), onLatest(this::showByKey)));
+    }
+
+    /** These calls name no window, and find the retractions in the latest one. */
+    private static Endpoint onLatest(Endpoint endpoint) {
+        return (call, reply) -> {
+            call.noteReadsLatest();
+            endpoint.answer(call, reply);
+        };
     }
 
     private void submit(Call call, Reply reply) throws InterruptedException {
@@ -302,9 +312,7 @@ final class Retracting implements DenyThenRetract.Maker {
                             firstWindow,
                             rows -> Retraction.waitingIn(rows, windowMillis).forEach(consumer));
         } catch (EngineException e) {
-            throw e.reason() == EngineException.Reason.NO_LONGER_KEPT
-                    ? EngineException.unavailable("Later windows have overtaken this read")
-                    : e;
+            throw e.reason() == EngineException.Reason.NO_LONGER_KEPT ? EngineException.overtakenRead() : e;
         }
     }
 
