@@ -4,3 +4,7 @@
 
 0.7.0 showed links after 2 s on twelve machines, and after 14 to 20 s on [twenty-four](../testing/the-whole-target-on-twelve-machines.md#twice-the-machines). Stopping nodes by signals on one machine imitates a busy host, but not the round trips of a real network, and 32 cores cannot carry the target's rates.
 So only machines can tell: **where does a window's time go on twenty-four of them with today's code, and do the changes that gain on one machine make twenty-four no worse than twelve?** The first half needs 24 machines, and the second needs both sizes, with the old and the new build in turn.
+
+## A second question
+
+On twenty-four quiet machines, a superstep with fifty messages took 25 to 50 ms under load, and 6 ms without, although the cores were 63% idle. One machine shows nothing of the kind. **Which part of the load does that, and through what?** That takes the same 24 machines, with a smaller graph.
