@@ -43,7 +43,7 @@ retry after the last moment at which a request may have been sent. That is usual
 | has been retired | as much as before, or 6.25 s if it was well, for requests sent in the next 10 s |
 
 **That lag lasts until the node is back or [retired](../../../docs/resizing.md).** The waits for several nodes add up, also if they fail one after another. So while one node after another fails, every 6 s or faster, windows wait until the bound. Of those that have been away for over 10 s, the silent ones count as
-one, and closed ports each. A node that returns while ingest is down is waited for from its return. If it has restarted, that lasts until 6.25 s after its start, since a machine without
+one, and the dead ones as [at most twenty](../../bugs/closing/wait-grows-with-dead-nodes.md). A node that returns while ingest is down is waited for from its return. If it has restarted, that lasts until 6.25 s after its start, since a machine without
 power lets requests hang. A node that has been paused for 0.2 s or more as a window fell due takes a tenth of a second to read what has arrived.
 
 A batch that has been delayed may head a queue, whose next batch may meet the absent node in its turn. A pause under traffic can therefore cost 17 s. While a node is absent or refuses,

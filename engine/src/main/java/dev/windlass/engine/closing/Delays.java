@@ -36,8 +36,14 @@ public final class Delays {
     private static final int LONG_SILENT_NODES = 1;
 
     /**
-     * For this long after a node falls silent, it adds to the wait by itself. That lets a request try it and one
-     * long-silent node. Later it counts among {@link #LONG_SILENT_NODES}.
+     * However many nodes have long been dead, a request is assumed to pause after only this many of them. Otherwise a
+     * large cluster that has lost a zone would keep every window open until the bound.
+     */
+    private static final int LONG_DEAD_NODES = 20;
+
+    /**
+     * For this long after a node falls silent or dies, it adds to the wait by itself. That lets a request try it and one
+     * long-silent node. Later it counts among {@link #LONG_SILENT_NODES} or {@link #LONG_DEAD_NODES}.
      */
     private static final long COUNTS_ALONE_MILLIS = TimeLimits.RECENTLY_LEFT_MILLIS + 2 * DETOUR_MILLIS;
 
@@ -239,7 +245,7 @@ public final class Delays {
     /**
      * Returns by when the last request that a window must wait for has reached a working node. That is never earlier
      * for a later window. A request may try every absent node, one after another, but the nodes that have long been
-     * silent count as one. So do the client ports that have long been silent. Ports that have long refused connections
+     * dead count as twenty, and the long silent ones as one. So do the client ports that have long been silent. Ports that have long refused connections
      * add about one time-out and retry in all, since a firewall may block the nodes from all of them and let clients
      * through.
      */
@@ -282,6 +288,7 @@ public final class Delays {
         long last = sentBy;
         long movedOnBy = sentBy;
         int silent = 0;
+        int dead = 0;
         int silentPorts = 0;
         long refusalsMillis = 0;
         for (Absence absence : inTurn) {
@@ -302,7 +309,7 @@ public final class Delays {
             } else if (absence.isOfPort()) {
                 countsForEver = silentPorts++ < LONG_SILENT_NODES;
             } else {
-                countsForEver = absence.refusesConnections() || silent++ < LONG_SILENT_NODES;
+                countsForEver = absence.refusesConnections() ? dead++ < LONG_DEAD_NODES : silent++ < LONG_SILENT_NODES;
             }
             long limit = countsForEver ? Absence.NEVER : lastChanceToReport(absence) + COUNTS_ALONE_MILLIS;
             movedOnBy = Math.clamp(limit, movedOnBy, absence.lastReturn(movedOnBy, end));

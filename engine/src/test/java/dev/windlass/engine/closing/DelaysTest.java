@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The window here ends at 60,000 and is due at 65,000. */
@@ -55,6 +56,16 @@ class DelaysTest {
 
         delays.noteAbsence(absence.withRefusedAt(66_000));
         assertThat(lastArrival()).isEqualTo(68_250);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"20,45000", "21,45000", "67,45000", "333,45000"})
+    void theWaitForNodesThatHaveLongBeenDeadStopsGrowing(int nodes, long waitMillis) {
+        for (int node = 0; node < nodes; node++) {
+            delays.noteAbsence(new Absence(node, 1_000, 1_100, NEVER));
+        }
+
+        assertThat(lastArrival()).isEqualTo(65_000 + waitMillis);
     }
 
     @Test
