@@ -29,7 +29,6 @@ The first test then showed a path through a link that no longer bound. The hooks
 - Windows that were published before its switch.
 - An account that an expiry forgot by mistake. It had no link, and nothing is left of it. An expiry that is pending at the upgrade may still do that to a row which 0.7.0 has already reused.
 - An escaped id whose extra links have since been removed. Its bound looks like a stale one.
-- A cluster that gets no input runs no pass, so the mending begins with the next input.
 
 ## Tests
 

@@ -21,6 +21,9 @@ public interface Superstep extends LoopPhase {
     /** Tells whether the job has {@linkplain Finish#passBeforeInput asked} that this pass gets no input. It is the same in all partitions. */
     boolean isBeforeInput();
 
+    /** Tells whether the window belongs to the replay after a restore. It is the same in all partitions. */
+    boolean isReplayed();
+
     /** Writes a line to the log of the partition's node. A superstep that is run again writes it again. */
     void log(String line);
 

@@ -21,10 +21,8 @@ class SpoiledBackupIT {
 
     @Test
     void laterWindowsAreRight(@TempDir Path directory) throws IOException {
-        try (RunningCluster cluster =
-                RunningCluster.create(directory, 1, "--for-backup", BACKUP.toString(), "--clock", "manual")) {
-            Launch.start(directory, List.of("restore", BACKUP), "--url", "http://127.0.0.1:" + cluster.port())
-                    .output();
+        try (RunningCluster cluster = createIn(directory)) {
+            run(cluster, "restore", BACKUP);
             assertThat(sizeOf(cluster, "bob")).isEqualTo(12);
 
             long[] window = {LAST_WINDOW + 1};
@@ -37,6 +35,36 @@ class SpoiledBackupIT {
             assertThat(sizeOf(cluster, "1")).isEqualTo(2);
             assertThat(cluster.get(0, "/v1/accounts/mail:1007").text()).contains("\"size\":1", "\"full\":true");
         }
+    }
+
+    @Test
+    void theReplaysRetractionsDoNotWaitForTheMending(@TempDir Path directory) throws IOException {
+        try (RunningCluster cluster = createIn(directory)) {
+            run(cluster, "restore", BACKUP);
+            long last = LAST_WINDOW + 7;
+            for (long window = LAST_WINDOW + 2; window <= last; window++) {
+                run(cluster, "retract", "--account", "gone" + window, "--until", window * 60_000);
+            }
+            cluster.send(0, "next", "1,2," + (LAST_WINDOW + 1) * 60_000 + "\n");
+            cluster.publish(last);
+
+            assertThat(cluster.get(0, "/v1/retractions?limit=6").json().get("retractions"))
+                    .hasSize(6)
+                    .allSatisfy(each -> assertThat(each.path("window").asLong() * 60_000)
+                            .isEqualTo(each.get("until").asLong()));
+
+            cluster.publish(last + 5);
+            assertThat(sizeOf(cluster, "bob")).isEqualTo(1);
+        }
+    }
+
+    private static RunningCluster createIn(Path directory) throws IOException {
+        return RunningCluster.create(directory, 1, "--for-backup", BACKUP.toString(), "--clock", "manual");
+    }
+
+    private static void run(RunningCluster cluster, Object... command) throws IOException {
+        Launch.start(cluster.directory(), List.of(command), "--url", "http://127.0.0.1:" + cluster.port())
+                .output();
     }
 
     private static int sizeOf(RunningCluster cluster, String account) {

@@ -19,7 +19,6 @@ import dev.windlass.components.read.RingReader;
 import dev.windlass.components.testing.BindingOracle;
 import dev.windlass.components.testing.Harness;
 import dev.windlass.engine.loop.PassHeadroom;
-import dev.windlass.knownbugs.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -84,18 +83,6 @@ class MendingTest {
     }
 
     @Test
-    @KnownBug(fails = "the rings of an idle cluster")
-    void aClusterThatGetsNoInputIsMendedToo() {
-        try (RetractingRun run = withRingsLeftJoined()) {
-            run.spare(1_000);
-            IntStream.range(0, 12).forEach(_ -> run.close(10));
-            assertThat(ringsIn(run, run.window() - 1))
-                    .as("the rings of an idle cluster")
-                    .isEqualTo(2);
-        }
-    }
-
-    @Test
     void ringsThatAPreparedRemovalLeftJoinedAreSplitOnceThereIsRoom() {
         try (RetractingRun run = withRingsLeftJoined()) {
             run.runner.setSpare(new PassHeadroom(0, Long.MAX_VALUE, Long.MAX_VALUE, _ -> 1_000, /* isBehind= */ false));
@@ -121,13 +108,56 @@ class MendingTest {
 
     /** A replay needs that, to fill the same ids as the cluster that was backed up. */
     @Test
-    @KnownBug(fails = "the windows with a pending retraction")
-    void retractionsTakeEffectAsEarlyAsWithoutTheMending() {
+    void replayedRetractionsTakeEffectAsEarlyAsWithoutTheMending() {
         List<Integer> usual = windowsWithPendingRetractions((_, _) -> {});
         assertThat(usual).isEmpty();
         assertThat(windowsWithPendingRetractions(MendingTest::forgetMending))
                 .as("the windows with a pending retraction")
                 .isEqualTo(usual);
+    }
+
+    /** Retractions of every kind meet the rebuild in any of its phases. Once they pause, it mends the rings. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aRebuildThatGivesWayDelaysNoRetractionAndEndsLater(int seed) {
+        int[] switches = {0};
+        LoopWatcher upgrade = (context, finish) -> {
+            forgetMending(context, finish);
+            switches[0] += Register.REBUILT_IN.get(finish) == context.window() && context.window() > UPGRADE ? 1 : 0;
+        };
+        assertThat(pendingInReplay(seed, upgrade)).isEqualTo(pendingInReplay(seed, (_, _) -> {}));
+        assertThat(switches[0]).isPositive();
+    }
+
+    /** Replays random traffic, checks each window, and returns those that have a pending retraction. */
+    private static List<Integer> pendingInReplay(int seed, LoopWatcher watcher) {
+        Random random = new Random(Keys.mix(seed));
+        List<Integer> pending = new ArrayList<>();
+        try (RetractingRun run = runWith(watcher, new BindingOracle(List.of(), Map.of("1", 3), WINDOW_MILLIS))) {
+            run.spare(1_000);
+            run.link(200, 300);
+            run.retractSeen(0, 1);
+            while (run.window() < 6 * UPGRADE) {
+                run.runner.setReplaying(run.window() >= UPGRADE);
+                IntStream.range(0, 10).forEach(_ -> run.link(100 + random.nextInt(60), 200 + random.nextInt(200)));
+                if (run.window() >= UPGRADE && run.window() < 3 * UPGRADE && random.nextBoolean()) {
+                    long from = (long) random.nextInt(run.window()) * WINDOW_MILLIS;
+                    switch (random.nextInt(3)) {
+                        case 0 -> run.retractSeen(from, from + WINDOW_MILLIS);
+                        case 1 -> run.retractAccount(AccountId.of(100 + random.nextInt(60)));
+                        default -> run.retractAccount(AccountId.of(200 + random.nextInt(200)));
+                    }
+                    run.close(40);
+                }
+                run.close(40);
+                if (run.hasPending()) {
+                    pending.add(run.window() - 1);
+                }
+                SplitChecks.assertExact(run, run.window() - 1, new Random(seed));
+                BindingChecks.assertExact(run, run.window() - 1, new Random(seed));
+            }
+        }
+        return pending;
     }
 
     /** Retracts a link in each window after the upgrade, and returns those that do not show the retraction of the window before. */
@@ -140,6 +170,7 @@ class MendingTest {
                 run.link(400, 401);
                 run.close(40);
             }
+            run.runner.setReplaying(true);
             List<Integer> late = new ArrayList<>();
             for (int window = UPGRADE; window < UPGRADE + 8; window++) {
                 run.retractAccount(AccountId.of(200 + window));

@@ -45,21 +45,20 @@ public final class Backups {
             holds.renew(window);
             return found;
         });
+        Commit ofWindow = new Commit(
+                window,
+                window,
+                commit.records(),
+                commit.supersteps(),
+                commit.totals(),
+                commit.dueAt(window, node.settings()),
+                commit.closedAt(),
+                commit.publishedAt(),
+                commit.retryWaitMillis(),
+                commit.graceMillis());
         return new Head(
                 shape(),
-                new Commit(
-                        window,
-                        window,
-                        commit.records(),
-                        commit.supersteps(),
-                        node.catalog().job().declared(BackedUpInput.class).isEmpty()
-                                ? commit.totals()
-                                : InputPager.waking(commit.totals(), window),
-                        commit.dueAt(window, node.settings()),
-                        commit.closedAt(),
-                        commit.publishedAt(),
-                        commit.retryWaitMillis(),
-                        commit.graceMillis()),
+                node.catalog().job().declared(BackedUpInput.class).isEmpty() ? ofWindow : ofWindow.waking(),
                 node.fibers().enter(() -> node.view().progress()).clock() == ClockMode.WALL);
     }
 

@@ -1,11 +1,9 @@
 package dev.windlass.engine.backup;
 
-import dev.windlass.api.Finish;
 import dev.windlass.api.LoopContext;
 import dev.windlass.api.Rows;
 import dev.windlass.api.unstable.BackedUpInput;
 import dev.windlass.engine.EngineException;
-import dev.windlass.engine.protocol.Commit;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.read.OrderedInput;
 import dev.windlass.engine.read.Reads;
@@ -14,7 +12,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.stream.Stream;
 
 /**
  * Reads the {@link Page}s of {@link BackedUpInput}, which are the last in the backup of the partition that takes
@@ -29,14 +26,6 @@ record InputPager(NodeContext node, Reads reads, BackedUpInput input, long windo
         static Bookmark startOf(long firstWindow) {
             return new Bookmark(firstWindow, 0, OrderedInput.Place.START);
         }
-    }
-
-    /** Returns a commit's totals, changed so that they ask for the job to run in the next window even without input. */
-    static List<Commit.Total> waking(List<Commit.Total> totals, long window) {
-        return Stream.concat(
-                        totals.stream().filter(total -> !total.name().equals(Finish.WAKE.name())),
-                        Stream.of(new Commit.Total(Finish.WAKE.name(), window + 1)))
-                .toList();
     }
 
     boolean isEmpty() {

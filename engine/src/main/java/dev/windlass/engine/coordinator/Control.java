@@ -180,6 +180,11 @@ record Control(
                 plan.epoch(), next, plan.members(), plan.owners(), plan.ownedSince(), plan.grid(), plan.base(), null));
     }
 
+    /** Returns the record in which the job gets a pass in the next window, even without input. */
+    Control waking() {
+        return with(results.withHistory(history().waking()));
+    }
+
     Control withPlan(Plan next) {
         Passes kept = next.base().passesOver(published() + 1) == passes().count() ? passes() : Passes.NONE;
         Results left = next.epoch() == plan.epoch() ? results : results.withUnderway(kept, next.resume());

@@ -1,5 +1,6 @@
 package dev.windlass.engine.coordinator;
 
+import dev.windlass.api.Finish;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.Tuning;
 import dev.windlass.engine.closing.ClientPorts;
@@ -102,6 +103,13 @@ public final class Election {
         }
     }
 
+    /** A job that has gained stores may have to fill them, or to mend what its earlier build left. So it is woken, if it can be. */
+    private Control withOwnShape(Control control) {
+        boolean wakes = !shape.equals(control.plan().shape())
+                && node.catalog().aggregateNumbers().containsKey(Finish.WAKE.name());
+        return wakes ? control.withShape(shape).waking() : control.withShape(shape);
+    }
+
     private Coordinator claim(Cell<Control> cell) {
         var succession = new Coordinator.Succession(
                 cell.value().coordinator(),
@@ -110,8 +118,7 @@ public final class Election {
                 new Directive.Starvation(
                         vacancies.patience(), node.view().starvation().signs(), vacancies.hasLostPromptHolder()),
                 ports);
-        cell.update(control -> control.claimedBy(node.id())
-                .withShape(shape)
+        cell.update(control -> withOwnShape(control.claimedBy(node.id()))
                 .withVoters(Objects.requireNonNullElse(
                         control.office().voters(), Voters.of(node.lineup().voters()))));
         LOG.info(

@@ -60,6 +60,16 @@ record History(
         return kept == null ? 0 : kept.firstWindow();
     }
 
+    /** Returns the history with a latest commit that asks for a pass in the next window. */
+    History waking() {
+        if (recent.isEmpty()) {
+            return this;
+        }
+        List<Commit> all = new ArrayList<>(recent);
+        all.add(all.removeLast().waking());
+        return new History(firstPage, nextPage, all, committed, kept, emptyBefore);
+    }
+
     History keeping(Kept next) {
         return new History(firstPage, nextPage, recent, committed, next, emptyBefore);
     }

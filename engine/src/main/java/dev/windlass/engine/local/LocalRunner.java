@@ -60,6 +60,7 @@ public final class LocalRunner implements AutoCloseable {
     private final NavigableMap<Long, long[]> totals = Collections.synchronizedNavigableMap(new TreeMap<>());
     private long latestWindow = CarriedState.NO_WINDOW;
     private PassHeadroom spare = PassHeadroom.UNLIMITED;
+    private boolean isReplaying;
     private int nextPartition;
     private boolean windowUsedCache;
 
@@ -196,6 +197,11 @@ public final class LocalRunner implements AutoCloseable {
     /** Sets the spare memory, disk and time that later passes are told they have. */
     public void setSpare(PassHeadroom next) {
         spare = next;
+    }
+
+    /** Sets whether later passes are told that they belong to the replay after a restore. */
+    public void setReplaying(boolean next) {
+        isReplaying = next;
     }
 
     /** Reads the state that a window left. A window that was skipped counts as empty. */
@@ -358,6 +364,9 @@ public final class LocalRunner implements AutoCloseable {
         }
         if (inputs.isBeforeInput()) {
             shares.forEach(share -> share.loop().noteBeforeInput());
+        }
+        if (isReplaying) {
+            shares.forEach(share -> share.loop().noteReplayed());
         }
         return shares;
     }

@@ -39,6 +39,7 @@ public final class PartitionLoop {
     private boolean outgrowsAhead;
     private volatile boolean hasLastInput;
     private volatile boolean isBeforeInput;
+    private volatile boolean isReplayed;
     private long[] totals;
     private long work;
     private long records;
@@ -105,6 +106,11 @@ public final class PartitionLoop {
         isBeforeInput = true;
     }
 
+    /** Notes that the window belongs to the replay after a restore. */
+    public void noteReplayed() {
+        isReplayed = true;
+    }
+
     /** Lets the first passes over the next windows share this one. They must have prepared all their input. */
     synchronized void offer(List<PartitionLoop> later) {
         laterLoops = later;
@@ -133,7 +139,8 @@ public final class PartitionLoop {
                 lane,
                 laterWindows,
                 hasLastInput,
-                isBeforeInput);
+                isBeforeInput,
+                isReplayed);
         runJob("in superstep " + position.barriers(), usable, loop -> {
             if (position.superstep() == 0) {
                 loop.entry(turn);

@@ -175,6 +175,7 @@ abstract sealed class Turn implements LoopPhase {
         private final List<LaterWindow> laterWindows;
         private final boolean hasLastInput;
         private final boolean isBeforeInput;
+        private final boolean isReplayed;
 
         Stepping(
                 Catalog catalog,
@@ -186,13 +187,20 @@ abstract sealed class Turn implements LoopPhase {
                 Lane lane,
                 List<LaterWindow> laterWindows,
                 boolean hasLastInput,
-                boolean isBeforeInput) {
+                boolean isBeforeInput,
+                boolean isReplayed) {
             super(catalog, state, input, position.aggregated(), parcels, totals);
             this.number = position.superstep();
             this.lane = lane;
             this.laterWindows = laterWindows;
             this.hasLastInput = hasLastInput;
             this.isBeforeInput = isBeforeInput;
+            this.isReplayed = isReplayed;
+        }
+
+        @Override
+        public boolean isReplayed() {
+            return isReplayed;
         }
 
         @Override

@@ -1,7 +1,9 @@
 package dev.windlass.engine.protocol;
 
+import dev.windlass.api.Finish;
 import dev.windlass.engine.EngineSettings;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +34,25 @@ public record Commit(
         long grace = graceMillis == null ? settings.grace().toMillis() : graceMillis;
         // Use no longer a grace than the windows really had, since the setting may have been raised after they closed.
         return settings.startOf(window + 1) + Math.min(grace, Math.max(0, closedAt - settings.startOf(last + 1)));
+    }
+
+    /** Returns the commit with totals that ask for the job to run in the next window, even without input. */
+    public Commit waking() {
+        List<Total> awake = Stream.concat(
+                        totals.stream().filter(total -> !total.name().equals(Finish.WAKE.name())),
+                        Stream.of(new Total(Finish.WAKE.name(), last + 1)))
+                .toList();
+        return new Commit(
+                first,
+                last,
+                records,
+                supersteps,
+                awake,
+                watermarkAt,
+                closedAt,
+                publishedAt,
+                retryWaitMillis,
+                graceMillis);
     }
 
     /** The published value of an aggregate. */

@@ -265,6 +265,10 @@ final class BatchRun {
         if (batch.beforeInput()) {
             shares.keySet().forEach(share -> share.loop().noteBeforeInput());
         }
+        // The batch decides, and not this node's view of the clock, so that all nodes agree.
+        if (batch.lastDue() == 0 && node.view().progress().origin() != null) {
+            shares.keySet().forEach(share -> share.loop().noteReplayed());
+        }
         var limits = new WindowLoop.Limits(
                 node.settings().partitions(),
                 node.settings().maxSupersteps(),

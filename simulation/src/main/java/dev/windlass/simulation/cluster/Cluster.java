@@ -54,7 +54,12 @@ public final class Cluster {
 
     /** Gives the nodes that start from now on another build of the job. */
     public void replaceBuild(long build) {
-        plan = new JobPlan(plan.input(), plan.stages(), plan.declarations(), build);
+        replacePlan(new JobPlan(plan.input(), plan.stages(), plan.declarations(), build));
+    }
+
+    /** Gives the nodes that start from now on another job. */
+    public void replacePlan(JobPlan next) {
+        plan = next;
     }
 
     /** Starts a node, unless it is alive. */

@@ -15,6 +15,7 @@ import dev.windlass.api.TableView;
 import dev.windlass.components.contraction.caps.BindingRules;
 import dev.windlass.components.contraction.caps.Recount;
 import dev.windlass.components.contraction.removal.Lane;
+import dev.windlass.components.contraction.removal.Marking;
 import dev.windlass.components.contraction.removal.Retractions;
 import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.ForestPhase;
@@ -32,6 +33,9 @@ import java.util.stream.Stream;
  *   <li>A {@link Rebuild} follows if there were any, or if one has run beside caps before. It also follows after any retraction
  *       of a range of time, if a removal has been prepared or if some links do not bind.
  * </ol>
+ *
+ * <p>A rebuild puts retractions off, and with caps the rings depend on the window in which those take effect. So in a replay, which has
+ * to end with the first cluster's rings, that rebuild <em>gives way</em>: it runs only while no retraction is pending.
  */
 public final class Mending implements Loop {
     /** A row for each {@link Fact}: its key and its value. */
@@ -42,6 +46,9 @@ public final class Mending implements Loop {
 
     /** A rebuild that was called off for lack of room is tried again after this long. */
     private static final long RETRY_MILLIS = 600_000;
+
+    /** A rebuild that has given way this often pauses before its next try, each time for twice as long. */
+    private static final int PROMPT_TRIES = 4;
 
     /** What is stored. The slots, the surplus and the count of escaped ids are each partition's own. */
     private enum Fact {
@@ -57,7 +64,12 @@ public final class Mending implements Loop {
         END_SLOT(6),
         /** The {@linkplain SizeIndex#surplusIn surplus} at the upgrade, and the last rebuild before it. */
         SURPLUS(7),
-        REBUILT_IN(8);
+        REBUILT_IN(8),
+        /** Whether the running rebuild is one that only the mending wants. */
+        HAS_OWN_REBUILD(9),
+        /** How often a rebuild has given way, and the window before which a replay begins no other. */
+        TIMES_GIVEN_WAY(10),
+        NEXT_TRY_IN_REPLAY(11);
 
         private final long key;
 
@@ -119,6 +131,7 @@ public final class Mending implements Loop {
         if (!hasExamined(step) && !Move.isUnderWay(step)) {
             examine(step);
         }
+        reviewOwnRebuild(step);
         if (isRecounting(step)) {
             int next = (int) Fact.NEXT_SLOT.get(step);
             step.contribute(SLOTS_LEFT, Math.max(0, Fact.END_SLOT.get(step) - next));
@@ -130,8 +143,9 @@ public final class Mending implements Loop {
                     && !Move.isUnderWay(step)) {
                 Fact.NEXT_SLOT.set(step, recount.begin(step, next));
             }
-        } else if (awaitsRebuild(step) && context.pass() == 0 && context.window() >= Fact.NEXT_TRY.get(step)) {
-            Fact.NEXT_TRY.set(step, context.window() + Math.ceilDiv(RETRY_MILLIS, context.windowMillis()));
+        } else if (awaitsRebuild(step) && mayBeginRebuild(step)) {
+            Fact.NEXT_TRY.set(step, context.window() + retryWindows());
+            Fact.HAS_OWN_REBUILD.set(step, 1);
             dropRepair(step);
             Rebuild.startIfIdle(step, context, "release 0.7.0 may have joined rings wrongly");
         }
@@ -195,10 +209,55 @@ public final class Mending implements Loop {
             Fact.END_SLOT.set(step, step.table(Forest.ACCOUNTS).size());
         }
         if (isPending(step) && Rebuild.isFollowing(step)) {
-            Filing.end(step);
-            Stream.of(Register.SUSPENDED_BUILD, Register.BUILD_IS_IN_REPAIR).forEach(register -> register.set(step, 0));
-            Rebuild.start(step);
+            restartRebuild(step);
         }
+    }
+
+    private boolean mayBeginRebuild(Superstep step) {
+        return context.pass() == 0
+                && context.window() >= Fact.NEXT_TRY.get(step)
+                && !(givesWay(step)
+                        && (hasPendingRetractions(step) || context.window() < Fact.NEXT_TRY_IN_REPLAY.get(step)));
+    }
+
+    /** Calls the mending's rebuild off if it has to give way. It has no retraction to apply then, since it began without any. */
+    private void reviewOwnRebuild(Superstep step) {
+        if (Rebuild.phase(step) == Rebuild.Phase.IDLE || Register.LIVE_IS_STUCK.get(step) != 0) {
+            Fact.HAS_OWN_REBUILD.set(step, 0);
+        }
+        if (Fact.HAS_OWN_REBUILD.get(step) == 0 || !givesWay(step) || !hasPendingRetractions(step)) {
+            return;
+        }
+        restartRebuild(step);
+        Rebuild.callOff(step);
+        long times = Fact.TIMES_GIVEN_WAY.get(step) + 1;
+        long pause = (1L << Math.min(times, Integer.SIZE)) >> PROMPT_TRIES;
+        Fact.HAS_OWN_REBUILD.set(step, 0);
+        Fact.TIMES_GIVEN_WAY.set(step, times);
+        Fact.NEXT_TRY.set(step, context.window());
+        Fact.NEXT_TRY_IN_REPLAY.set(step, context.window() + Math.min(pause, retryWindows()));
+        if (context.partition() == 0) {
+            step.log("The rebuild gives way to the replay's retractions, in window " + context.window() + ".");
+        }
+    }
+
+    private boolean givesWay(Superstep step) {
+        return step.isReplayed() && rules.hasCaps();
+    }
+
+    private boolean hasPendingRetractions(Superstep step) {
+        return Marking.isDue(step, context) || !Retractions.marked(step).equals(Retractions.applied(step));
+    }
+
+    private long retryWindows() {
+        return Math.ceilDiv(RETRY_MILLIS, context.windowMillis());
+    }
+
+    /** Drops all that a rebuild has done, in whichever phase it is. */
+    private static void restartRebuild(LoopPhase phase) {
+        Filing.end(phase);
+        Stream.of(Register.SUSPENDED_BUILD, Register.BUILD_IS_IN_REPAIR).forEach(register -> register.set(phase, 0));
+        Rebuild.start(phase);
     }
 
     private static boolean owesRebuild(LoopPhase phase) {

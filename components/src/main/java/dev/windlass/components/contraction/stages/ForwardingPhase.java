@@ -99,6 +99,11 @@ public abstract class ForwardingPhase implements Superstep, Finish {
     }
 
     @Override
+    public boolean isReplayed() {
+        return ((Superstep) phase).isReplayed();
+    }
+
+    @Override
     public boolean hasLastInput() {
         return ((Superstep) phase).hasLastInput();
     }
