@@ -9,7 +9,7 @@ import java.util.Map;
 /** The accounts and prefixes whose links get the verdict {@code denied}. A change takes about six seconds, however large it is. */
 public final class DenyList {
     private static final String PATH = "/v1/deny-list";
-    private static final Duration CHANGE_TIME = Duration.ofSeconds(7);
+    static final Duration CHANGE_TIME = Duration.ofSeconds(7);
 
     private record Listed(List<String> prefixes, List<DeniedLinks> denied) {}
 

@@ -83,6 +83,17 @@ public record ExportedRows(ExportFolder folder, ExportFolder.Description export,
         return accounts(ExportTable.FULL, row -> row.getLong("time"));
     }
 
+    /** Returns the ids that were once retracted, all at one time. Fields 1 and 2 have an id's key and hash. */
+    public SortedRows retractedIds(long time) throws IOException {
+        return export.tables().contains(ExportTable.RETRACTED)
+                ? sorted((part, rows) -> rows.read(
+                        folder,
+                        ExportTable.RETRACTED,
+                        part,
+                        row -> rows.block.add(time, row.getLong("key"), row.getLong("hash"))))
+                : noAccounts();
+    }
+
     public SortedRows noAccounts() throws IOException {
         return sorted((_, _) -> {});
     }

@@ -104,7 +104,6 @@ class MoveIT {
     }
 
     @Test
-    @KnownBug(fails = "the accounts after the last link of a retracted id")
     void aRetractedIdStillExistsOnlyWhileItHasALink() throws IOException {
         try (Site old = start("old", List.of());
                 Site moved = start("new", List.of())) {
@@ -127,21 +126,25 @@ class MoveIT {
     }
 
     @Test
-    @KnownBug(fails = "the link that was accepted before the denial")
     void aLaterLinkIsNotDeniedByAStillLaterEntry() throws IOException {
-        String later = "ann,card:1," + MINUTE;
+        String later = "ann,card:1,%d\nbob,ip:1,%d".formatted(MINUTE, MINUTE + 7);
         try (Site old = start("old", List.of());
                 Site moved = start("new", List.of())) {
             old.cluster.send(0, "first", "cy,di,5");
             old.cluster.publish(0);
             old.cluster.send(0, "later", later);
             old.client.denyList().add(List.of("card:1"));
+            old.client.denyList().addPrefixes(List.of("ip:"));
 
             move(old, moved);
 
             assertThat(moved.cluster.send(0, "later", later).get("accepted").asInt())
-                    .as("the link that was accepted before the denial")
-                    .isOne();
+                    .as("the links that were accepted before the denials")
+                    .isEqualTo(2);
+            moved.succeed("go-live");
+            String present = "cy,card:1,%d\ncy,ip:2,%<d".formatted(System.currentTimeMillis());
+            assertThat(moved.cluster.send(0, "present", present).get("rejected").findValuesAsString("reason"))
+                    .containsExactly("denied", "denied");
         }
     }
 

@@ -6,8 +6,10 @@ import dev.windlass.api.LoopContext;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
 import dev.windlass.components.contraction.caps.BindingRules;
+import dev.windlass.components.contraction.removal.RetractedIds;
 import dev.windlass.components.contraction.split.ExpiryRoom;
 import dev.windlass.components.contraction.split.Mending;
+import dev.windlass.components.contraction.split.Removed;
 import dev.windlass.components.contraction.split.Setbacks;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +46,9 @@ final class ComponentsPass implements Loop {
         mending.entry(step);
         if (RetractingPass.isNeeded(step, context)) {
             staged.add(Setbacks.review(step, context) ? 1 : 0);
+        } else if (RetractedIds.hasAny(step)) {
+            // Otherwise the first retraction after a move would have to look up every account in one superstep.
+            RetractedIds.keepUp(step, context, new Removed(context));
         }
         loop().entry(step);
         Invariants.checkAgreement(step, context);

@@ -2,7 +2,10 @@ package dev.windlass.components.link;
 
 import dev.windlass.api.RowView;
 import dev.windlass.api.Rows;
+import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The rows of input that carry what an export knows beside its links and tags. Field 0 is the time from which a row counts.
@@ -12,6 +15,7 @@ import java.util.List;
  * ACCOUNT           the account's key        its text           The account exists.
  * FULL_ACCOUNT      the account's key        its text           It exists, and has passed its cap.
  * EXPIRY_HELD       the export's last time                      No window before that time's makes an expiry.
+ * ONCE_RETRACTED    the id's key             its second hash    The id exists only while it has a link.
  * </pre>
  *
  * <p>A pass looks an account's row up as a <i>stand-in</i>: a link from the account to itself, with a kind that no real link can
@@ -36,6 +40,24 @@ public final class LoadRows {
     public static void addExpiryHold(Rows out, long time, long lastTime) {
         out.add(time, lastTime);
         RowType.EXPIRY_HELD.appendHeader(out);
+    }
+
+    public static void addOnceRetracted(Rows out, long time, IdDigest id) {
+        out.add(time, id.key());
+        RowType.ONCE_RETRACTED.appendHeader(out);
+        out.appendBytes(ByteBuffer.allocate(Long.BYTES).putLong(id.secondHash()).array(), 0, Long.BYTES);
+    }
+
+    /** Returns the ids that some input lists as once retracted. */
+    public static Stream<IdDigest> onceRetracted(List<Rows> input) {
+        return input.stream()
+                .filter(Rows::hasBytes)
+                .flatMap(batch -> IntStream.range(0, batch.size())
+                        .filter(row -> RowType.of(batch, row) == RowType.ONCE_RETRACTED)
+                        .mapToObj(row -> new IdDigest(
+                                batch.get(row, VALUE),
+                                ByteBuffer.wrap(batch.bytes())
+                                        .getLong(batch.bytesOffset(row) + RowType.HEADER_BYTES))));
     }
 
     /** Returns the latest time up to which some input holds expiries back, or 0 if it holds none back. */

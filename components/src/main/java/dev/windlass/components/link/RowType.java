@@ -18,7 +18,8 @@ public enum RowType {
     RETRACTED_LINK(6),
     ACCOUNT(7),
     FULL_ACCOUNT(8),
-    EXPIRY_HELD(9);
+    EXPIRY_HELD(9),
+    ONCE_RETRACTED(10);
 
     public static final int HEADER_BYTES = 2;
 

@@ -7,8 +7,10 @@ import dev.windlass.api.JobPlan;
 import dev.windlass.api.PublishedWindow;
 import dev.windlass.api.Rows;
 import dev.windlass.components.contraction.export.GraphExport;
+import dev.windlass.components.contraction.removal.RetractedIds;
 import dev.windlass.components.link.AccountId;
 import dev.windlass.components.link.AccountIds;
+import dev.windlass.components.link.IdDigest;
 import dev.windlass.components.link.Link;
 import dev.windlass.components.link.LinkRows;
 import dev.windlass.components.link.LoadRows;
@@ -19,6 +21,7 @@ import dev.windlass.engine.local.LocalRunner;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -99,6 +102,32 @@ class ExportTest {
                     .forEachRemaining(page -> page.forEach(each -> full.put(each.account(), each.window())));
             assertThat(full).isEqualTo(old.truth(last).full());
             assertThat(loneIn(moved.open(last))).isEqualTo(loneIn(old.runner.open(last)));
+            assertThat(retractedIn(moved.open(last))).isEqualTo(retractedIn(old.runner.open(last)));
+        }
+    }
+
+    @Test
+    void retractedIdsAreListedWhereverTheyAreKept() {
+        try (RetractingRun run = new RetractingRun(new Contraction(), Harness.REPEATABLE.withPartitions(1))) {
+            List<AccountId> ids = IntStream.range(0, 30_000)
+                    .mapToObj(id -> AccountId.parse(id % 2 == 0 ? "card:" + id : Integer.toString(id)))
+                    .toList();
+            run.link(ids.subList(0, 10_000).stream()
+                    .map(id -> new Link(id, AccountId.of(-1), 0, ""))
+                    .toList());
+            run.retractAccounts(ids.subList(0, 20_000));
+            run.retractAccountsWithEmptyRange(ids.subList(20_000, 30_000));
+            run.close(1);
+            assertThat(retractedIn(run.runner.open(0))).isEmpty();
+
+            settle(run);
+
+            for (int window = 0; window < 3; window++) {
+                assertThat(retractedIn(run.runner.open(run.window() - 1)))
+                        .isEqualTo(Set.copyOf(
+                                ids.stream().map(RetractedIds::digestOf).toList()));
+                run.close(1);
+            }
         }
     }
 
@@ -143,6 +172,7 @@ class ExportTest {
                     partition,
                     page -> page.forEach(full -> add(full.account(), full.window(), /* isFull= */ true, rows)));
         }
+        retractedIn(window).forEach(id -> LoadRows.addOnceRetracted(next(rows), WINDOW_MILLIS, id));
         loneIn(window).forEach(lone -> add(lone, window.window(), /* isFull= */ false, rows));
         SortedMap<Long, List<Rows>> input = new TreeMap<>(Map.of(window.window(), new ArrayList<>()));
         rows.forEach(row -> input.computeIfAbsent(row.get(0, 0) / WINDOW_MILLIS, _ -> new ArrayList<>())
@@ -157,6 +187,13 @@ class ExportTest {
     private static Rows next(List<Rows> batches) {
         batches.add(new Rows(LinkRows.WIDTH));
         return batches.getLast();
+    }
+
+    private static Set<IdDigest> retractedIn(PublishedWindow window) {
+        Set<IdDigest> ids = new HashSet<>();
+        IntStream.range(0, window.partitions())
+                .forEach(partition -> new GraphExport(window).readRetracted(partition, ids::addAll));
+        return ids;
     }
 
     private static Set<AccountId> loneIn(PublishedWindow window) {

@@ -69,7 +69,7 @@ public record ExportFolder(Path root) {
             Objects.requireNonNull(checksums);
         }
 
-        /** Returns the tables that the export has. Format 1 lacks the full accounts. */
+        /** Returns the tables that the export has. Format 1 lacks the full accounts and the retracted ids. */
         public List<ExportTable> tables() {
             return tablesOf(format);
         }
@@ -101,7 +101,8 @@ public record ExportFolder(Path root) {
         }
     }
 
-    public record Denials(List<String> accounts, List<String> prefixes) {}
+    /** The deny-list's entries. Each has the time before which the exporting cluster may have accepted links of it after the export's window, or 0. */
+    public record Denials(Map<String, Long> accounts, Map<String, Long> prefixes) {}
 
     /** Receives a reader that is positioned at one row of a table. */
     public interface RowConsumer {
@@ -123,14 +124,17 @@ public record ExportFolder(Path root) {
 
     /** Starts an export in the folder, which must exist. */
     public void begin(Denials denials) throws IOException {
-        List<Column> columns = List.of(new Column("account", ValueType.TEXT), new Column("prefix", ValueType.TEXT));
+        List<Column> columns = List.of(
+                new Column("account", ValueType.TEXT),
+                new Column("prefix", ValueType.TEXT),
+                new Column("from", ValueType.TIME));
         try (OutputStream out = Files.newOutputStream(root.resolve(DENY_LIST))) {
             TableWriter table = TableWriter.of(LabelsFormat.PARQUET, columns, out);
-            for (String account : denials.accounts) {
-                table.row(Arrays.asList(account, null));
+            for (Map.Entry<String, Long> account : denials.accounts.entrySet()) {
+                table.row(Arrays.asList(account.getKey(), null, account.getValue()));
             }
-            for (String prefix : denials.prefixes) {
-                table.row(Arrays.asList(null, prefix));
+            for (Map.Entry<String, Long> prefix : denials.prefixes.entrySet()) {
+                table.row(Arrays.asList(null, prefix.getKey(), prefix.getValue()));
             }
             table.finish();
         }
@@ -191,11 +195,12 @@ public record ExportFolder(Path root) {
         }
     }
 
-    public Denials denials() throws IOException {
-        Denials denials = new Denials(new ArrayList<>(), new ArrayList<>());
+    public Denials denials(Description export) throws IOException {
+        Denials denials = new Denials(new TreeMap<>(), new TreeMap<>());
         read(root.resolve(DENY_LIST), row -> {
             boolean isPrefix = row.isNull("account");
-            (isPrefix ? denials.prefixes : denials.accounts).add(row.getString(isPrefix ? "prefix" : "account"));
+            (isPrefix ? denials.prefixes : denials.accounts)
+                    .put(row.getString(isPrefix ? "prefix" : "account"), export.format > 1 ? row.getLong("from") : 0);
         });
         return denials;
     }
@@ -212,7 +217,7 @@ public record ExportFolder(Path root) {
 
     private static List<ExportTable> tablesOf(int format) {
         return Arrays.stream(ExportTable.values())
-                .filter(table -> format > 1 || table != ExportTable.FULL)
+                .filter(table -> format > 1 || (table != ExportTable.FULL && table != ExportTable.RETRACTED))
                 .toList();
     }
 

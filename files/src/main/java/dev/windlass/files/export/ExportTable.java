@@ -1,5 +1,6 @@
 package dev.windlass.files.export;
 
+import static dev.windlass.files.export.TableWriter.ValueType.NUMBER;
 import static dev.windlass.files.export.TableWriter.ValueType.TEXT;
 import static dev.windlass.files.export.TableWriter.ValueType.TIME;
 import static dev.windlass.files.export.TableWriter.ValueType.TRUTH;
@@ -17,13 +18,15 @@ public enum ExportTable {
     /** The tags that were added or removed by hand. Those that come from a prefix of ids are left out. */
     TAGS,
     /** The accounts that have passed their caps, each with the start of the window in which it did. */
-    FULL;
+    FULL,
+    /** The ids that were once retracted, by the two numbers that a cluster keeps of each. */
+    RETRACTED;
 
     public static ExportTable parse(String text) {
         return Arrays.stream(values())
                 .filter(table -> table.spelling().equals(text))
                 .findFirst()
-                .orElseThrow(() -> new IllegalArgumentException("it must be links, accounts, tags or full"));
+                .orElseThrow(() -> new IllegalArgumentException("it must be links, accounts, tags, full or retracted"));
     }
 
     public String spelling() {
@@ -41,6 +44,7 @@ public enum ExportTable {
                         new Column("last_time", TIME));
             case ACCOUNTS -> List.of(new Column("account", TEXT));
             case FULL -> List.of(new Column("account", TEXT), new Column("time", TIME));
+            case RETRACTED -> List.of(new Column("key", NUMBER), new Column("hash", NUMBER));
             case TAGS -> List.of(new Column("account", TEXT), new Column("tag", TEXT), new Column("added", TRUTH));
         };
     }

@@ -4,14 +4,11 @@ import dev.windlass.components.link.AccountIds;
 import dev.windlass.server.http.Call;
 import dev.windlass.server.http.Problem;
 import dev.windlass.server.input.JsonValues;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JsonParser;
-import tools.jackson.core.JsonToken;
 
 /** A body with accounts, and perhaps a time for each.  */
 final class DatedAccounts {
@@ -27,7 +24,11 @@ final class DatedAccounts {
     LongList times;
 
     DatedAccounts(Call call) {
-        call.jsonFields(Map.of("accounts", ids -> slices.addAll(Accounts.readIds(ids)), "times", this::readTimes));
+        call.jsonFields(Map.of(
+                "accounts",
+                ids -> slices.addAll(Accounts.readIds(ids)),
+                "times",
+                array -> times = NumberLists.read("times", array, JsonValues::time)));
         if (slices.isEmpty()) {
             throw Problem.badRequest("The body needs the field accounts");
         }
@@ -35,20 +36,6 @@ final class DatedAccounts {
                 && times.size() != slices.stream().mapToInt(AccountIds::size).sum()) {
             throw Problem.badRequest("times must have one time for each of the accounts");
         }
-    }
-
-    private void readTimes(JsonParser array) {
-        if (array.currentToken() != JsonToken.START_ARRAY) {
-            throw new IllegalArgumentException("times must be an array");
-        }
-        LongList all = new LongArrayList();
-        while (array.nextToken() != JsonToken.END_ARRAY) {
-            if (all.size() == Accounts.MAX_LOOKUP) {
-                throw new Problem(413, "One call takes at most " + Accounts.MAX_LOOKUP + " times");
-            }
-            all.add(JsonValues.time("times[" + all.size() + "]", array));
-        }
-        times = all;
     }
 
     /** Takes the memory for a row of input for each account, with {@code extraBytes} beside its id. */

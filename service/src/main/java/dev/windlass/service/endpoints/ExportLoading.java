@@ -6,6 +6,7 @@ import static dev.windlass.server.http.Access.ADMIN;
 import dev.windlass.api.Rows;
 import dev.windlass.components.ComponentsJob;
 import dev.windlass.components.link.AccountIds;
+import dev.windlass.components.link.IdDigest;
 import dev.windlass.components.link.LinkRows;
 import dev.windlass.components.link.LoadRows;
 import dev.windlass.engine.ClockMode;
@@ -18,8 +19,11 @@ import dev.windlass.server.http.Call;
 import dev.windlass.server.http.Problem;
 import dev.windlass.server.http.Reply;
 import dev.windlass.server.http.Route;
+import dev.windlass.server.input.JsonValues;
 import dev.windlass.text.DateRange;
 import dev.windlass.text.Times;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -28,6 +32,9 @@ import java.util.stream.IntStream;
 record ExportLoading(Backend backend, Components components) {
     /** Having a turn makes the cluster keep a verdict for good. */
     private static final Turn ONLY_TURN = new Turn(1, "once");
+
+    /** Its two numbers, its row while the array of rows grows, and that row on its way to another node. */
+    private static final int BYTES_PER_RETRACTED_ID = 160;
 
     List<Route> routes(Lanes lanes) {
         return List.of(
@@ -39,6 +46,9 @@ record ExportLoading(Backend backend, Components components) {
                                 ADMIN,
                                 lanes.tags(),
                                 (call, reply) -> add(call, reply, /* areFull= */ true))
+                        .withBody(),
+                post("/v1/load/retracted-ids", ADMIN, lanes.tags(), this::addRetracted)
+                        .taking("from")
                         .withBody());
     }
 
@@ -70,11 +80,34 @@ record ExportLoading(Backend backend, Components components) {
         answer(rows, /* isOrdered= */ false, call, reply);
     }
 
-    /** Submits rows under a key that is made from them, and replies with how many were late. */
-    private void answer(Rows rows, boolean isOrdered, Call call, Reply reply) {
+    private void addRetracted(Call call, Reply reply) {
+        long time = checked(call.requiredParameter("from", Times::parseMillis));
+        LongList keys = new LongArrayList();
+        LongList hashes = new LongArrayList();
+        call.jsonFields(Map.of(
+                "keys", array -> keys.addAll(NumberLists.read("keys", array, JsonValues::integer)),
+                "hashes", array -> hashes.addAll(NumberLists.read("hashes", array, JsonValues::integer))));
+        if (keys.size() != hashes.size()) {
+            throw Problem.badRequest("hashes must have one number for each of the keys");
+        }
+        call.room().holdOnly((long) keys.size() * BYTES_PER_RETRACTED_ID);
+        Rows rows = new Rows(LinkRows.WIDTH);
+        for (int id = 0; components.requireJob() == ComponentsJob.CONTRACTION && id < keys.size(); id++) {
+            LoadRows.addOnceRetracted(rows, time, new IdDigest(keys.getLong(id), hashes.getLong(id)));
+        }
+        answer(rows, /* isOrdered= */ false, call, reply);
+    }
+
+    /** Refuses a call of a load, unless the cluster was made with the manual clock. */
+    static void requireManualClock(Backend backend) {
         if (backend.settings().clock() != ClockMode.MANUAL) {
             throw new Problem(409, "An export goes into a new cluster that has --clock manual");
         }
+    }
+
+    /** Submits rows under a key that is made from them, and replies with how many were late. */
+    private void answer(Rows rows, boolean isOrdered, Call call, Reply reply) {
+        requireManualClock(backend);
         if (rows.isEmpty()) {
             reply.json(Map.of("late", 0));
             return;

@@ -69,6 +69,9 @@ record GraphExports(Backend backend, Components components) {
                                         full -> Arrays.asList(
                                                 full.account().toString(),
                                                 backend.settings().startOf(full.window()))));
+                    case RETRACTED ->
+                        export.readRetracted(
+                                partition, writing(out, window, id -> Arrays.asList(id.key(), id.secondHash())));
                     case TAGS ->
                         export.readTags(
                                 partition,

@@ -56,13 +56,12 @@ public final class DenyList {
         public static final Entries NONE = new Entries(List.of(), List.of());
 
         Entries without(Entries others) {
-            return new Entries(without(accounts, others.accounts), without(prefixes, others.prefixes));
+            return new Entries(
+                    without(accounts, Set.copyOf(others.accounts)), without(prefixes, Set.copyOf(others.prefixes)));
         }
 
-        private static List<String> without(List<String> all, List<String> others) {
-            return all.stream()
-                    .filter(Predicate.not(Set.copyOf(others)::contains))
-                    .toList();
+        private static List<String> without(List<String> all, Set<String> others) {
+            return all.stream().filter(Predicate.not(others::contains)).toList();
         }
 
         /** Throws {@link IllegalArgumentException} unless each could be an id. An empty prefix would deny every link. */
@@ -130,14 +129,16 @@ public final class DenyList {
         return changed;
     }
 
-    /** Like {@link #add}, in a replay. The links of those entries that have a date pass if they are earlier. */
+    /** Like {@link #add}, in a replay or a move. The links of those entries that have a date pass if they are earlier. */
     public Entries addDated(Entries entries, List<DenyDate> theirDates) throws InterruptedException {
         Entries listed = entries();
+        Set<String> accounts = Set.copyOf(listed.accounts());
+        Set<String> prefixes = Set.copyOf(listed.prefixes());
         dates.noteReplayed(theirDates.stream()
-                .map(date -> {
-                    Entries coming = new Entries(date.accounts(), date.prefixes()).without(listed);
-                    return new DenyDate(date.from(), coming.accounts(), coming.prefixes());
-                })
+                .map(date -> new DenyDate(
+                        date.from(),
+                        Entries.without(date.accounts(), accounts),
+                        Entries.without(date.prefixes(), prefixes)))
                 .toList());
         return change(entries, Set::add);
     }

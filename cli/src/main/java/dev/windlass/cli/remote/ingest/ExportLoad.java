@@ -45,12 +45,14 @@ record ExportLoad(ExportFolder folder, ExportFolder.Description export, Windlass
                     .min()
                     .orElse(lastWindow());
             client.moves().holdExpiry(cluster.startOf(first), export.end() - 1);
-            ExportedAccounts accounts = new ExportedAccounts(client.moves(), full, lone);
-            sender.send(links, accounts);
-            if (accounts.late() > 0) {
-                throw new CommandFailure(
-                        "%d full or lone accounts came after their windows had closed. Load the export into a new cluster"
-                                .formatted(accounts.late()));
+            try (SortedRows retracted = rows.retractedIds(cluster.startOf(first))) {
+                ExportedAccounts accounts = new ExportedAccounts(client.moves(), retracted, full, lone);
+                sender.send(links, accounts);
+                if (accounts.late() > 0) {
+                    throw new CommandFailure(
+                            "%d full, lone or retracted ids came after their windows had closed. Load the export into a new cluster"
+                                    .formatted(accounts.late()));
+                }
             }
             System.out.printf("%d accounts without a link, and %d full ones%n", lone.size(), full.size());
         }

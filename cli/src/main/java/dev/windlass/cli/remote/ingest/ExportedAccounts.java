@@ -6,7 +6,6 @@ import dev.windlass.cli.remote.ingest.sending.Pipeline;
 import dev.windlass.cli.remote.ingest.sending.Verdicts;
 import dev.windlass.cli.remote.ingest.sending.WatermarkLimit;
 import dev.windlass.client.MoveClient;
-import dev.windlass.client.Verdict;
 import dev.windlass.files.ExportedRows;
 import dev.windlass.files.SortedRows;
 import java.util.List;
@@ -14,17 +13,24 @@ import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 
-/** Sends an export's full accounts, each for the window in which it became full, and then its accounts without a link. */
+/** Sends an export's retracted ids, its full accounts, each for the window in which it became full, and then its accounts without a link. */
 final class ExportedAccounts implements Companions {
     private static final int MAX_ROWS = 10_000;
 
+    private interface Sender {
+        /** Returns how many rows were late. */
+        int send(Rows batch, long holding);
+    }
+
     private final MoveClient cluster;
+    private final SortedRows retracted;
     private final SortedRows full;
     private final SortedRows lone;
     private final LongAdder late = new LongAdder();
 
-    ExportedAccounts(MoveClient cluster, SortedRows full, SortedRows lone) {
+    ExportedAccounts(MoveClient cluster, SortedRows retracted, SortedRows full, SortedRows lone) {
         this.cluster = cluster;
+        this.retracted = retracted;
         this.full = full;
         this.lone = lone;
     }
@@ -41,15 +47,19 @@ final class ExportedAccounts implements Companions {
 
     @Override
     public void addThrough(long window, Pipeline pipeline, WatermarkLimit watermarkLimit) throws InterruptedException {
-        while (full.hasNext() && full.nextWindow() <= window) {
-            addNext(full, /* areFull= */ true, pipeline);
-        }
-        while (lone.hasNext() && lone.nextWindow() <= window) {
-            addNext(lone, /* areFull= */ false, pipeline);
+        addThrough(window, retracted, this::sendRetracted, pipeline);
+        addThrough(window, full, (batch, holding) -> sendAccounts(batch, /* areFull= */ true, holding), pipeline);
+        addThrough(window, lone, (batch, holding) -> sendAccounts(batch, /* areFull= */ false, holding), pipeline);
+    }
+
+    private void addThrough(long window, SortedRows rows, Sender sender, Pipeline pipeline)
+            throws InterruptedException {
+        while (rows.hasNext() && rows.nextWindow() <= window) {
+            addNext(rows, sender, pipeline);
         }
     }
 
-    private void addNext(SortedRows rows, boolean areFull, Pipeline pipeline) throws InterruptedException {
+    private void addNext(SortedRows rows, Sender sender, Pipeline pipeline) throws InterruptedException {
         Rows batch = new Rows(ExportedRows.ACCOUNT_WIDTH);
         long first = rows.nextWindow();
         long last = first;
@@ -59,19 +69,30 @@ final class ExportedAccounts implements Companions {
             last = rows.nextWindow();
             rows.take(batch, MAX_ROWS);
         }
-        pipeline.add(first, last, (from, _) -> send(batch, areFull, Objects.requireNonNull(from)), _ -> {});
+        pipeline.add(
+                first,
+                last,
+                (from, _) -> {
+                    late.add(sender.send(batch, Objects.requireNonNull(from)));
+                    return Verdicts.rejecting(List.of(), "", batch);
+                },
+                _ -> {});
     }
 
-    private Verdict send(Rows batch, boolean areFull, long holding) {
-        late.add(cluster.loadAccounts(
-                IntStream.range(0, batch.size())
-                        .mapToObj(row -> ExportedRows.account(batch, row))
-                        .toList(),
-                IntStream.range(0, batch.size())
-                        .mapToObj(row -> batch.get(row, 0))
-                        .toList(),
-                areFull,
-                holding));
-        return Verdicts.rejecting(List.of(), "", batch);
+    private int sendAccounts(Rows batch, boolean areFull, long holding) {
+        List<String> accounts = IntStream.range(0, batch.size())
+                .mapToObj(row -> ExportedRows.account(batch, row))
+                .toList();
+        return cluster.loadAccounts(accounts, field(batch, 0), areFull, holding);
+    }
+
+    private int sendRetracted(Rows batch, long holding) {
+        return cluster.loadRetractedIds(field(batch, 1), field(batch, 2), batch.get(0, 0), holding);
+    }
+
+    private static List<Long> field(Rows batch, int field) {
+        return IntStream.range(0, batch.size())
+                .mapToObj(row -> batch.get(row, field))
+                .toList();
     }
 }

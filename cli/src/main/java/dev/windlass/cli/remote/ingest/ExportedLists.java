@@ -3,6 +3,7 @@ package dev.windlass.cli.remote.ingest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
+import dev.windlass.client.MoveClient;
 import dev.windlass.client.Tag;
 import dev.windlass.client.WindlassClient;
 import dev.windlass.files.export.ExportFolder;
@@ -39,12 +40,9 @@ final class ExportedLists {
         // A cluster ignores the removal of a tag that it has never heard of, so the additions go first.
         sendTags(/* added= */ true);
         sendTags(/* added= */ false);
-        ExportFolder.Denials denials = folder.denials();
-        if (!denials.accounts().isEmpty()) {
-            var _ = client.denyList().add(denials.accounts());
-        }
-        if (!denials.prefixes().isEmpty()) {
-            var _ = client.denyList().addPrefixes(denials.prefixes());
+        ExportFolder.Denials denials = folder.denials(export);
+        if (!denials.accounts().isEmpty() || !denials.prefixes().isEmpty()) {
+            client.moves().loadDenials(new MoveClient.Denials(denials.accounts(), denials.prefixes()));
         }
         System.out.printf(
                 "%d changes of tags, and %d entries of the deny-list%n",

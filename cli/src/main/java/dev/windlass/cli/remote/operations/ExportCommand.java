@@ -58,7 +58,7 @@ public final class ExportCommand extends RemoteCommand {
             Status cluster = client.recentStatus();
             WindowReader window = chooseWindow(client, cluster);
             ExportFolder folder = createFolder();
-            MoveClient.Denials denials = client.moves().denials();
+            MoveClient.Denials denials = client.moves().denials(window.summary().end());
             folder.begin(new ExportFolder.Denials(denials.accounts(), denials.prefixes()));
             ExportTable[] tables = ExportTable.values();
             new Partitions(Math.min(parts, MOST_AT_ONCE), "Wrote", err())

@@ -11,6 +11,7 @@ import dev.windlass.api.RowView;
 import dev.windlass.api.Rows;
 import dev.windlass.api.SetsSpec;
 import dev.windlass.api.SetsView;
+import dev.windlass.api.SetsView.Position;
 import dev.windlass.api.Superstep;
 import dev.windlass.api.TableSpec;
 import dev.windlass.api.TableView;
@@ -18,12 +19,15 @@ import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.Returns;
 import dev.windlass.components.link.AccountId;
 import dev.windlass.components.link.AccountIds;
+import dev.windlass.components.link.IdDigest;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
@@ -52,18 +56,12 @@ public final class RetractedIds {
     /** Stands for the {@code until} of a retraction that is known to have taken effect. */
     private static final long IN_EFFECT = 1;
 
+    private static final Comparator<IdDigest> ORDER =
+            Comparator.comparingLong(IdDigest::key).thenComparingLong(IdDigest::secondHash);
+
     private interface Finds {
         /** Receives the first retraction in one lane of the id in a row. */
         void take(int row, Lane lane, long until);
-    }
-
-    private record Digest(long key, long secondHash) {
-        static final Comparator<Digest> ORDER =
-                Comparator.comparingLong(Digest::key).thenComparingLong(Digest::secondHash);
-
-        static Digest of(AccountId id) {
-            return new Digest(id.key(), id.isInteger() ? 0 : RetractedNames.ofAccount(id.toString()));
-        }
     }
 
     private RetractedIds() {}
@@ -74,12 +72,50 @@ public final class RetractedIds {
 
     /** Adds an id whose retraction has taken effect. */
     public static void add(LoopPhase phase, long window, AccountId id) {
-        phase.sets(QUICK).add(id.key(), Digest.of(id).secondHash, window);
+        phase.sets(QUICK).add(id.key(), digestOf(id).secondHash(), window);
+    }
+
+    /** Like {@link #add}, for an id that may have an account already. So all accounts are looked up again. */
+    static void addLoaded(LoopPhase phase, long window, IdDigest id) {
+        phase.sets(QUICK).add(id.key(), id.secondHash(), window);
+        Progress.UNSEEN_CHECKED.set(phase, 0, 0);
+    }
+
+    public static IdDigest digestOf(AccountId id) {
+        return new IdDigest(id.key(), id.isInteger() ? 0 : RetractedNames.ofAccount(id.toString()));
+    }
+
+    /** Tells whether any id is here. Before a cluster's first retraction, only an export can have brought one. */
+    public static boolean hasAny(LoopPhase phase) {
+        return !phase.sets(QUICK).isEmpty()
+                || !phase.sets(SLOW).isEmpty()
+                || phase.table(EARLIER).size() > 0;
+    }
+
+    /**
+     * Reads up to {@code limit} of a lane's entries, and passes on the ids whose retractions have taken effect. Returns where to go on, or
+     * nothing at the end.
+     */
+    public static Optional<Position> list(
+            PartitionView state, Lane lane, Position from, int limit, Consumer<IdDigest> ids) {
+        Cut applied = Retractions.applied(state);
+        Rows entries = state.sets(specOf(lane)).read(from, Long.MAX_VALUE, limit);
+        for (int entry = 0; entry < entries.size(); entry++) {
+            if (isInEffect(applied, lane, untilIn(entries, entry))) {
+                ids.accept(digestIn(entries, entry));
+            }
+        }
+        return entries.size() < limit ? Optional.empty() : Optional.of(Position.after(entries, limit - 1));
+    }
+
+    /** Returns the table whose keys are the ids that releases up to 0.6.0 have kept. */
+    public static TableView ofEarlierReleases(PartitionView state) {
+        return state.table(EARLIER);
     }
 
     static void addPending(LoopPhase phase, long window, AccountId id, Lane lane, long until) {
         byte[] bytes = ByteBuffer.allocate(Long.BYTES).putLong(until).array();
-        phase.sets(specOf(lane)).add(id.key(), Digest.of(id).secondHash, window, window, bytes, 0, bytes.length);
+        phase.sets(specOf(lane)).add(id.key(), digestOf(id).secondHash(), window, window, bytes, 0, bytes.length);
     }
 
     /** Returns those of the given slots whose ids are here for a retraction that has taken effect. */
@@ -106,9 +142,7 @@ public final class RetractedIds {
     static void reportArrived(Superstep step, LoopContext context, RemovalListener listener) {
         TableView accounts = step.table(Forest.ACCOUNTS);
         Archive returns = step.archive(Returns.UNCHECKED);
-        if (!step.sets(QUICK).isEmpty()
-                || !step.sets(SLOW).isEmpty()
-                || step.table(EARLIER).size() > 0) {
+        if (hasAny(step)) {
             for (int from = (int) Progress.UNSEEN_CHECKED.get(step, 0); from < accounts.size(); from += AT_ONCE) {
                 report(step, context, IntStream.range(from, Math.min(accounts.size(), from + AT_ONCE)), listener);
             }
@@ -138,7 +172,7 @@ public final class RetractedIds {
         Cut applied = Retractions.applied(state);
         IntStream.Builder found = IntStream.builder();
         find(ids, rows, state::sets, state.table(EARLIER), (row, lane, until) -> {
-            if (until == IN_EFFECT || applied.includes(lane, until)) {
+            if (isInEffect(applied, lane, until)) {
                 found.add(row);
             }
         });
@@ -172,25 +206,33 @@ public final class RetractedIds {
         KeyedRows keys = new KeyedRows(1);
         IntStream.range(0, ofKeys.size()).forEach(row -> keys.insert(ofKeys.get(row, SetsView.KEY)));
 
-        SortedMap<Digest, Integer> likely = new TreeMap<>(Digest.ORDER);
+        SortedMap<IdDigest, Integer> likely = new TreeMap<>(ORDER);
         Arrays.stream(rows)
                 .filter(row -> keys.find(ids.get(row, 0)) != KeyedRows.ABSENT)
-                .forEach(row -> likely.put(Digest.of(AccountId.read(ids, row, 0)), row));
+                .forEach(row -> likely.put(digestOf(AccountId.read(ids, row, 0)), row));
         if (likely.isEmpty()) {
             return;
         }
         ranges.clear();
-        likely.keySet().forEach(id -> ranges.add(id.key, id.secondHash, id.secondHash, 1));
+        likely.keySet().forEach(id -> ranges.add(id.key(), id.secondHash(), id.secondHash(), 1));
         Rows entries = stored.readEach(ranges);
         for (int entry = 0; entry < entries.size(); entry++) {
-            finds.take(
-                    Objects.requireNonNull(likely.get(
-                            new Digest(entries.get(entry, SetsView.KEY), entries.get(entry, SetsView.VALUE)))),
-                    lane,
-                    entries.bytesLength(entry) == 0
-                            ? IN_EFFECT
-                            : ByteBuffer.wrap(entries.copyBytes(entry)).getLong());
+            finds.take(Objects.requireNonNull(likely.get(digestIn(entries, entry))), lane, untilIn(entries, entry));
         }
+    }
+
+    private static IdDigest digestIn(Rows entries, int entry) {
+        return new IdDigest(entries.get(entry, SetsView.KEY), entries.get(entry, SetsView.VALUE));
+    }
+
+    private static long untilIn(Rows entries, int entry) {
+        return entries.bytesLength(entry) == 0
+                ? IN_EFFECT
+                : ByteBuffer.wrap(entries.copyBytes(entry)).getLong();
+    }
+
+    private static boolean isInEffect(Cut applied, Lane lane, long until) {
+        return until == IN_EFFECT || applied.includes(lane, until);
     }
 
     private static SetsSpec specOf(Lane lane) {

@@ -85,11 +85,12 @@ public final class RetractionIntake {
     }
 
     static void declareIn(Dataflow flow) {
-        flow.declare(FENCES, NAMES, BATCHES, EXPIRIES, Restored.ROWS, BACKED_UP);
+        flow.declare(FENCES, NAMES, BATCHES, EXPIRIES, Restored.ROWS, BACKED_UP, LoadedIds.CHANNEL);
     }
 
     public void enter(Superstep step) {
         step.contribute(BATCHES, step.input().size());
+        LoadedIds.send(step);
         if (!step.laterWindows().isEmpty()) {
             mayShare.add();
         }
@@ -124,7 +125,7 @@ public final class RetractionIntake {
      * clock.
      */
     public int sharingWindows(Superstep step) {
-        List<LaterWindow> offered = step.laterWindows();
+        List<LaterWindow> offered = LoadedIds.before(step.laterWindows());
         if (!isOrdered() || offered.isEmpty()) {
             return offered.size();
         }
@@ -173,6 +174,9 @@ public final class RetractionIntake {
      * first, after the link store has been started and before it gets any link.
      */
     public void advance(Superstep step) {
+        if (step.number() == 1) {
+            LoadedIds.store(step, context.window());
+        }
         if (step.number() == 1 && !mayShare.isEmpty()) {
             laterFences.addAll(step.inbox(FENCES));
             laterNames.addAll(step.inbox(NAMES));
@@ -189,6 +193,7 @@ public final class RetractionIntake {
 
     /** Stores the last messages and updates the log. Call it after any {@link Retractions#apply} of the pass. */
     public void finish(Finish finish) {
+        LoadedIds.store(finish, context.window());
         store(finish);
         if (isOrdered()) {
             noteInput(finish);

@@ -164,6 +164,11 @@ public final class Removed implements RemovalListener {
         return isRetracted(state.table(ACCOUNTS), slot, Retractions.applied(state));
     }
 
+    /** Returns the table whose keys are the slots for which {@link #isRetracted} may hold. */
+    public static TableView flagged(PartitionView state) {
+        return state.table(ACCOUNTS);
+    }
+
     private static boolean isRetracted(TableView accounts, int slot, Cut cut) {
         int row = accounts.find(slot);
         return row != KeyedRows.ABSENT
