@@ -153,10 +153,48 @@ def test_a_frame_of_another_library_is_named() -> None:
         links_of(pa.table({"src": [1], "dst": [2], "time": [3]}))
 
 
-@pytest.mark.xfail(strict=True, reason="A known issue: these look like made-up milliseconds")
 def test_seconds_of_the_1990s_are_refused() -> None:
     with pytest.raises(ValueError, match="seconds"):
         links_of(pd.DataFrame({"time": [900_000_000], "src": 1, "dst": 2}))
+
+
+@pytest.mark.parametrize("seconds", [100_000_000, 500_000_000, 999_999_999])
+def test_old_seconds_need_their_unit_in_tuples_and_tags(seconds: int) -> None:
+    with pytest.raises(ValueError, match="seconds"):
+        rows_of([(1, 2, seconds)])
+    with pytest.raises(ValueError, match="seconds"):
+        millis_of_all([seconds], None, is_column=True)
+    with pytest.raises(ValueError, match="another unit"):
+        rows_of([(1, 2, NOON_MS), (1, 2, NOON_MS), (1, 2, seconds)])
+    assert millis_of_all([seconds], "s") == [seconds * 1_000]
+    assert millis_of_all([seconds], "ms") == times_in(pd.Series([seconds], name="time_ms"), None).tolist() == [seconds]
+
+
+@pytest.mark.parametrize("place", ["column", "index", "level"])
+@pytest.mark.parametrize(
+    ("name", "values", "dtype"),
+    [
+        ("op", [b"c", b"d"], object),
+        ("op", [b"c", b"d"], "category"),
+        ("op", [b"c", b"d"], pd.ArrowDtype(pa.binary())),
+        ("op", [b"c", b"d"], "S1"),
+        ("is_deleted", [b"\0", b"\1"], object),
+        ("is_deleted", [False, True], bool),
+        ("is_deleted", [Decimal("0.00"), Decimal("1.00")], object),
+        ("is_deleted", [Decimal(0), Decimal(1)], pd.ArrowDtype(pa.decimal128(38, 10))),
+        ("mz_diff", [Decimal("1.000"), Decimal("-10.000")], object),
+    ],
+)
+def test_a_mark_of_deletion_is_seen_in_any_type_and_place(name: str, values: list[Any], dtype: Any, place: str) -> None:
+    frame = pd.DataFrame({"src": ["kept", "gone"], "dst": "bob", "time": NOON, name: pd.Series(values, dtype=dtype)})
+    frame = frame if place == "column" else frame.set_index(name, append=place == "level")
+    assert [link[0] for link in links_of(frame)] == ["kept"]
+
+
+def test_a_verdict_is_seen_in_the_index_and_as_bytes() -> None:
+    frame = pd.DataFrame({"src": "ann", "dst": "bob", "time": NOON, "is_match": [b"yes", b"no"]})
+    with pytest.raises(ValueError, match="'is_match' has 'no' at position 1"):
+        links_of(frame.set_index("is_match"))
 
 
 @pytest.mark.parametrize(

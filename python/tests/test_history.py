@@ -79,7 +79,7 @@ def test_rejections_name_the_rows_of_a_large_shuffled_frame(client: Client, capl
     frame.loc[24_000, "time"] = 200 * 365 * DAY
 
     with client.writer() as writer:
-        verdict = writer.send_frame(frame, in_order=True)
+        verdict = writer.send_frame(frame, in_order=True, time_unit="ms")
 
     reasons = {rejection.index: rejection.reason for rejection in verdict.rejected}
     assert reasons == {12_000: "invalid", 17_000: "invalid", 20_000: "late", 24_000: "future"}
@@ -93,12 +93,12 @@ def test_a_key_counts_links_once_and_a_late_link_can_be_restamped(client: Client
     frame = pd.DataFrame({"src": np.arange(10**6, 10**6 + 120_000), "dst": 10**6, "time": 3 * DAY})
     for _ in range(2):
         with client.writer() as writer:
-            assert writer.send_frame(frame, key="monday").accepted == len(frame)
-            verdict = writer.send([(-1, -2, 3 * DAY), (-1, -3, 0)], key="late", restamp=True)
+            assert writer.send_frame(frame, key="monday", time_unit="ms").accepted == len(frame)
+            verdict = writer.send([(-1, -2, 3 * DAY), (-1, -3, 0)], key="late", restamp=True, time_unit="ms")
             assert verdict.restamped == {1: 3 * DAY}
     assert client.publish(3 * DAY).links == len(frame) + 2
     with pytest.raises(Refused, match="422"), client.writer() as writer:
-        writer.send_frame(frame[1:], key="monday")
+        writer.send_frame(frame[1:], key="monday", time_unit="ms")
 
 
 def test_a_training_set_has_what_was_known_before_each_row(client: Client) -> None:
@@ -113,13 +113,13 @@ def test_a_training_set_has_what_was_known_before_each_row(client: Client) -> No
         index=[f"payment {number}" for number in range(3_000)],
     )
     frauds = {f"p{number}": start + chance.randrange(100 * MINUTE) for number in range(0, 2_000, 10)}
-    change = client.tag("fraud", frauds, frauds.values())
+    change = client.tag("fraud", frauds, frauds.values(), time_unit="ms")
     assert (change.late, change.future) == ([], [])
     with client.writer() as writer:
-        writer.send_frame(payments, [("payer", "card", "card")], prefixes={"card": "c"}, in_order=True)
+        writer.send_frame(payments, [("payer", "card", "card")], prefixes={"card": "c"}, in_order=True, time_unit="ms")
     client.publish(start + 100 * MINUTE)
 
-    features = client.lookup_frame(payments, ["payer", "card"], prefixes={"card": "c"})
+    features = client.lookup_frame(payments, ["payer", "card"], prefixes={"card": "c"}, time_unit="ms")
 
     assert list(features.index) == list(payments.index)
     payments["card"] = [None if pd.isna(card) else f"c{card:.0f}" for card in payments["card"]]

@@ -199,7 +199,7 @@ def test_history_closes_the_windows_before_a_batch_that_needs_their_room(
     node.clock, node.is_replaying, node.status_of = "manual", is_replaying, status_of
     frame = pd.DataFrame({"src": "ann", "dst": "bob", "time": [day * DAY for day in (9, 5, 7) for _ in range(10_000)]})
     with Client(node.url, patience=30) as client:
-        assert client.writer().send_frame(frame, in_order=True, key=key).accepted == len(frame)
+        assert client.writer().send_frame(frame, in_order=True, key=key, time_unit="ms").accepted == len(frame)
 
 
 def test_a_replaying_program_that_sends_fresh_links_is_told_to_say_so(

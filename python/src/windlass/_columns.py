@@ -83,21 +83,23 @@ def times_in(column: "pd.Series[Any]", unit: TimeUnit | None) -> NDArray[np.int6
     if not np.isfinite(numbers).all() or numbers.dtype in (np.float16, np.float32):
         raise ValueError(f"The column {column.name!r} has numbers that are too coarse or too large for times")
     if not is_stated and unit in (None, "ms"):
-        _require_millis(numbers, f"in the column {column.name!r}")
+        seconds_from = _units.FIRST_DOUBTFUL if unit is None else _units.FIRST_SECONDS
+        _require_millis(numbers, f"in the column {column.name!r}", seconds_from)
     if np.abs(numbers.astype(np.float64)).max() * NANOSECONDS[unit or "ms"] / NANOSECONDS["ms"] >= 2**62:
         raise ValueError(f"The column {column.name!r} has numbers that are too large for times")
     millis = _scaled(numbers if numbers.dtype == np.float64 else numbers.astype(np.int64), unit or "ms")
     later = millis[ROWS_SAMPLED:]
-    suspects = later[(later >= _units.FIRST_SECONDS) & (later < _units.END_OF_SECONDS)][:1].tolist()
+    suspects = later[(later >= _units.FIRST_DOUBTFUL) & (later < _units.END_OF_SECONDS)][:1].tolist()
     _units.refuse_stray_unit(millis[:ROWS_SAMPLED].tolist() + suspects, f"in the column {column.name!r}")
     return millis
 
 
-def _require_millis(numbers: NDArray[Any], where: str) -> None:
+def _require_millis(numbers: NDArray[Any], where: str, seconds_from: int) -> None:
     # The rows may be sorted, so that the first ones are unlike most.
     first, spread = numbers[:ROWS_SAMPLED].tolist(), numbers[:: 1 + len(numbers) // ROWS_SAMPLED].tolist()
     for sample in first, spread:
-        _units.require_millis(sample, where, "Give time_unit, or use pandas.to_datetime", is_column=True)
+        remedy = "Give time_unit, or use pandas.to_datetime"
+        _units.require_millis(sample, where, remedy, is_column=True, seconds_from=seconds_from)
     if _units.are_dated(spread):
         for stray in numbers[(numbers != 0) & ((numbers < FIRST_MILLIS) | (numbers >= END_OF_MILLIS))][:1]:
             raise ValueError(f"{stray} {where} has another unit than most times, which are milliseconds")

@@ -4,7 +4,8 @@ docs/files.md has them under "Deletions" and "Pairs that are no match".
 """
 
 import re
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Collection, Hashable, Iterator
+from decimal import Decimal
 from typing import Any
 
 import numpy as np
@@ -55,7 +56,7 @@ ADVICE = "If it means something else, drop that column"
 def deletions(frame: pd.DataFrame) -> dict[int, str]:
     """Returns why each row that a feed of changes marks as deleted is refused, by the row's position."""
     refusals: dict[int, str] = {}
-    for name, column in frame.items():
+    for name, column in _columns_of(frame):
         spelled = re.findall(r"^_[_$]*|", str(name))[0] + plain(name)
         values = next((values for names, values in DELETIONS if re.fullmatch(names, spelled)), None)
         for row, text in _rows_where(column, re.compile(values, re.IGNORECASE).fullmatch) if values else ():
@@ -66,7 +67,7 @@ def deletions(frame: pd.DataFrame) -> dict[int, str]:
 def refuse_non_matches(frame: pd.DataFrame, ends: Collection[str], time: str, counts: NDArray[np.bool_]) -> None:
     """Raises if a row that `counts` says that its two records are not the same. As a link it would join them."""
     compares_records = len(ends) == 2 and all(OF_A_RECORD.fullmatch(str(end)) for end in ends)
-    for name, column in frame.items():
+    for name, column in _columns_of(frame):
         word = plain(name)
         is_about_a_link = ABOUT_A_LINK.fullmatch(word)
         if name in ends or name == time:
@@ -87,9 +88,27 @@ def refuse_non_matches(frame: pd.DataFrame, ends: Collection[str], time: str, co
                 )
 
 
+def _columns_of(frame: pd.DataFrame) -> Iterator[tuple[Hashable, "pd.Series[Any]"]]:
+    """Also yields the named levels of the index, which would be columns in the frame's file."""
+    yield from frame.items()
+    for level, name in enumerate(frame.index.names):
+        if name is not None:
+            yield name, pd.Series(frame.index.get_level_values(level))
+
+
+def _text_of(value: object) -> str:
+    """Spells a value as a file would have it. A single byte 0 or 1 is a column of the type BIT."""
+    if isinstance(value, (bytes, bytearray, memoryview)):
+        data = bytes(value)
+        return str(data[0]) if data in (b"\0", b"\1") else data.decode(errors="replace")
+    if isinstance(value, Decimal) and value.is_finite():
+        return format(value.normalize(), "f")
+    return str(value)
+
+
 def _verdict_in(name: str, column: "pd.Series[Any]") -> Callable[[str], object]:
     """A weight is the logarithm of the odds. Any other number is a flag, a fraction or a percentage."""
-    first = (_number_in(str(value)) for value in column.iloc[:ROWS_SAMPLED])
+    first = (_number_in(_text_of(value)) for value in column.iloc[:ROWS_SAMPLED])
     is_percentage = re.fullmatch(f".*{_MEASURE}", name) and any(number > 1 for number in first)
     half = 0 if name.endswith("weight") else 50 if is_percentage else 0.5
     return lambda text: _number_in(text) < half or NO.fullmatch(text) or NEGATED.fullmatch(text)
@@ -108,8 +127,8 @@ def _rows_where(column: "pd.Series[Any]", holds: Callable[[str], object]) -> Ite
         column = column.dt.tz_convert(None)
     elif column.dtype.kind == "O" and not isinstance(column.dtype, (pd.StringDtype, pd.CategoricalDtype)):
         # Lists and the like cannot be compared as they are.
-        column = column.map(str, na_action="ignore")
+        column = column.map(_text_of, na_action="ignore")
     codes, values = pd.factorize(column)
-    texts = [str(value).strip() for value in values]
+    texts = [_text_of(value).strip() for value in values]
     for row in np.flatnonzero(np.isin(codes, [code for code, text in enumerate(texts) if holds(text)])):
         yield int(row), texts[codes[row]]

@@ -13,6 +13,8 @@ ROWS_SAMPLED = 2_000
 
 # As seconds these are the years from 2001 to 2096, and as milliseconds some weeks of 1970.
 FIRST_SECONDS, END_OF_SECONDS = 10**9, 4 * 10**9
+# As seconds this is 1973. As for a file, input needs a unit from here on, even if it counts from a replay's start.
+FIRST_DOUBTFUL = 10**8
 # As milliseconds these are the years from 1973 to 5138. Beside them, a smaller or larger number has another unit.
 FIRST_MILLIS, END_OF_MILLIS = 10**11, 10**14
 EXCEL_DAYS_UNTIL_1970 = 25_569
@@ -42,11 +44,13 @@ def unit_in(name: object) -> TimeUnit | None:
     return next((unit for unit, words in UNIT_NAMES.items() if re.fullmatch(rf"{start}({words})\W*", str(name))), None)
 
 
-def require_millis(numbers: Sequence[float], where: str, remedy: str, is_column: bool = False) -> None:
+def require_millis(
+    numbers: Sequence[float], where: str, remedy: str, is_column: bool = False, seconds_from: int = FIRST_DOUBTFUL
+) -> None:
     """Raises if most of the numbers look like another unit, or like dates. A table has more ways to write those."""
     readings: dict[str, Callable[[float], object]] = {
         "a date": lambda number: DATE.fullmatch(str(int(number))),
-        "seconds": lambda number: FIRST_SECONDS <= number < END_OF_SECONDS,
+        "seconds": lambda number: seconds_from <= number < END_OF_SECONDS,
         "microseconds or nanoseconds": lambda number: number >= END_OF_MILLIS,
     }
     if is_column:
@@ -70,7 +74,7 @@ def are_dated(millis: Sequence[float]) -> bool:
 def refuse_stray_unit(millis: Sequence[float], where: str) -> None:
     """Raises for a time that is a thousand times too small beside real dates, and so would lie in January 1970."""
     if are_dated(millis):
-        for stray in (number for number in millis if FIRST_SECONDS <= number < END_OF_SECONDS):
+        for stray in (number for number in millis if FIRST_DOUBTFUL <= number < END_OF_SECONDS):
             raise ValueError(f"A time {where} has another unit than most: it would be {stray} ms after 1970")
 
 

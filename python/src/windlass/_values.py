@@ -6,7 +6,7 @@ from datetime import datetime, timedelta, timezone
 from typing import SupportsIndex, TypeAlias
 
 from . import _units
-from ._units import END_OF_MILLIS, FIRST_MILLIS, NANOSECONDS, TimeUnit
+from ._units import END_OF_MILLIS, FIRST_MILLIS, FIRST_SECONDS, NANOSECONDS, TimeUnit
 
 Id: TypeAlias = str | SupportsIndex
 """A text or an integer. 7 and "7" are one account, and "007" is another."""
@@ -41,7 +41,7 @@ def id_texts(accounts: Iterable[Id]) -> list[str]:
 def millis(time: Time) -> int:
     """Reads one time. A number that looks like another unit is refused."""
     if not isinstance(time, datetime):
-        _units.require_millis([unchecked_millis(time)], "as a time", "Give a datetime")
+        _units.require_millis([unchecked_millis(time)], "as a time", "Give a datetime", seconds_from=FIRST_SECONDS)
     return unchecked_millis(time)
 
 
