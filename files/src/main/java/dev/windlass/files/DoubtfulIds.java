@@ -23,28 +23,33 @@ final class DoubtfulIds {
      * @throws IllegalArgumentException if its row is to be refused
      * @throws CommandFailure if a program has rewritten it, and so probably its whole column
      */
-    static void check(Row row, int column, FileOptions options) {
+    static void check(Row row, int column, String prefix, FileOptions options) {
         Doubt doubt = about(row, column).orElse(null);
         if (doubt == null) {
             IdCells.refuseList(row, column, options);
             return;
         }
         String id = row.text(column);
-        if (options.takesLiterally(id)) {
+        String whole = prefix + id;
+        // A cluster sees only the whole id. Where none follows, this must refuse what it would.
+        boolean needsWhole = options.isLastJudge && Doubt.about(whole).isPresent();
+        if (options.takesLiterally(whole) || (!needsWhole && options.takesLiterally(id))) {
             return;
         }
+        String named = needsWhole ? whole : id;
         if (doubt == Doubt.REFORMATTED) {
-            throw new CommandFailure("line %d: the id %s %s.".formatted(row.line(), Excerpts.quote(id), doubt.problem())
-                    + " Export ids as text, or add --literal-ids to take them as they are spelled");
+            throw new CommandFailure(
+                    "line %d: the id %s %s.".formatted(row.line(), Excerpts.quote(named), doubt.problem())
+                            + " Export ids as text, or add --literal-ids to take them as they are spelled");
         }
-        throw new IllegalArgumentException(doubt.refusalOf(id));
+        throw new IllegalArgumentException(doubt.refusalOf(named));
     }
 
     /** Like {@link #check}, but the cell may also hold an integer, which passes, or an invalid id, which throws. */
-    static void checkAny(Row row, int column, FileOptions options) {
+    static void checkAny(Row row, int column, String prefix, FileOptions options) {
         if (!AccountId.parse(row.text(column)).isInteger()) {
             row.requireDecoded(column);
-            check(row, column, options);
+            check(row, column, prefix, options);
         }
     }
 

@@ -86,6 +86,9 @@ public final class FileOptions {
     @Mixin
     LiteralIds literalIds = new LiteralIds();
 
+    /** Whether the links are used as they are read, and are not sent to a cluster. */
+    boolean isLastJudge;
+
     @Option(names = "--skip-lines", paramLabel = "N", description = "Leave out the file's first N lines.")
     long skipLines;
 
@@ -251,6 +254,12 @@ public final class FileOptions {
 
     ZoneId zoneOrUtc() {
         return zone == null ? ZoneOffset.UTC : zone;
+    }
+
+    /** Says that no cluster will judge the ids, so that they must pass its rule here. Returns these options. */
+    public FileOptions withoutCluster() {
+        isLastJudge = true;
+        return this;
     }
 
     boolean takesLiterally(String id) {

@@ -183,8 +183,8 @@ final class LinkReader {
     private void addLink(Row row, End src, End dst, int kind, long millis, Rows out) {
         int link = out.size();
         addCells(row, src.column(), dst.column(), kind, millis, out);
-        checkId(row, src.column(), LinkEnd.SRC, out);
-        checkId(row, dst.column(), LinkEnd.DST, out);
+        checkId(row, src, LinkEnd.SRC, out);
+        checkId(row, dst, LinkEnd.DST, out);
         row.requireDecoded(kind);
         src.requireOneType(row);
         dst.requireOneType(row);
@@ -212,13 +212,14 @@ final class LinkReader {
                 row.length(kind));
     }
 
-    private void checkId(Row row, int column, LinkEnd end, Rows links) {
+    private void checkId(Row row, End kind, LinkEnd end, Rows links) {
+        int column = kind.column();
         if (isSaidToBeMissing(row, column)) {
             throw new IllegalArgumentException(Excerpts.quote(row.text(column)) + " is a placeholder");
         }
         if (end.textLength(links, links.size() - 1) > 0) {
             row.requireDecoded(column);
-            DoubtfulIds.check(row, column, options);
+            DoubtfulIds.check(row, column, kind.prefix(), options);
             counting.see(row, column);
         }
     }

@@ -126,7 +126,7 @@ public final class LookupFile implements AutoCloseable {
 
     private static byte[] checked(String id, String prefix, Row row, int column, FileOptions options) {
         var _ = AccountId.parse(id);
-        DoubtfulIds.checkAny(row, column, options);
+        DoubtfulIds.checkAny(row, column, prefix, options);
         return AccountId.parse(prefix + id).toString().getBytes(UTF_8);
     }
 

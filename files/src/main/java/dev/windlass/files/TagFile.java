@@ -117,7 +117,7 @@ public final class TagFile {
             deleted.refuse(row);
             cleared.check(row);
             out.add(time.read(row), startOfFile + row.line());
-            DoubtfulIds.checkAny(row, account, layout.options());
+            DoubtfulIds.checkAny(row, account, "", layout.options());
             out.appendBytes(row.bytes(), row.offset(account), row.length(account));
         });
     }

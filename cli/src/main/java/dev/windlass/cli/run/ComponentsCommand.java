@@ -91,7 +91,7 @@ public final class ComponentsCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         Tally tally = new Tally(spec.commandLine().getErr());
         JobPlan plan = plan();
-        try (SortedRows links = LinkFile.read(files, options, timing(), window, tally);
+        try (SortedRows links = LinkFile.read(files, options.withoutCluster(), timing(), window, tally);
                 LocalRunner runner = runnerFor(plan, links.size())) {
             if (links.size() == 0 && tally.refused() > 0) {
                 throw new CommandFailure(tally.summary());

@@ -74,7 +74,8 @@ public final class RunCommand implements Callable<Integer> {
         JobPlan plan = job.load();
         StoreColumns<?, ?> store = chooseStore(plan);
         Tally tally = new Tally(spec.commandLine().getErr());
-        RecordFile input = new RecordFile(List.of(file), fileOptions, window, new InputColumns(plan), tally);
+        RecordFile input =
+                new RecordFile(List.of(file), fileOptions.withoutCluster(), window, new InputColumns(plan), tally);
         Settings settings = CommandFailure.onBadInput(() -> Settings.forOneRun(
                 Objects.requireNonNullElse(nodes, 1),
                 input.windowLength(),

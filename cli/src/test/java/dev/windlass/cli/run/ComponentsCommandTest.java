@@ -97,6 +97,21 @@ class ComponentsCommandTest {
     }
 
     @Test
+    void anIdBehindAPrefixIsAllowedByTheSameOptionAsInACluster() throws IOException {
+        String file = Files.writeString(folder.resolve("links.csv"), "src,dst\nann,NA\nbob,NA\ncy,7\n")
+                .toString();
+
+        CommandRun bare = CommandRun.of("components", file, "--dst-prefix=card:", "--allow-id=NA");
+        CommandRun whole = CommandRun.of("components", file, "--dst-prefix=card:", "--allow-id=card:NA");
+        CommandRun hidden = CommandRun.of("components", file, "--dst-prefix=in_", "--allow-id=NA");
+
+        assertThat(bare.out()).contains("card:7").doesNotContain("card:NA");
+        assertThat(bare.err()).contains("2 refused", "--allow-id 'card:NA'");
+        assertThat(whole.out()).contains("card:NA,ann");
+        assertThat(hidden.out()).contains("in_NA,ann");
+    }
+
+    @Test
     void aMissingFileIsNamed() {
         CommandRun run = CommandRun.of("components", folder.resolve("gone.csv").toString());
 
