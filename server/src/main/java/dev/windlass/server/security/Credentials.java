@@ -57,6 +57,28 @@ public record Credentials(Path root) {
     /** Also replaces the first tokens of some roles. */
     public void issue(List<String> hosts, @Nullable List<String> sharedNames, Duration lifetime, List<Role> replaced)
             throws IOException {
+        issue(hosts, sharedNames, lifetime, replaced, /* replacesAuthority= */ false);
+    }
+
+    /**
+     * Also replaces the authority and all first tokens. Unlike credentials from an empty folder, these name the tokens that they replace.
+     * So a restore of an earlier backup knows that its original may have used them.
+     */
+    void replaceAll(List<String> hosts, @Nullable List<String> sharedNames, Duration lifetime) throws IOException {
+        if (earlierTokens().isEmpty()) {
+            throw new IOException(
+                    root + " has no credentials to replace. Name the folder that the cluster's came from");
+        }
+        issue(hosts, sharedNames, lifetime, List.of(Role.values()), /* replacesAuthority= */ true);
+    }
+
+    private void issue(
+            List<String> hosts,
+            @Nullable List<String> sharedNames,
+            Duration lifetime,
+            List<Role> replaced,
+            boolean replacesAuthority)
+            throws IOException {
         hosts.forEach(Addresses::checkHost);
         Map<String, List<String>> furtherNames = new LinkedHashMap<>();
         if (sharedNames != null) {
@@ -74,6 +96,9 @@ public record Credentials(Path root) {
         Files.setPosixFilePermissions(root, OWNER_ONLY.value());
         try {
             List<Role> withNewSecret = Files.notExists(keyFile()) ? List.of(Role.values()) : replaced;
+            if (replacesAuthority) {
+                writeSecret(keyFile(), Authority.create().secretPem());
+            }
             Authority authority = authority();
             byte[] firstTokens = firstTokens(withNewSecret).toJson();
             DurableFiles.replace(authorityFile(), authority.publicPem().getBytes(UTF_8));
@@ -133,7 +158,7 @@ public record Credentials(Path root) {
                 .toList();
     }
 
-    private TokenList firstTokens(List<Role> withNewSecret) throws IOException {
+    private List<TokenList> earlierTokens() throws IOException {
         List<TokenList> earlier = new ArrayList<>();
         Path hosts = root.resolve(HOSTS);
         // Look in the hosts' folders too, since credentials made by 0.5.0 have the tokens' hashes only there.
@@ -144,6 +169,11 @@ public record Credentials(Path root) {
                 earlier.add(TokenList.read(folder.resolve(FIRST_TOKENS)));
             }
         }
+        return earlier;
+    }
+
+    private TokenList firstTokens(List<Role> withNewSecret) throws IOException {
+        List<TokenList> earlier = earlierTokens();
         List<Token> tokens = new ArrayList<>();
         for (Role role : Role.values()) {
             if (withNewSecret.contains(role)) {

@@ -55,6 +55,12 @@ public final class CredentialsCommand implements Callable<Integer> {
             description = "Makes that first token anew. A node that starts with it revokes the old one.")
     private List<Role> replaced = new ArrayList<>();
 
+    @Option(
+            names = "--replace-authority",
+            description =
+                    "Makes the authority and all first tokens anew. Name all hosts, and stop all nodes before any gets its new folder.")
+    private boolean replacesAuthority;
+
     @Override
     public Integer call() throws IOException {
         if (days < 1 || days > MAX_DAYS) {
@@ -70,7 +76,11 @@ public final class CredentialsCommand implements Callable<Integer> {
                 ? null
                 : httpHosts.stream().filter(name -> !name.isEmpty()).toList();
         try {
-            credentials.issue(hosts, sharedNames, Duration.ofDays(days), replaced);
+            if (replacesAuthority) {
+                credentials.replaceAll(hosts, sharedNames, Duration.ofDays(days));
+            } else {
+                credentials.issue(hosts, sharedNames, Duration.ofDays(days), replaced);
+            }
         } catch (IllegalArgumentException e) {
             throw new CommandFailure(String.valueOf(e.getMessage()), e);
         }

@@ -3,6 +3,7 @@ package dev.windlass.server.security;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.windlass.cluster.MemberTrust;
 import java.io.IOException;
@@ -104,6 +105,29 @@ class CredentialsTest {
 
         assertThat(firstTokensOf(issue("ours", "a", DAY), "a")).isEqualTo(original);
         assertThat(credentials.authorityFile()).hasSameBinaryContentAs(handedOn);
+    }
+
+    @Test
+    void aRestoreKnowsCredentialsThatReplacedThoseOfItsBackup() throws IOException, InterruptedException {
+        Credentials credentials = issue("ours", "a", DAY);
+        TokenList before = firstTokensOf(credentials, "a");
+        String authority = Files.readString(credentials.authorityFile());
+        List<String> inBackup = before.tokens().stream().map(Token::sha256).toList();
+
+        credentials.replaceAll(List.of("a"), null, DAY);
+
+        TokenList after = firstTokensOf(credentials, "a");
+        assertThat(credentials.authorityFile()).content().isNotEqualTo(authority);
+        assertThat(new NodeSecurity(credentials.folderOf("a"), "a").tls()).isNotNull();
+        assertThat(TokenList.of(List.of()).adopting(before).adopting(after).revokedFirst())
+                .isEqualTo(inBackup);
+        TokenRegister restored = new TokenRegister(new FlakyMetadata());
+        restored.update(list -> list.adopting(after));
+        assertThatThrownBy(() -> new Revocations(restored.metadata()).requireOtherCredentials(inBackup, List.of()))
+                .hasMessageContaining("has the credentials");
+        assertThatIOException()
+                .isThrownBy(() -> new Credentials(directory.resolve("none")).replaceAll(List.of("a"), null, DAY))
+                .withMessageContaining("no credentials to replace");
     }
 
     @Test
