@@ -1,6 +1,6 @@
 # A move forgot which ids were once retracted
 
-**Found by** the model that compared moved clusters with their originals.
+**Found by** a model, during the earlier fixes for moves.
 
 **How it showed.** `bob` was retracted, and later got a new link. When that link was retracted after a move, `bob` went from the old cluster but stayed alone in the new one.
 

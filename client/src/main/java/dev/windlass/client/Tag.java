@@ -1,7 +1,9 @@
 package dev.windlass.client;
 
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 
 /** A mark on accounts, such as known fraud, which each lookup counts for the whole component. It belongs to an id, which need not exist yet. */
@@ -25,8 +27,6 @@ public final class Tag {
      * @param future the indexes of the accounts whose times are too far ahead, and which did not get the tag
      */
     public record Dating(long window, List<Integer> future) {}
-
-    private record DatedList(List<String> accounts, List<Long> times) {}
 
     private record Changed(long window) {}
 
@@ -62,9 +62,33 @@ public final class Tag {
      * @param until as for {@link Batch#acceptedUntil}
      */
     public Dating addDated(String key, List<Dated> accounts, long holding, long until) {
-        DatedList body = new DatedList(
-                accounts.stream().map(Dated::account).toList(),
-                accounts.stream().map(Dated::time).toList());
+        return addDated(key, bodyOf(accounts, "times"), holding, until);
+    }
+
+    /**
+     * Like {@link #addDated}, for the rows of a file that may be sent again with others. A row that this method or {@link #addRowsNow} has
+     * sent before changes nothing, whatever its key was.
+     */
+    public Dating addRows(String key, List<Dated> rows, long holding, long until) {
+        return addDated(key, bodyOf(rows, "times", "stamps"), holding, until);
+    }
+
+    /** Like {@link #addRows}, but the rows count as soon as possible, whatever their times. Returns that window. */
+    public long addRowsNow(String key, List<Dated> rows) {
+        Call call = Call.postJson(path + "/add", bodyOf(rows, "stamps"));
+        return transport.json(inTurn(call, key, ONLY_TURN), Changed.class).window();
+    }
+
+    private static Map<String, List<?>> bodyOf(List<Dated> rows, String... fieldsOfTimes) {
+        Map<String, List<?>> body = new LinkedHashMap<>();
+        body.put("accounts", rows.stream().map(Dated::account).toList());
+        for (String field : fieldsOfTimes) {
+            body.put(field, rows.stream().map(Dated::time).toList());
+        }
+        return body;
+    }
+
+    private Dating addDated(String key, Map<String, List<?>> body, long holding, long until) {
         Call call = Call.postJson(path + "/add", body).with("until", until).withHeader("Windlass-Holding", holding);
         return transport.json(inTurn(call, key, ONLY_TURN), Dating.class);
     }

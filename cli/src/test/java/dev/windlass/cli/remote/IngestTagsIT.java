@@ -6,7 +6,6 @@ import dev.windlass.cli.CommandRun;
 import dev.windlass.client.PastLookup;
 import dev.windlass.client.WindlassClient;
 import dev.windlass.fixtures.RunningCluster;
-import dev.windlass.knownbugs.KnownBug;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -246,7 +245,6 @@ class IngestTagsIT {
     }
 
     @Test
-    @KnownBug(fails = "the tag of the latest time")
     void datedChangesOfOneWindowTakeEffectInTheOrderOfTheirTimes() throws IOException {
         try (RunningCluster cluster = start("--clock", "manual")) {
             cluster.send(0, "links", "ann,bob,1000\n");
@@ -261,6 +259,36 @@ class IngestTagsIT {
             assertThat(cluster.get(0, "/v1/accounts/ann").json().get("tags"))
                     .as("the tag of the latest time")
                     .isNotEmpty();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theOldRowsOfAChangedFileBringBackNoTag(boolean goesLive) throws IOException {
+        List<String> old = List.of("a1,2024-01-01 00:05", "a2,2024-01-01 00:06");
+        List<String> added = List.of("a2,2024-01-01 00:07", "a3,2024-01-01 00:08");
+        try (RunningCluster cluster = start("--clock", "manual", "--window", "5s");
+                WindlassClient client = new WindlassClient(URI.create(url))) {
+            run("ingest", pairsFrom(START), "--tags=fraud=" + file("account,time\n", old.stream()));
+            cluster.publish(client.tag("fraud").remove(List.of("a1", "a2")));
+            if (goesLive) {
+                assertThat(run("go-live").exitCode()).isZero();
+            }
+
+            CommandRun again = run(
+                    "ingest", "--tags=fraud=" + file("account,time\n", Stream.concat(old.stream(), added.stream())));
+
+            assertThat(again.exitCode()).as(again.err()).isZero();
+            long window = client.tag("fraud").add(List.of());
+            if (!goesLive) {
+                cluster.publish(window);
+            }
+            assertThat(Stream.of("a1", "a2", "a3"))
+                    .map(id -> client.window(window, Duration.ofMinutes(4))
+                            .account(id)
+                            .orElseThrow()
+                            .tags())
+                    .containsExactly(Map.of(), Map.of("fraud", 1L), Map.of("fraud", 1L));
         }
     }
 

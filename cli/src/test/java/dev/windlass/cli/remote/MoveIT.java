@@ -7,7 +7,6 @@ import dev.windlass.client.Removal;
 import dev.windlass.client.Retraction;
 import dev.windlass.client.WindlassClient;
 import dev.windlass.fixtures.RunningCluster;
-import dev.windlass.knownbugs.KnownBug;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -87,7 +86,6 @@ class MoveIT {
     }
 
     @Test
-    @KnownBug(fails = "the id that was cleared")
     void soDoesTheRemovalOfATagThatWasNeverGiven() throws IOException {
         try (Site old = start("old", List.of());
                 Site moved = start("new", List.of("--tag-prefix=risky=proxy:"))) {

@@ -6,9 +6,12 @@ import dev.windlass.server.http.Problem;
 import dev.windlass.server.input.JsonValues;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonParser;
 
 /** A body with accounts, and perhaps a time for each.  */
 final class DatedAccounts {
@@ -23,12 +26,12 @@ final class DatedAccounts {
     @Nullable
     LongList times;
 
-    DatedAccounts(Call call) {
-        call.jsonFields(Map.of(
-                "accounts",
-                ids -> slices.addAll(Accounts.readIds(ids)),
-                "times",
-                array -> times = NumberLists.read("times", array, JsonValues::time)));
+    /** {@code otherFields} reads any further fields of the body. */
+    DatedAccounts(Call call, Map<String, Consumer<JsonParser>> otherFields) {
+        Map<String, Consumer<JsonParser>> readers = new HashMap<>(otherFields);
+        readers.put("accounts", ids -> slices.addAll(Accounts.readIds(ids)));
+        readers.put("times", array -> times = NumberLists.read("times", array, JsonValues::time));
+        call.jsonFields(readers);
         if (slices.isEmpty()) {
             throw Problem.badRequest("The body needs the field accounts");
         }

@@ -66,7 +66,7 @@ record ExportLoading(Backend backend, Components components) {
         if (components.requireJob() != ComponentsJob.CONTRACTION) {
             throw new Problem(501, "This cluster's job, " + backend.job().name() + ", keeps no account without a link");
         }
-        DatedAccounts body = new DatedAccounts(call);
+        DatedAccounts body = new DatedAccounts(call, Map.of());
         if (body.times == null) {
             throw Problem.badRequest("The body needs the field times");
         }

@@ -19,6 +19,7 @@ import dev.windlass.server.http.Call;
 import dev.windlass.server.http.Problem;
 import dev.windlass.server.http.Reply;
 import dev.windlass.server.http.Route;
+import dev.windlass.server.input.JsonValues;
 import dev.windlass.service.lists.TagNames;
 import dev.windlass.text.DateRange;
 import dev.windlass.text.Times;
@@ -30,13 +31,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives accounts a tag, or takes it away. Such a change is input, as links are. It shows from the window that the engine gives it,
  * or from the window of its own time if that is later.
  */
 record Tagging(Backend backend, Components components) {
+    /** The fingerprint leaves out the rows' extras, so that a key from a release without them still knows its repeat. */
+    private record Change(Rows rows, long fingerprint) {}
+
     List<Route> routes(Lanes lanes) {
         return List.of(
                 post(
@@ -63,12 +69,19 @@ record Tagging(Backend backend, Components components) {
         Optional<String> givenKey = call.header(Ingest.KEY_HEADER, Ingest::checkKey);
         Turn turn = Turns.of(call, givenKey.isPresent()).orElse(null);
         long until = Math.min(call.parameter("until", Times::parseMillis).orElse(Long.MIN_VALUE), DateRange.END_MILLIS);
-        DatedAccounts body = new DatedAccounts(call);
-        Rows rows = rowsOf(call, tag, added, body);
+        AtomicReference<long[]> stamps = new AtomicReference<>();
+        DatedAccounts body = new DatedAccounts(
+                call,
+                Map.of(
+                        "stamps",
+                        array -> stamps.set(NumberLists.read("stamps", array, JsonValues::integer)
+                                .toLongArray())));
+        Change changed = changeOf(call, tag, added, body, stamps.get());
+        Rows rows = changed.rows;
         String key = givenKey.orElseGet(() -> UUID.randomUUID().toString());
         Submission change = OrderedChanges.holding(
                 call,
-                Submission.ordered(key, OrderedChanges.fingerprintOf(rows), rows, new byte[0], until)
+                Submission.ordered(key, changed.fingerprint, rows, new byte[0], until)
                         .inTurn(turn));
         TagNames names = components.services().tagNames();
         if (added && !rows.isEmpty() && !names.isKnown(tag) && OrderedChanges.isNew(backend.engine(), change, key)) {
@@ -88,14 +101,19 @@ record Tagging(Backend backend, Components components) {
         reply.json(fields);
     }
 
-    private static Rows rowsOf(Call call, String tag, boolean added, DatedAccounts body) {
-        body.holdRoomForRows(call, tag.length());
+    private static Change changeOf(Call call, String tag, boolean added, DatedAccounts body, long @Nullable [] stamps) {
+        boolean hasExtras = body.times != null || stamps != null;
+        body.holdRoomForRows(call, tag.length() + (hasExtras ? TagRows.EXTRA_BYTES : 0));
         Rows rows = TagRows.of(tag, added, body.slices.toArray(AccountIds[]::new));
         LongList times = body.times;
         for (int row = 0; times != null && row < rows.size(); row++) {
             rows.set(row, TagRows.TIME, times.getLong(row));
         }
-        return rows;
+        if (stamps != null && stamps.length != rows.size()) {
+            throw Problem.badRequest("stamps must have one number for each of the accounts");
+        }
+        return new Change(
+                hasExtras ? TagRows.withExtras(rows, times != null, stamps) : rows, OrderedChanges.fingerprintOf(rows));
     }
 
     private Collection<String> namesInState() {

@@ -37,7 +37,7 @@ final class ExportedLists {
      * reject some of them.
      */
     void send() throws IOException {
-        // A cluster ignores the removal of a tag that it has never heard of, so the additions go first.
+        // The order is part of the keys, which a second run must repeat.
         sendTags(/* added= */ true);
         sendTags(/* added= */ false);
         ExportFolder.Denials denials = folder.denials(export);

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sends the rows of one {@code --tags} file. A batch holds many windows. Its idempotency key is derived from its rows, and the
  * cluster keeps it for good. So a second run changes nothing, and does not bring back a tag that was taken away in between.
+ * If the file has changed, the cluster knows its old rows by their accounts and times.
  */
 final class TagUpload {
     private static final int MAX_ROWS = 10_000;
@@ -126,7 +127,7 @@ final class TagUpload {
 
     /** Returns the indices of the accounts whose times were too far in the future, as the two methods below do. */
     private List<Integer> addDated(String key, List<Tag.Dated> accounts, long from, long until) {
-        Tag.Dating dating = tag.addDated(key, accounts, from, until);
+        Tag.Dating dating = tag.addRows(key, accounts, from, until);
         noteMoved(
                 accounts.stream()
                         .filter(each -> each.time() < cluster.startOf(dating.window()))
@@ -137,8 +138,7 @@ final class TagUpload {
 
     /** Adds the tag now, since on the wall clock the rows' times are ignored. */
     private List<Integer> addNow(String key, List<Tag.Dated> accounts) {
-        List<String> ids = accounts.stream().map(Tag.Dated::account).toList();
-        noteMoved(ids.size(), tag.changeInTurn(key, Tag.ONLY_TURN, /* adds= */ true, ids));
+        noteMoved(accounts.size(), tag.addRowsNow(key, accounts));
         return List.of();
     }
 

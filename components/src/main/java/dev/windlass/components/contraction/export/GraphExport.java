@@ -3,6 +3,7 @@ package dev.windlass.components.contraction.export;
 import dev.windlass.api.Dataflow;
 import dev.windlass.api.KeyedRows;
 import dev.windlass.api.Keys;
+import dev.windlass.api.LoopContext;
 import dev.windlass.api.PartitionView;
 import dev.windlass.api.PublishedWindow;
 import dev.windlass.api.Query;
@@ -40,7 +41,15 @@ public record GraphExport(PublishedWindow window) {
     public record TagMark(AccountId account, String tag, boolean added) {}
 
     public static void declareIn(Dataflow flow) {
-        ForestView.declare(flow, DistinctLinks.IDS, ACCOUNTS, MARKS, NAMES, OnceRetracted.PAGE);
+        ForestView.declare(
+                flow,
+                DistinctLinks.IDS,
+                ACCOUNTS,
+                MARKS,
+                NAMES,
+                OnceRetracted.PAGE,
+                UnusedTags.PAGE,
+                UnusedTags.LASTING);
         flow.declare(DistinctLinks.PAGE, DistinctLinks.PARTS, LoneAccounts.PROBE);
     }
 
@@ -80,6 +89,9 @@ public record GraphExport(PublishedWindow window) {
     }
 
     public void readTags(int partition, Consumer<List<TagMark>> pages) {
+        if (partition == LoopContext.ORDERED_PARTITION) {
+            UnusedTags.read(window, pages);
+        }
         Rows request = new Rows(1);
         request.add(Keys.address(partition, 0));
         Rows names = window.ask(NAMES, request).getFirst();

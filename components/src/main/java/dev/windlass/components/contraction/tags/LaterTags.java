@@ -1,7 +1,5 @@
 package dev.windlass.components.contraction.tags;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import dev.windlass.api.Channel;
 import dev.windlass.api.Dataflow;
 import dev.windlass.api.Finish;
@@ -16,11 +14,10 @@ import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
 import dev.windlass.components.contraction.backlog.ByWindow;
 import dev.windlass.components.contraction.backlog.Deferred;
-import dev.windlass.components.link.RowType;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * Keeps the counts of tags right in a pass whose solver attaches all roots, perhaps for several windows. The solver is
@@ -72,22 +69,25 @@ public final class LaterTags {
     }
 
     /**
-     * Tells whether a later window may share this pass. It may not if it uses a tag for the first time, since only a
-     * window's own pass can give the tag a number.
+     * Tells whether a later window may share this pass. Only a window's own pass can give a new tag its number, look up a stamp that an
+     * earlier window may have had, or keep the times of changes for a further pass.
      */
     public static boolean canShare(Superstep step, LaterWindow later) {
         TagBook book = new TagBook(step::table);
-        return later.input().stream()
-                .filter(Rows::hasBytes)
-                .allMatch(batch -> IntStream.range(0, batch.size())
-                        .filter(row -> RowType.of(batch, row) == RowType.TAG_ADDED)
-                        .allMatch(
-                                row -> book.numberOf(TagRows.name(batch, row).getBytes(US_ASCII)) != TagBook.UNKNOWN));
+        AtomicBoolean needsOwnPass = new AtomicBoolean();
+        TagRows.forEach(later.input(), (batch, row) -> {
+            if ((TagRows.adds(batch, row) && book.numberOf(TagRows.nameBytes(batch, row)) == TagBook.UNKNOWN)
+                    || (TagRows.isStamped(batch, row) && !Stamps.isInOwnWindow(batch, row))
+                    || (TagRows.isDated(batch, row) && !later.hasLastInput())) {
+                needsOwnPass.set(true);
+            }
+        });
+        return !needsOwnPass.get();
     }
 
     /** Sends a later window's changes of tags to the owners of their accounts. */
     public static void enter(Superstep step, TagPass pass, LaterWindow later) {
-        KeyedRows changes = pass.changesIn(step, later.input());
+        KeyedRows changes = pass.changesIn(step, later.input(), new Stamps(), TimeOrder.ofWholeWindow());
         for (int row = 0; row < changes.size(); row++) {
             Outbox owners = step.outbox(MARKS);
             owners.send(
@@ -162,6 +162,7 @@ public final class LaterTags {
      * whether any account's own tags were changed.
      */
     public boolean finish(Finish finish, long window, TagPass pass) {
+        pass.remember(finish, window);
         Rows changes = marks.take(window);
         if (!changes.isEmpty()) {
             pass.mark(finish, changes);

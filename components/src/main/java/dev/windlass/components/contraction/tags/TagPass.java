@@ -19,7 +19,6 @@ import dev.windlass.api.Table;
 import dev.windlass.api.TableView;
 import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.Nodes;
-import dev.windlass.components.link.RowType;
 import java.util.List;
 import java.util.function.IntToLongFunction;
 
@@ -129,6 +128,7 @@ public final class TagPass {
 
     public static void declareIn(Dataflow flow) {
         flow.declare(TagBook.NAMES, TagBook.PREFIXES, TagBook.MARKS, TagBook.BELOW, TagBook.MARKED);
+        flow.declare(Stamps.STORED, UnusedRemovals.STORED);
         CHANNELS.forEach(flow::declare);
     }
 
@@ -206,43 +206,59 @@ public final class TagPass {
     }
 
     private void sendMarks(Superstep step) {
-        KeyedRows marks = changesIn(step, step.input());
+        List<Rows> input = step.input();
+        numberNewTags(step, input);
+        TimeOrder order = TimeOrder.ofPass(step, context.pass());
+        KeyedRows marks = changesIn(step, input, new Stamps(step, input), order);
+        order.store();
         Outbox owners = step.outbox(MARKS);
         for (int row = 0; row < marks.size(); row++) {
             owners.sendCopy(marks, row);
         }
     }
 
-    /** Returns each account's net change of tags in some input, as rows of {@link TagBook#MARKS}. */
-    KeyedRows changesIn(Superstep step, List<Rows> input) {
+    private void numberNewTags(Superstep step, List<Rows> input) {
+        TagBook book = new TagBook(step::table);
+        TagRows.forEach(input, (batch, row) -> {
+            byte[] name = TagRows.nameBytes(batch, row);
+            // Ignore a new tag beyond the limit. That should not occur, since the node that logs a change refuses it.
+            if (TagRows.adds(batch, row) && book.numberOf(name) == TagBook.UNKNOWN && book.tags() < TagRows.MAX_TAGS) {
+                announce(step, name, book.tags());
+            }
+        });
+    }
+
+    /** Returns each account's net change of numbered tags in some input, as rows of {@link TagBook#MARKS}. */
+    KeyedRows changesIn(Superstep step, List<Rows> input, Stamps stamps, TimeOrder order) {
         TagBook book = new TagBook(step::table);
         KeyedRows marks = new KeyedRows(MARKS.width());
-        for (Rows batch : input) {
-            for (int row = 0; batch.hasBytes() && row < batch.size(); row++) {
-                RowType type = RowType.of(batch, row);
-                if (type == RowType.TAG_ADDED || type == RowType.TAG_REMOVED) {
-                    fold(step, book, batch, row, type == RowType.TAG_ADDED, marks);
-                }
+        TagRows.forEach(input, (batch, row) -> {
+            int tag = book.numberOf(TagRows.nameBytes(batch, row));
+            if (stamps.admits(batch, row) && order.admits(batch, row) && tag != TagBook.UNKNOWN) {
+                int mark = TagRows.insertAccount(batch, row, marks);
+                int set = TagRows.adds(batch, row) ? TagBook.ADDED : TagBook.REMOVED;
+                int cleared = TagRows.adds(batch, row) ? TagBook.REMOVED : TagBook.ADDED;
+                marks.set(mark, set, marks.get(mark, set) | 1L << tag);
+                marks.set(mark, cleared, marks.get(mark, cleared) & ~(1L << tag));
             }
-        }
+        });
         return marks;
     }
 
-    private void fold(Superstep step, TagBook book, Rows batch, int row, boolean added, KeyedRows marks) {
-        byte[] name = TagRows.name(batch, row).getBytes(US_ASCII);
-        int tag = book.numberOf(name);
-        // Ignore a new tag beyond the limit. That should not occur, since the node that logs a change refuses it.
-        if (tag == TagBook.UNKNOWN && added && book.tags() < TagRows.MAX_TAGS) {
-            tag = book.tags();
-            announce(step, name, tag);
+    /** Stores what partition 0 keeps on disk of the changes in a window's pass. */
+    void remember(Finish finish, long window) {
+        if (context.partition() != LoopContext.ORDERED_PARTITION) {
+            return;
         }
-        if (tag != TagBook.UNKNOWN) {
-            int mark = TagRows.insertAccount(batch, row, marks);
-            int set = added ? TagBook.ADDED : TagBook.REMOVED;
-            int cleared = added ? TagBook.REMOVED : TagBook.ADDED;
-            marks.set(mark, set, marks.get(mark, set) | 1L << tag);
-            marks.set(mark, cleared, marks.get(mark, cleared) & ~(1L << tag));
-        }
+        TagBook book = new TagBook(finish::table);
+        TagRows.forEach(finish.input(), (batch, row) -> {
+            if (TagRows.isStamped(batch, row)) {
+                Stamps.store(finish, window, batch, row);
+            }
+            if (!TagRows.adds(batch, row) && book.numberOf(TagRows.nameBytes(batch, row)) == TagBook.UNKNOWN) {
+                UnusedRemovals.store(finish, window, batch, row);
+            }
+        });
     }
 
     private void announce(Superstep step, byte[] name, int tag) {

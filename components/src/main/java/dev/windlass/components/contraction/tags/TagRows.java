@@ -9,12 +9,17 @@ import dev.windlass.components.link.AccountId;
 import dev.windlass.components.link.AccountIds;
 import dev.windlass.components.link.LinkRows;
 import dev.windlass.components.link.RowType;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.ObjIntConsumer;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Changes of tags as rows of the input. Field 1 is the account's key. After the {@link RowType}'s header come the length of the
- * tag's name, that name, and the account's text.
+ * tag's name, that name, and the account's text. If the length has its top bit set, <em>extras</em> come before the name: a byte of flags,
+ * and a stamp.
  */
 public final class TagRows {
     /** The most tags in a cluster, since an account's tags are the bits of one long. */
@@ -24,6 +29,12 @@ public final class TagRows {
     public static final int TIME = 0;
 
     public static final int ACCOUNT = 1;
+
+    public static final int EXTRA_BYTES = 1 + Long.BYTES;
+
+    private static final int HAS_EXTRAS = 0x80;
+    private static final int DATED = 1;
+    private static final int STAMPED = 2;
 
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9_-]{1,64}");
 
@@ -55,9 +66,77 @@ public final class TagRows {
         return rows;
     }
 
+    /**
+     * Returns a copy of plain rows with their extras.
+     *
+     * @param areDated whether the rows' times are their senders' own, by which they are ordered within a window
+     * @param stamps a number for each row, or null. Of all changes with one account, tag and stamp, only the first counts.
+     */
+    public static Rows withExtras(Rows plain, boolean areDated, long @Nullable [] stamps) {
+        Rows rows = new Rows(plain.width(), plain.size());
+        ByteBuffer head = ByteBuffer.allocate(1 + EXTRA_BYTES);
+        for (int row = 0; row < plain.size(); row++) {
+            rows.add(plain.get(row, TIME), plain.get(row, ACCOUNT));
+            RowType.of(plain, row).appendHeader(rows);
+            head.clear()
+                    .put((byte) (nameLength(plain, row) | HAS_EXTRAS))
+                    .put((byte) ((areDated ? DATED : 0) | (stamps == null ? 0 : STAMPED)))
+                    .putLong(stamps == null ? 0 : stamps[row]);
+            rows.appendBytes(head.array(), 0, head.capacity());
+            rows.appendBytes(plain.bytes(), nameOffset(plain, row), end(plain, row) - nameOffset(plain, row));
+        }
+        return rows;
+    }
+
+    /** Calls {@code visitor} with the batch and the row of each change of a tag in some input, in order. */
+    static void forEach(List<Rows> input, ObjIntConsumer<Rows> visitor) {
+        for (Rows batch : input) {
+            for (int row = 0; batch.hasBytes() && row < batch.size(); row++) {
+                RowType type = RowType.of(batch, row);
+                if (type == RowType.TAG_ADDED || type == RowType.TAG_REMOVED) {
+                    visitor.accept(batch, row);
+                }
+            }
+        }
+    }
+
+    static boolean adds(RowView rows, int row) {
+        return RowType.of(rows, row) == RowType.TAG_ADDED;
+    }
+
+    static boolean isDated(RowView rows, int row) {
+        return (flags(rows, row) & DATED) != 0;
+    }
+
+    static boolean isStamped(RowView rows, int row) {
+        return (flags(rows, row) & STAMPED) != 0;
+    }
+
+    static long stamp(RowView rows, int row) {
+        return ByteBuffer.wrap(rows.bytes()).getLong(nameOffset(rows, row) - Long.BYTES);
+    }
+
     public static String name(RowView rows, int row) {
+        return new String(nameBytes(rows, row), US_ASCII);
+    }
+
+    static byte[] nameBytes(RowView rows, int row) {
         int start = nameOffset(rows, row);
-        return new String(rows.bytes(), start, rows.bytes()[start - 1], US_ASCII);
+        return Arrays.copyOfRange(rows.bytes(), start, start + nameLength(rows, row));
+    }
+
+    /** Returns the length of the tag's name, that name and the account's text. With the account's key, they say what a row changes. */
+    static byte[] subject(RowView rows, int row) {
+        byte[] subject = Arrays.copyOfRange(rows.bytes(), nameOffset(rows, row) - 1, end(rows, row));
+        subject[0] = (byte) nameLength(rows, row);
+        return subject;
+    }
+
+    /** Adds the plain row that removes the tag of a {@link #subject}. */
+    static void addRemoval(Rows out, long account, byte[] subject) {
+        out.add(0, account);
+        RowType.TAG_REMOVED.appendHeader(out);
+        out.appendBytes(subject, 0, subject.length);
     }
 
     public static AccountId account(RowView rows, int row) {
@@ -67,12 +146,31 @@ public final class TagRows {
 
     /** Adds a row's account to {@code accounts} unless it is there, and returns its slot. */
     static int insertAccount(RowView rows, int row, KeyedRows accounts) {
-        int start = nameOffset(rows, row) + rows.bytes()[nameOffset(rows, row) - 1];
-        return accounts.insert(
-                rows.get(row, ACCOUNT), rows.bytes(), start, rows.bytesOffset(row) + rows.bytesLength(row) - start);
+        int start = nameOffset(rows, row) + nameLength(rows, row);
+        return accounts.insert(rows.get(row, ACCOUNT), rows.bytes(), start, end(rows, row) - start);
+    }
+
+    private static int nameLength(RowView rows, int row) {
+        return firstByte(rows, row) & ~HAS_EXTRAS;
+    }
+
+    private static int flags(RowView rows, int row) {
+        return hasExtras(rows, row) ? rows.bytes()[nameOffset(rows, row) - EXTRA_BYTES] : 0;
     }
 
     private static int nameOffset(RowView rows, int row) {
-        return rows.bytesOffset(row) + RowType.HEADER_BYTES + 1;
+        return rows.bytesOffset(row) + RowType.HEADER_BYTES + 1 + (hasExtras(rows, row) ? EXTRA_BYTES : 0);
+    }
+
+    private static boolean hasExtras(RowView rows, int row) {
+        return (firstByte(rows, row) & HAS_EXTRAS) != 0;
+    }
+
+    private static int firstByte(RowView rows, int row) {
+        return Byte.toUnsignedInt(rows.bytes()[rows.bytesOffset(row) + RowType.HEADER_BYTES]);
+    }
+
+    private static int end(RowView rows, int row) {
+        return rows.bytesOffset(row) + rows.bytesLength(row);
     }
 }

@@ -1,0 +1,15 @@
+# A changed file of tags brought back tags that had been removed
+
+**Found by** a model, while it designed [tags with times](../../decisions/files/tags-with-times.md).
+
+**How it showed.** A file of chargebacks was sent, an analyst cleared one account, and the file was sent again with a new row. The account had its tag again.
+
+**Cause.** Only whole batches were recognised, by a key made from their rows. One new row gave a batch a new key.
+
+**Fix.** `ingest` sends each row's time as its *stamp*. Partition 0 keeps a hash of each stamped change on disk, and drops a repeat (`Stamps`). [The decision](../../decisions/state/which-change-of-a-tag-counts.md) has the options.
+
+**Tests.** `IngestTagsIT.theOldRowsOfAChangedFile…`, on both clocks, and `TagOrderTest`.
+
+**Cost.** An entry of two 64-bit numbers on disk for each row, for good, and a lookup for each row that does not share a pass with an earlier window.
+
+**What is left.** Rows that 0.7.0 sent have no stamps, and a move does not carry stamps. In both cases the first run of a changed file can still bring a tag back.
