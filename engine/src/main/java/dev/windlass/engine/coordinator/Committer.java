@@ -146,7 +146,9 @@ final class Committer {
 
     /** Commits the windows that need no more work, or starts the next batch. */
     private Control goOn(Control control, List<Report> reports, boolean mayStart, long clusterTime) {
-        long knownBelow = reports.stream()
+        // A member without partitions has no input, so windows do not wait for it to hear of their close.
+        long knownBelow = control.plan().ownerMembers().stream()
+                .map(owner -> roster.current(owner, control.plan()).orElseThrow())
                 .mapToLong(report -> report.input().listedBelow())
                 .min()
                 .orElseThrow();
@@ -298,7 +300,8 @@ final class Committer {
                 scale.halvings(),
                 scale.spareHalvings(),
                 scale.retry(),
-                control.results().wantsPassBeforeInput(windows[0]));
+                control.results().wantsPassBeforeInput(windows[0]),
+                early.leavesInput());
     }
 
     private Control endBatch(Control control, Batch done, List<Report> reports, long clusterTime) {

@@ -90,13 +90,13 @@ final class EarlyPasses {
 
     private final NodeContext node;
     private final Timeout sinceLastStart;
+    private final FixedCosts fixed = new FixedCosts();
+
+    /** How long the last pass took that did not leave its input. */
     private long lastPassMillis;
 
-    /**
-     * The fixed cost of a short pass: how long it waits for its barriers and syncs, estimated from the last pass. It takes that long
-     * however little input it has.
-     */
-    private long fixedMillis;
+    /** Whether the pass that is starting or running leaves its input for a later one. */
+    private boolean leavesInput;
 
     private long computedBeforeMillis;
     private long superstepMillis = MAX_SUPERSTEP_MILLIS;
@@ -133,12 +133,16 @@ final class EarlyPasses {
     }
 
     void noteEnd(long supersteps, List<Report> reports, int owners) {
+        if (leavesInput) {
+            leavesInput = false;
+            return;
+        }
         lastPassMillis = sinceLastStart.elapsed();
         long waitedMillis = lastPassMillis - (computedMillis(reports) - computedBeforeMillis) / owners;
-        fixedMillis = Math.clamp(
+        fixed.add(Math.clamp(
                 waitedMillis * SUPERSTEPS_OF_SHORT_PASS / Math.max(SUPERSTEPS_OF_SHORT_PASS, supersteps),
                 0,
-                SUPERSTEPS_OF_SHORT_PASS * MAX_SUPERSTEP_MILLIS);
+                SUPERSTEPS_OF_SHORT_PASS * MAX_SUPERSTEP_MILLIS));
         reliefMillis = isRelieving ? lastPassMillis : reliefMillis;
         isRelieving = false;
         superstepMillis = Math.clamp(lastPassMillis / Math.max(1, supersteps), 1, MAX_SUPERSTEP_MILLIS);
@@ -239,7 +243,7 @@ final class EarlyPasses {
             passedAtClose = window;
             return true;
         }
-        if (wouldDelayClose(control, clusterTime, fixedMillis)) {
+        if (!hasTimeForInput(control, clusterTime)) {
             return false;
         }
         long worthAPass = node.tuning().passRecordsPerNode()
@@ -272,10 +276,16 @@ final class EarlyPasses {
         return spareMillis > 0 && !sinceLastStart.isWithin(spareMillis);
     }
 
-    /** Tells whether the open window has time for a pass that the job has asked for, and if so counts that. */
+    /**
+     * Tells whether the open window has time for a pass that the job has asked for, and if so counts that.
+     *
+     * <p>A window's first pass is worth starting even near the close, since the job may have work that must come before the window's
+     * input, and would otherwise make the last pass longer. It then {@linkplain #leavesInput leaves the input}, so that it can end as
+     * soon as that work does.
+     */
     boolean takeSpare(Control control, long clusterTime) {
         long window = control.published() + 1;
-        long leastMillis = Math.min(lastPassMillis, SUPERSTEPS_OF_SHORT_PASS * superstepMillis);
+        long leastMillis = control.passes().count() == 0 ? fixed.typicalMillis() / 2 : fixed.highMillis();
         if (!node.catalog().job().isIncremental()
                 || window < control.watermark().firstOpen()
                 || control.passes().count() >= MAX_SPARE_PASSES
@@ -283,7 +293,23 @@ final class EarlyPasses {
             return false;
         }
         sparePasses++;
+        leavesInput = !hasTimeForInput(control, clusterTime);
         return true;
+    }
+
+    /** Tells whether the pass that is starting must take no input. */
+    boolean leavesInput() {
+        return leavesInput;
+    }
+
+    /**
+     * Tells whether a pass with input that starts now is likely to have passed its barriers by the close. A window's first pass has
+     * about half as many again if the job has work of its own, some of which may come before the input.
+     */
+    private boolean hasTimeForInput(Control control, long clusterTime) {
+        boolean mayWorkFirst =
+                control.passes().count() == 0 && control.results().wake() <= control.published() + 1;
+        return !wouldDelayClose(control, clusterTime, fixed.highMillis() * (mayWorkFirst ? 3 : 2) / 2);
     }
 
     /**
@@ -337,7 +363,9 @@ final class EarlyPasses {
             return !isGrid && waiting >= worthAPass / RELIEF_DIVISOR && endsJustInTime(untilDueMillis);
         }
         return waiting >= worthAPass
-                || (untilDueMillis <= reliefMillis + fixedMillis / 2 + Coordinator.TICK_MILLIS
+                || (untilDueMillis
+                                <= Math.max(reliefMillis + fixed.highMillis() / 2, fixed.highMillis())
+                                        + Coordinator.TICK_MILLIS
                         && (!isGrid || untilDueMillis > lastPassMillis));
     }
 

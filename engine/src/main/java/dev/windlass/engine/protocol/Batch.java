@@ -20,6 +20,7 @@ import dev.windlass.api.Retry;
  * @param spareHalvings how often to halve the heap for the job's own work, for the same reason
  * @param retry whether the job has failed in an earlier attempt at the first window
  * @param beforeInput whether this is a pass over one window that takes no input, as the job has asked
+ * @param leavesInput whether this early pass takes no input either, since it could then not end before the window's close
  */
 public record Batch(
         long number,
@@ -34,7 +35,8 @@ public record Batch(
         int halvings,
         int spareHalvings,
         Retry retry,
-        boolean beforeInput) {
+        boolean beforeInput,
+        boolean leavesInput) {
     /**
      * The most passes that a window may have while it is open. The remaining eighth of the limit is kept for the input that is
      * waiting when it closes.

@@ -225,7 +225,7 @@ final class BatchRun {
      * small.
      */
     private void takeInput(long window) {
-        if (batch.beforeInput()) {
+        if (batch.beforeInput() || batch.leavesInput()) {
             places().forEach(place -> passes[place] = preparer(place).takeNone(window));
             return;
         }

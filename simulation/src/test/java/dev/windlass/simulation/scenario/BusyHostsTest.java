@@ -1,0 +1,209 @@
+package dev.windlass.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.windlass.api.Aggregate;
+import dev.windlass.api.Dataflow;
+import dev.windlass.api.Finish;
+import dev.windlass.api.Job;
+import dev.windlass.api.JobPlan;
+import dev.windlass.api.Loop;
+import dev.windlass.api.PublishedWindow;
+import dev.windlass.api.Rows;
+import dev.windlass.api.Schema;
+import dev.windlass.api.Superstep;
+import dev.windlass.engine.ClockMode;
+import dev.windlass.engine.WriterTerms;
+import dev.windlass.engine.calls.ClusterStatus;
+import dev.windlass.engine.calls.Engine;
+import dev.windlass.simulation.check.Writer;
+import dev.windlass.simulation.workload.Workload;
+import dev.windlass.simulation.world.Topology.Port;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** What a closed window waits for where messages are slow, so that a pass is mostly waiting. */
+class BusyHostsTest {
+    /**
+     * Has the supersteps of the components job under a stream of removals. Every second window first changes what earlier ones left,
+     * input then takes some supersteps, and a search goes on for as long as there is time to spare.
+     */
+    private static final class LinksAndRemovals implements Workload, Job {
+        private static final int SUPERSTEPS_OF_CHANGE = 8;
+        private static final int SUPERSTEPS_OF_INPUT = 7;
+        private static final Aggregate HAS_INPUT = Aggregate.sum("has-input");
+
+        private final boolean removes;
+
+        LinksAndRemovals(boolean removes) {
+            this.removes = removes;
+        }
+
+        @Override
+        public void define(Dataflow flow) {
+            flow.declare(Finish.WAKE, HAS_INPUT);
+            flow.source(Schema.of(Long.class)).window().iterateIncrementally(context -> new Loop() {
+                private final int changing =
+                        removes && context.pass() == 0 && context.window() % 2 == 0 ? SUPERSTEPS_OF_CHANGE : 0;
+
+                @Override
+                public void entry(Superstep step) {
+                    goOn(step, !step.input().isEmpty());
+                }
+
+                @Override
+                public void step(Superstep step) {
+                    goOn(step, step.aggregated(HAS_INPUT) > 0);
+                }
+
+                private void goOn(Superstep step, boolean hasInput) {
+                    step.contribute(HAS_INPUT, hasInput ? 1 : 0);
+                    if (step.number() + 1 < changing + (hasInput ? SUPERSTEPS_OF_INPUT : 0)
+                            || (removes
+                                    && !step.headroom().isClosed()
+                                    && step.headroom().spareSupersteps() > 0)) {
+                        step.voteToContinue();
+                    }
+                }
+
+                @Override
+                public void finish(Finish finish) {
+                    if (removes) {
+                        finish.wakeAt(context.window());
+                    }
+                }
+            });
+        }
+
+        @Override
+        public JobPlan plan() {
+            return JobPlan.of(this, Map.of());
+        }
+
+        @Override
+        public void addRecord(Rows batch, long time, RandomGenerator random) {
+            batch.add(time);
+        }
+
+        @Override
+        public List<String> read(PublishedWindow window) {
+            return List.of();
+        }
+
+        @Override
+        public Workload.Model newModel() {
+            return new Workload.Model() {
+                @Override
+                public void apply(long window, Rows records) {}
+
+                @Override
+                public List<String> facts() {
+                    return List.of();
+                }
+            };
+        }
+    }
+
+    private final Scenario s = new Scenario(1);
+
+    /** A window is published too late for a whole pass over the next, but not for that window's change alone. */
+    @Test
+    void workThatMustComeBeforeTheInputIsDoneWhileTheWindowIsOpen() {
+        underTraffic(new LinksAndRemovals(/* removes= */ true), () -> {
+            delayAll(28);
+            s.world.sleep(20_000);
+            List<Integer> passesWithInput = new ArrayList<>();
+            s.probe.superstep = (place, step) -> {
+                if (step.number() == 0
+                        && place.window() % 2 == 0
+                        && !step.input().isEmpty()) {
+                    passesWithInput.add(place.pass());
+                }
+            };
+            s.world.sleep(20_000);
+
+            assertThat(passesWithInput).isNotEmpty().doesNotContain(0);
+        });
+    }
+
+    /** In every third window a pass takes over 300 ms, and in the others a tenth of that. */
+    @Test
+    void aQuickPassIsNoReasonToStartTheNextNearTheClose() {
+        underTraffic(new LinksAndRemovals(/* removes= */ false), () -> {
+            s.world.start(() -> {
+                while (true) {
+                    long now = s.clients.watermark().now();
+                    delayAll((now + 500) / s.windowMillis % 3 == 0 ? 35 : 3);
+                    s.world.sleep(10);
+                }
+            });
+            s.world.sleep(10_000);
+            List<Long> millisLeft = new ArrayList<>();
+            s.probe.superstep = (place, step) -> {
+                if (place.partition() == 0 && step.number() == 0) {
+                    millisLeft.add(s.cluster.settings().startOf(place.window() + 1)
+                            - s.clients.watermark().now());
+                }
+            };
+            s.world.sleep(20_000);
+
+            assertThat(millisLeft).hasSizeGreaterThanOrEqualTo(19).noneMatch(left -> left > 0 && left < 250);
+        });
+    }
+
+    @Test
+    void aMemberWithoutPartitionsNeedNotHearOfAClose() {
+        s.partitions = 2;
+        s.run(() -> {
+            s.submit(0, 10);
+            ClusterStatus status = s.clients.status();
+            int idle = IntStream.range(0, s.nodes)
+                    .filter(node -> status.nodes().get(node).partitions() == 0 && node != status.coordinator())
+                    .max()
+                    .orElseThrow();
+            s.cluster.site().topology().cutPort(Port.ENGINE, s.cluster.nodes(), List.of(idle));
+            Engine coordinator = s.cluster.engine(status.coordinator());
+            s.world.start(() -> coordinator.advanceWatermark(s.windowMillis));
+            s.world.sleep(300);
+
+            assertThat(coordinator.summary(0, Duration.ZERO).records()).isEqualTo(10);
+        });
+    }
+
+    private void delayAll(int millis) {
+        s.cluster.nodes().forEach(node -> s.cluster.process(node).machine().setSendDelayMicros(1_000L * millis));
+    }
+
+    private void underTraffic(Workload job, Runnable script) {
+        s.partitions = s.nodes;
+        s.clock = ClockMode.WALL;
+        s.grace = Duration.ZERO;
+        s.maxRetryWait = Duration.ZERO;
+        s.tuning = s.tuning.withPassRecordsPerNode(4);
+        s.workload = job;
+        s.run(() -> {
+            s.world.start(this::keepWriting);
+            script.run();
+        });
+    }
+
+    /** Sends one batch after another, and its mark as soon as the last batch of a window has its verdict. */
+    private void keepWriting() {
+        Writer client = s.clients.newWriter();
+        long marked = 0;
+        while (true) {
+            long now = s.clients.watermark().now();
+            if (now / s.windowMillis > marked / s.windowMillis) {
+                var _ = client.mark("a", now, WriterTerms.lasting(Duration.ofSeconds(10)));
+                marked = now;
+            }
+            client.submitAt(now);
+            s.world.sleep(Math.clamp(s.windowMillis - s.clients.watermark().now() % s.windowMillis, 1, 20));
+        }
+    }
+}
