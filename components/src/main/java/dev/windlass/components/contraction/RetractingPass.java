@@ -47,7 +47,8 @@ import org.jspecify.annotations.Nullable;
  * waiting for the repair's last few supersteps. For a removal that had to be {@linkplain Preparation prepared}, the engine keeps them
  * waiting until its {@link Move} has ended.
  *
- * <p>Windows come first. Once they are <em>late</em>, no pass holds or begins such work for a while. So a cluster catches up after a
+ * <p>Windows come first. A hold belongs in a pass over an open window, so a closed one without spare time leaves it to the next.
+ * Once windows are <em>late</em>, no pass holds, searches or begins such work for a while. So a cluster catches up after a
  * failure or a burst before it removes anything, and a cluster that stays late applies all removals of that time with one hold.
  *
  * <p>A preparation's supersteps are long, so it pauses as soon as a pass has no time to spare. But it always gets a {@linkplain
@@ -97,6 +98,9 @@ final class RetractingPass implements Loop {
      */
     private static final int PAUSE_BEFORE_MOVE_MILLIS = 3_000;
 
+    /** A repair that began this long ago no longer waits for a window that has a pass while it is open. */
+    private static final int WAIT_FOR_OPEN_PASS_MILLIS = 3_000;
+
     /**
      * Without time to spare, a repair runs in only this many of a window's passes, since each pass has to copy the repair's state and
      * perhaps save it.
@@ -127,6 +131,8 @@ final class RetractingPass implements Loop {
          * {@link RetractingPass#BUSY_PASSES} allows.
          */
         IS_BUSY,
+        /** The window has had time for background work while it was open, or has it in this pass. */
+        IS_ON_TIME,
         HAS_BEGUN_LINKS,
         HAS_ENDED_ROUND
     }
@@ -184,6 +190,11 @@ final class RetractingPass implements Loop {
     public void entry(Superstep step) {
         flags.set(Flag.MARKS, Marking.isDue(step, context) && Work.MARKING.mayRun(step));
         flags.set(Flag.PUTS_WORK_OFF, noteLateness(step));
+        flags.set(
+                Flag.IS_ON_TIME,
+                step.headroom().isClosed()
+                        ? context.pass() > 0
+                        : step.headroom().spareSupersteps() > 0);
         flags.set(Flag.HOLDS, shouldHold(step));
         if (shouldMergeRepairs(step)) {
             Register.SUSPENDED_REPAIR.set(step, 0);
@@ -201,7 +212,10 @@ final class RetractingPass implements Loop {
         flags.set(
                 Flag.LETS_REPAIR_WAIT,
                 Work.REPAIR.mayRun(step)
-                        && (flags.is(Flag.IS_BUSY) || Register.REPAIR_WAITS.get(step) != 0 || lacksTimeToPrepare(step))
+                        && (flags.is(Flag.IS_BUSY)
+                                || Register.REPAIR_WAITS.get(step) != 0
+                                || lacksTimeToPrepare(step)
+                                || putsSearchOff(step))
                         && !flags.is(Flag.HOLDS));
         if (Work.REPAIR.mayRun(step) && !flags.is(Flag.LETS_REPAIR_WAIT)) {
             resume(step, repair, Register.SUSPENDED_REPAIR, LOST_REPAIR);
@@ -275,6 +289,7 @@ final class RetractingPass implements Loop {
         finish.publish(Rebuild.LACKING_DISK, Register.REPAIR_LACKS_DISK.get(finish));
         boolean isAtStake = !lacksRoom
                 && !(flags.is(Flag.PUTS_WORK_OFF) && Register.REPAIR_WAITS.get(finish) != 0)
+                && !putsSearchOff(finish)
                 && Register.SUSPENDED_REPAIR.get(finish) != 0
                 && window > Register.REPAIR_WINDOW.get(finish) + WINDOWS_OF_YOUNG_REPAIR;
         finish.publish(Finish.WORK_AT_STAKE, isAtStake ? 1 : 0);
@@ -289,7 +304,9 @@ final class RetractingPass implements Loop {
         Sweep.publish(finish, window, effort);
         if (Move.isUnderWay(finish)) {
             finish.passBeforeInput(window);
-        } else if (awaitsMove && !flags.is(Flag.PUTS_WORK_OFF)) {
+        } else if (awaitsMove
+                && !flags.is(Flag.PUTS_WORK_OFF)
+                && (flags.is(Flag.IS_ON_TIME) || hasWaitedLong(finish, window))) {
             finish.passBeforeInput(window + 1);
         }
         if (Work.REPAIR.mayRun(finish) && HeightKeeper.hasWork(ForestPhase.live(finish, window))) {
@@ -327,7 +344,13 @@ final class RetractingPass implements Loop {
      * pass's heap or disk.
      */
     private boolean hasTime(Superstep step) {
-        return Background.hasTime(step) && (step.number() < SUPERSTEPS_PER_HOLD || !heights.needsAnotherPass());
+        return mayLengthen(step) && (step.number() < SUPERSTEPS_PER_HOLD || !heights.needsAnotherPass());
+    }
+
+    /** Tells whether the pass has time for a further superstep. A window that is on time owes background work no minimum. */
+    private boolean mayLengthen(Superstep step) {
+        return Background.hasTime(step)
+                && (!flags.is(Flag.IS_ON_TIME) || step.headroom().spareSupersteps() > 0);
     }
 
     private boolean hasTimeForRepair(Superstep step) {
@@ -364,7 +387,9 @@ final class RetractingPass implements Loop {
      */
     private boolean noteLateness(Superstep step) {
         Headroom room = step.headroom();
-        boolean isLate = room.spareSupersteps() < (room.isBehind() ? SUPERSTEPS_PER_HOLD : 1);
+        boolean isLate = room.isBehind()
+                ? room.spareSupersteps() < SUPERSTEPS_PER_HOLD
+                : room.spareSupersteps() == 0 && !room.isClosed();
         if (!isLate) {
             Register.LATE_FROM.set(step, 0);
         } else if (context.pass() == 0 && Register.LATE_FROM.get(step) == 0) {
@@ -375,6 +400,15 @@ final class RetractingPass implements Loop {
                 : LATE_PAUSE_MILLIS;
         return Register.LATE_FROM.get(step) != 0
                 && context.window() < Register.LATE_FROM.get(step) + pause / context.windowMillis();
+    }
+
+    /** Tells whether an ordinary repair rests because windows are late. It could not take effect anyway, and would slow every superstep. */
+    private boolean putsSearchOff(LoopPhase phase) {
+        return flags.is(Flag.PUTS_WORK_OFF) && !Preparation.isUnderWay(phase) && Repair.superstepsOwed(phase) == 0;
+    }
+
+    private boolean hasWaitedLong(LoopPhase phase, long window) {
+        return (window - Register.REPAIR_WINDOW.get(phase)) * context.windowMillis() >= WAIT_FOR_OPEN_PASS_MILLIS;
     }
 
     private boolean putsRoundOff() {
@@ -408,9 +442,12 @@ final class RetractingPass implements Loop {
             case READING, MOVING -> false;
             case READY -> step.isBeforeInput();
         };
+        boolean mayDelayLinks = !step.headroom().isClosed()
+                || step.headroom().spareSupersteps() > 0
+                || hasWaitedLong(step, context.window());
         return context.pass() == 0
                 && mayTakeEffect
-                && (step.isBeforeInput() || !flags.is(Flag.PUTS_WORK_OFF))
+                && (step.isBeforeInput() || (mayDelayLinks && !flags.is(Flag.PUTS_WORK_OFF)))
                 && Work.TAKING_EFFECT.mayRun(step)
                 && (fitsWhole || Register.REPAIR_WAITS.get(step) != 0);
     }
@@ -426,7 +463,7 @@ final class RetractingPass implements Loop {
         heights.receive(step);
         advanceAll(step);
         Rebuild.Phase now = Rebuild.phase(step);
-        if (heights.send(liveFlood(step), secondFlood(step)) && Background.hasTime(step)) {
+        if (heights.send(liveFlood(step), secondFlood(step)) && mayLengthen(step)) {
             step.voteToContinue();
         }
         if (now != before && before != Rebuild.Phase.IDLE) {
@@ -532,7 +569,7 @@ final class RetractingPass implements Loop {
             case null -> {
                 repair.end();
                 release(step, /* inVain= */ false);
-                if (!pauses && Preparation.isUnderWay(step) && RepairPlan.isDue(step) && Background.hasTime(step)) {
+                if (!pauses && Preparation.isUnderWay(step) && RepairPlan.isDue(step) && mayLengthen(step)) {
                     step.voteToContinue();
                 }
             }

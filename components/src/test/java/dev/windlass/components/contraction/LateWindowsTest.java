@@ -95,16 +95,7 @@ class LateWindowsTest {
             assertThat(window).isLessThan(40);
             run(List.of());
         }
-        runner.setSpare(new PassHeadroom(
-                Long.MAX_VALUE,
-                /* reservedBytes= */ 0,
-                Long.MAX_VALUE,
-                Long.MAX_VALUE,
-                _ -> 100,
-                /* isClosed= */ true,
-                /* isBehind= */ false,
-                1,
-                Retry.NONE));
+        runner.setSpare(onceClosed(100));
         WindowRun closed = run(List.of());
 
         assertThat(closed.supersteps()).isLessThanOrEqualTo(USUAL_SUPERSTEPS);
@@ -123,6 +114,45 @@ class LateWindowsTest {
             runWithRemoval();
             assertThat(applied()).isEqualTo(retractions - 1);
         }
+    }
+
+    @Test
+    void aSearchThatHasBegunRestsWhileWindowsAreLate() {
+        runner.setSpare(spare(1, /* isBehind= */ false));
+        runWithRemoval();
+        run(List.of());
+        fallBehind(0);
+
+        assertThat(IntStream.range(0, 10).mapToLong(_ -> run(List.of()).messages()))
+                .containsOnly(0L);
+
+        runner.setSpare(PassHeadroom.UNLIMITED);
+        run(List.of());
+        assertThat(applied()).isEqualTo(1);
+    }
+
+    @Test
+    void windowsThatGetTheirFirstPassOnlyOnceTheyHaveClosedSeldomWaitForARepair() {
+        IntStream.range(0, 3).forEach(_ -> runWithRemoval());
+        runner.setSpare(onceClosed(0));
+        int[] supersteps = IntStream.range(0, 30).map(_ -> runWithRemoval()).toArray();
+
+        assertThat(IntStream.of(supersteps).filter(count -> count > USUAL_SUPERSTEPS))
+                .hasSizeLessThanOrEqualTo(10);
+        assertThat(applied()).isGreaterThan(retractions - 8);
+    }
+
+    private static PassHeadroom onceClosed(int supersteps) {
+        return new PassHeadroom(
+                Long.MAX_VALUE,
+                /* reservedBytes= */ 0,
+                Long.MAX_VALUE,
+                Long.MAX_VALUE,
+                _ -> supersteps,
+                /* isClosed= */ true,
+                /* isBehind= */ false,
+                1,
+                Retry.NONE);
     }
 
     private void fallBehind(int spareSupersteps) {

@@ -50,6 +50,7 @@ final class Committer {
     private final long batchRecords;
     private final NodeContext node;
     private final EarlyPasses early;
+    private final Grants grants;
     private final EmptyWindows empty;
     private final CatchingUp catchingUp = new CatchingUp();
     private final PassScale scale;
@@ -79,6 +80,7 @@ final class Committer {
         this.batchRecords = node.tuning().limit(Limit.BATCH_RECORDS);
         this.node = node;
         this.early = new EarlyPasses(node);
+        this.grants = new Grants(node.settings(), early::superstepMillis);
         this.empty = new EmptyWindows(node);
         this.roster = roster;
     }
@@ -176,8 +178,8 @@ final class Committer {
                         new long[] {window},
                         true,
                         window < control.watermark().firstOpen()
-                                ? early.spareOnceClosed(control, window, /* othersWait= */ false)
-                                : early.spareWhileOpen(control, clusterTime),
+                                ? grants.onceClosed(control, window, /* othersWait= */ false, clusterTime)
+                                : grants.whileOpen(control, clusterTime),
                         clusterTime);
             }
             return commitEmptyBelow(control, knownBelow, clusterTime);
@@ -211,14 +213,14 @@ final class Committer {
             boolean runsAlone = hasBegun(control, window) || control.results().wantsPassBeforeInput(window);
             long[] first = firstBatchOf(waiting, runsAlone ? 1 : beforeDue, control, reports);
             SpareTime spare = isEmpty
-                    ? early.spareWithoutInput(control, window)
-                    : early.spareOnceClosed(
-                            control, window, first.length < waiting.size() && !empty.keepsPace(control));
+                    ? grants.withoutInput(control, window)
+                    : grants.onceClosed(
+                            control, window, first.length < waiting.size() && !empty.keepsPace(control), clusterTime);
             boolean isLateAndDue = window >= due
                     && passes.count() == 0
                     && window + 1 < control.watermark().firstOpen();
-            spare = isLateAndDue ? early.spareAsIfOpen() : spare;
-            start(control, reports, first, false, isReplayed ? early.spareWithoutHurry() : spare, clusterTime);
+            spare = isLateAndDue ? grants.asIfOpen() : spare;
+            start(control, reports, first, false, isReplayed ? grants.withoutHurry() : spare, clusterTime);
         }
         return commitEmptyBelow(control, waiting.getFirst().window(), clusterTime);
     }
@@ -296,7 +298,7 @@ final class Committer {
                 control.watermark().clock() == ClockMode.WALL && !ReplayPace.appliesTo(windows[0], control)
                         ? control.watermark().firstOpen() - 1
                         : 0,
-                Overtime.orElse(spareTime, node.settings(), control, windows, clusterTime),
+                grants.withOvertime(spareTime, control, windows, clusterTime),
                 scale.halvings(),
                 scale.spareHalvings(),
                 scale.retry(),

@@ -7,7 +7,6 @@ import dev.windlass.engine.health.Timeout;
 import dev.windlass.engine.protocol.Batch;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Report;
-import dev.windlass.engine.protocol.SpareTime;
 import dev.windlass.engine.protocol.WindowCount;
 import java.util.Collection;
 import java.util.List;
@@ -65,17 +64,6 @@ final class EarlyPasses {
     /** A pass has a fixed cost, so while input pours in the next one waits as long as the last one took, up to this. */
     private static final long MAX_REST_MILLIS = 500;
 
-    /** The job's own work may delay a closed window by up to a quarter of the window's length. */
-    private static final int CLOSED_SPARE_DIVISOR = 4;
-
-    /** The job still gets spare time with this many windows waiting, since a loaded cluster with short windows always has a few. */
-    private static final int MAX_WAITING_WITH_SPARE = 3;
-
-    /** On the manual clock no window is due, so the job's own work has this long unless input waits. */
-    private static final long MANUAL_SPARE_MILLIS = 30_000;
-
-    private static final long LEAST_SPARE_WITHOUT_INPUT_MILLIS = 2_000;
-
     /**
      * The estimate of a superstep's time is capped at this. A pass whose supersteps took longer was slow because of its input, or of
      * a failure.
@@ -100,7 +88,6 @@ final class EarlyPasses {
 
     private long computedBeforeMillis;
     private long superstepMillis = MAX_SUPERSTEP_MILLIS;
-    private long lastClosedWithSpare = -1;
     private int sparePasses;
 
     /** The last window that got a pass as it was being closed. */
@@ -154,55 +141,9 @@ final class EarlyPasses {
                 .sum();
     }
 
-    /**
-     * Returns the time for the job's own work in a pass over a window that is still open. The pass should be over
-     * before the window is due, and leave time for its input.
-     */
-    SpareTime spareWhileOpen(Control control, long clusterTime) {
-        long untilDue = Math.abs(dueAt(control.published() + 1) - clusterTime);
-        long millis = Math.min(untilDue * 3 / 4, spareAsIfOpen().millis());
-        return new SpareTime(
-                control.watermark().clock() == ClockMode.WALL ? millis : MANUAL_SPARE_MILLIS, superstepMillis);
-    }
-
-    /**
-     * Returns the spare time that a window's first pass has in a cluster that is on time. It assumes that supersteps
-     * take almost no time, since the last pass is no guide, so only the clock ends the work.
-     */
-    SpareTime spareAsIfOpen() {
-        return new SpareTime(node.settings().window().toMillis() / 2, 1);
-    }
-
-    /** Returns the spare time for a pass that delays nobody, as on the manual clock. */
-    SpareTime spareWithoutHurry() {
-        return new SpareTime(MANUAL_SPARE_MILLIS, superstepMillis);
-    }
-
-    SpareTime spareOnceClosed(Control control, long window, boolean othersWait) {
-        boolean isWall = control.watermark().clock() == ClockMode.WALL;
-        boolean isBehind = othersWait
-                || (isWall
-                        && window + MAX_WAITING_WITH_SPARE < control.watermark().firstOpen());
-        long millis = isWall ? node.settings().window().toMillis() / CLOSED_SPARE_DIVISOR : MANUAL_SPARE_MILLIS;
-        // The spare time is for all of a window's passes together, so only the first gets it.
-        boolean hasHadIt = window == lastClosedWithSpare;
-        lastClosedWithSpare = window;
-        return new SpareTime(isBehind || hasHadIt ? 0 : millis, superstepMillis);
-    }
-
-    /**
-     * Returns the spare time for a window without input, which runs only for the job's own work. Small work should end in it, as it
-     * would if no other windows were waiting.
-     */
-    SpareTime spareWithoutInput(Control control, long window) {
-        long least = Math.min(
-                LEAST_SPARE_WITHOUT_INPUT_MILLIS, node.settings().window().toMillis() / CLOSED_SPARE_DIVISOR);
-        return new SpareTime(
-                Math.max(
-                        least,
-                        spareOnceClosed(control, window, /* othersWait= */ false)
-                                .millis()),
-                superstepMillis);
+    /** Returns what a superstep has lately cost, which is at least 1 ms. */
+    long superstepMillis() {
+        return superstepMillis;
     }
 
     /** Tells whether a pass could take any input of the window after the published one. */

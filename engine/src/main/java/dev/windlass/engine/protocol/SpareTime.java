@@ -4,12 +4,16 @@ package dev.windlass.engine.protocol;
  * How long a pass may last for the sake of the job's own background work.
  *
  * @param superstepMillis what a superstep has lately cost, at least 1
- * @param isOvertime whether this time may make windows late. If so, each window of a batch gets it, counted from when that window
- *     starts to run.
  */
-public record SpareTime(long millis, long superstepMillis, boolean isOvertime) {
-    public SpareTime(long millis, long superstepMillis) {
-        this(millis, superstepMillis, /* isOvertime= */ false);
+public record SpareTime(long millis, long superstepMillis, Kind kind) {
+    /** What the time means for the windows that wait. */
+    public enum Kind {
+        /** It ends early if another window closes on the wall clock. */
+        YIELDING,
+        /** It lasts although windows close. */
+        FIRM,
+        /** It is firm, and each window of a batch gets it, counted from when that window starts to run. */
+        OVERTIME
     }
 
     public int superstepsAfter(long elapsedMillis) {

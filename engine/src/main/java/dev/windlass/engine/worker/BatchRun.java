@@ -35,10 +35,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
-import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,8 +46,6 @@ final class BatchRun {
     private static final int MAX_WINDOWS_AT_ONCE = 16;
 
     private static final int HEAP_PER_SPARE_BYTE = 4;
-
-    private static final int USUAL_SUPERSTEPS = 5;
 
     private final NodeContext node;
     private final Plan plan;
@@ -280,7 +276,7 @@ final class BatchRun {
                         batch.reservedMemoryBytes(),
                         batch.spareDiskBytes(),
                         spareHeapBytes(),
-                        spareSupersteps(index),
+                        new SpareClock(node, batch, index)::superstepsAfter,
                         batch.lastDue() > 0 && batch.windows()[index] <= batch.lastDue(),
                         batch.windows()[index] < batch.lastDue(),
                         partitionsPerThread,
@@ -297,27 +293,6 @@ final class BatchRun {
     private long spareHeapBytes() {
         long ofNode = node.settings().memoryBytes() / HEAP_PER_SPARE_BYTE;
         return (ofNode >> batch.spareHalvings()) / Math.max(1, partitions.size());
-    }
-
-    /**
-     * Returns how many supersteps the job may still spend on its own work in a window. One that has closed gets its
-     * spare time on top of the supersteps that its input usually takes.
-     */
-    private IntUnaryOperator spareSupersteps(int index) {
-        boolean isOvertime = batch.spareTime().isOvertime();
-        if (!isOvertime && index > 0 && index < batch.windows().length - 1) {
-            return _ -> 0;
-        }
-        int usual = !isOvertime && batch.windows()[index] <= batch.lastDue() ? USUAL_SUPERSTEPS : 0;
-        AtomicLong since = new AtomicLong(node.fibers().now());
-        return superstep -> {
-            long now = node.fibers().now();
-            if (superstep <= usual) {
-                since.set(now);
-                return batch.spareTime().superstepsAfter(0);
-            }
-            return batch.spareTime().superstepsAfter(now - since.get());
-        };
     }
 
     private WindowLoop.Share share(int place, PartitionLoop loop, List<Rows> input) {
