@@ -69,7 +69,7 @@ public final class Layout {
     }
 
     /** Returns how many partitions a worker must be able to hold. */
-    int mostOf(int node) {
+    public int mostOf(int node) {
         return Math.max(counts.getOrDefault(node, 0), mostAfterLoss);
     }
 

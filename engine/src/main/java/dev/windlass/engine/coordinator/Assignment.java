@@ -47,6 +47,9 @@ final class Assignment {
      */
     private static final int MISSING_NODES_BORNE = 10;
 
+    /** The slowness of a node that is set aside. One partition there weighs more than any other node's whole load. */
+    private static final double SLOWNESS_OF_ONE_ASIDE = 1e6;
+
     private static final Comparator<Share> BY_SIZE = Comparator.comparingInt(Share::size);
 
     private final Plan old;
@@ -65,6 +68,7 @@ final class Assignment {
     private final Set<Handover> begun = new HashSet<>();
     private final Set<Integer> cold = new HashSet<>();
     private IntToDoubleFunction slowness = _ -> 1;
+    private Set<Integer> aside = Set.of();
     private boolean awaitsReturn;
 
     /** A partition that should go to another node. */
@@ -125,6 +129,11 @@ final class Assignment {
         slowness = byNode;
     }
 
+    /** Has the {@link #handovers} move all partitions off these nodes that fit elsewhere. They may still get orphans. */
+    void noteSetAside(Set<Integer> nodes) {
+        aside = nodes;
+    }
+
     /**
      * Tells the {@link #handovers} whether missing nodes are expected back. If so, they make no new copy just to even
      * out a little, since that would be undone on the return.
@@ -166,8 +175,13 @@ final class Assignment {
                         });
             }
         }
-        // No node gets more partitions than this, since the budget has reserved memory for no more.
-        int most = Layout.mostAfterLoss(old.shape().partitions(), workers(), List.of());
+        // No node gets more partitions than this, since the budget has reserved memory for no more. Nodes are set aside
+        // only if it has found room for all partitions on the rest.
+        long working =
+                shares.keySet().stream().filter(node -> !aside.contains(node)).count();
+        int most = Math.max(
+                Layout.mostAfterLoss(old.shape().partitions(), workers(), List.of()),
+                Math.ceilDiv(old.shape().partitions(), (int) Math.max(1, working)));
         handovers.addAll(handOverToHolders(after, most));
         while (true) {
             Share needy = Collections.min(after.values(), Comparator.comparingDouble(share -> timeOf(share, 1)));
@@ -257,7 +271,8 @@ final class Assignment {
     }
 
     private double timeOf(Share share, int further) {
-        return (share.size() + further) * slowness.applyAsDouble(share.node());
+        return (share.size() + further)
+                * (aside.contains(share.node()) ? SLOWNESS_OF_ONE_ASIDE : slowness.applyAsDouble(share.node()));
     }
 
     boolean isReady(Handover handover) {
@@ -389,6 +404,11 @@ final class Assignment {
     /** Returns the nodes that would own partitions if all were up. */
     static List<Integer> workersIfAllUp(Plan plan, Lineup lineup) {
         return workers(plan, lineup.nodes().boxed().toList(), lineup.retiring());
+    }
+
+    /** Returns the members of a plan that may own partitions. */
+    static List<Integer> workersOf(Plan plan, Lineup lineup) {
+        return workers(plan, plan.members().stream().map(Plan.Member::node).toList(), lineup.retiring());
     }
 
     private static List<Integer> workers(Plan old, List<Integer> members, Set<Integer> retiring) {

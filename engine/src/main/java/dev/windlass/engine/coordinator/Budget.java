@@ -70,6 +70,21 @@ final class Budget {
     /** The stored sizes of one node's partitions may be wrong by 1/32 of its memory. */
     private static final int CAPACITY_PER_TOLERATED_BYTE = 32;
 
+    /**
+     * Nodes are set aside only if the rest would then need less than this share of their memory, after a further loss.
+     * It is under the share that brings a warning.
+     */
+    private static final double SHARE_TO_SET_ASIDE = 0.7;
+
+    /**
+     * The same, where the rest get more partitions than memory is reserved for. That takes from the job's spare room,
+     * which must stay as large as the state.
+     */
+    private static final double SHARE_TO_SET_ASIDE_UNRESERVED = 0.5;
+
+    /** Nodes stay aside until the need is this many times what allowed it. */
+    private static final double GROWTH_WHILE_ASIDE = 1.2;
+
     private final NodeContext node;
     private final Roster roster;
     private final Footprints footprints;
@@ -95,6 +110,9 @@ final class Budget {
     private @Nullable Room shortage;
     private @Nullable Room diskAfterAnyLoss;
     private int[] nodesToSpare = {};
+
+    /** The share of the fullest node's memory that one partition needs without waiting input, or 0 until that is known. */
+    private double shareOfAPartition;
 
     Budget(NodeContext node, Roster roster) {
         this.node = node;
@@ -150,6 +168,9 @@ final class Budget {
                 .map(room -> new Forecast(room, 0))
                 .or(() -> MemoryForecast.of(layout, live, pendingBytes).map(this::settle))
                 .ifPresent(memory -> forecasts.put(Resource.MEMORY, memory));
+        MemoryForecast.of(layout, live, 0)
+                .map(forecast -> forecast.reserving(reservedOf(Resource.MEMORY)).room())
+                .ifPresent(room -> shareOfAPartition = room.share() / layout.mostOf(room.node()));
         boolean allUp = live.size() == roster.lineup().count();
         Forecast plainDisk = DiskForecast.of(layout, live, allUp, pendingBytes);
         roomsForJob.clear();
@@ -293,16 +314,47 @@ final class Budget {
 
     /**
      * Returns by how much to multiply the job's reserve for one partition: all copies of all partitions for disk, and for memory the
-     * most partitions on one node after a loss.
+     * most partitions on one node, now or after a loss.
      */
     private long takersOf(Resource resource, Plan plan) {
         int partitions = plan.owners().length;
         return resource == Resource.DISK
                 ? (long) partitions * DISK_COPIES
-                : Layout.mostAfterLoss(
-                        partitions,
-                        Assignment.workersIfAllUp(plan, roster.lineup()),
-                        roster.lineup().losableZones());
+                : Math.max(reservedPartitions(plan), Math.ceilDiv(partitions, plan.ownerNodes().length));
+    }
+
+    /** Returns for how many partitions each node keeps memory. */
+    private int reservedPartitions(Plan plan) {
+        return Layout.mostAfterLoss(
+                plan.owners().length,
+                Assignment.workersIfAllUp(plan, roster.lineup()),
+                roster.lineup().losableZones());
+    }
+
+    /**
+     * Tells whether these nodes alone have ample memory for all partitions, also after the loss of some of them.
+     *
+     * @param haveThem whether they were found to before, and so need less to spare
+     */
+    boolean hasMemoryOn(List<Integer> nodes, Plan plan, boolean haveThem) {
+        if (shareOfAPartition == 0) {
+            return haveThem;
+        }
+        int partitions = plan.owners().length;
+        int reserved = reservedPartitions(plan);
+        int afterLoss = Layout.mostAfterLoss(partitions, nodes, roster.lineup().losableZones());
+        boolean isReserved = Math.ceilDiv(partitions, nodes.size()) <= reserved;
+        double limit =
+                (isReserved ? SHARE_TO_SET_ASIDE : SHARE_TO_SET_ASIDE_UNRESERVED) * (haveThem ? GROWTH_WHILE_ASIDE : 1);
+        boolean isShort = shortage != null && shortage.resource() == Resource.MEMORY;
+        return afterLoss <= reserved || (afterLoss * shareOfAPartition < limit && (isReserved || !isShort));
+    }
+
+    /** Tells whether the other nodes' disks could hold all copies of ledgers if so many nodes held none. */
+    boolean haveDisksRoomWithout(int nodes) {
+        Room disks = roomsForJob.get(Resource.DISK);
+        int all = roster.lineup().count();
+        return nodesToSpare.length == 0 && (disks == null || disks.share() * all < RELIEVED_SHARE * (all - nodes));
     }
 
     private void noteReserve(Resource resource, Aggregate forEachPartition, Control control) {

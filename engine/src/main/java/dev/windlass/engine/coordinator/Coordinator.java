@@ -108,7 +108,8 @@ final class Coordinator {
         this.wroteAt = succession.claimedAt();
         // A predecessor that has made way because it is slow has not been silent, and gets as long to answer as any
         // node.
-        int silentNode = node.view().isSlow(succession.predecessor()) ? -1 : succession.predecessor();
+        int predecessor = succession.predecessor();
+        int silentNode = node.view().isSlow(predecessor) || node.view().isSetAside(predecessor) ? -1 : predecessor;
         this.roster = new Roster(fibers::now, node.lineup(), silentNode, succession.starvation());
         this.rounds = fibers.newScope();
         this.quarantine = new Quarantine(
@@ -446,8 +447,10 @@ final class Coordinator {
     }
 
     private boolean isLull(Control control) {
+        // Windows that are late because of slow owners would never leave a pause, so those are relieved between two.
         boolean idle = committer.batch() == null
-                && control.published() + 1 == control.watermark().firstOpen();
+                && (control.published() + 1 == control.watermark().firstOpen()
+                        || placement.relievesSlowOwners(control.plan()));
         return idle
                 && (fibers.now() - committedAt < TimeLimits.RENEW_MILLIS
                         || millisUntilDue() > LULL_MILLIS

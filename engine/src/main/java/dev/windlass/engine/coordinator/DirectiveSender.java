@@ -149,7 +149,8 @@ final class DirectiveSender {
                                 IntStream.concat(IntStream.of(quarantine.untestedNodes()), cutOffNodes()),
                                 IntStream.concat(budget.nodesToSpare(), placement.sparedNodes()))
                         .toArray(),
-                roster.nodes().filter(this::saysItIsCutOff).toArray());
+                roster.nodes().filter(this::saysItIsCutOff).toArray(),
+                placement.nodesSetAside());
         return lastStandings;
     }
 

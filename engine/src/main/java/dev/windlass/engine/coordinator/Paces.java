@@ -14,7 +14,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,9 +25,8 @@ import org.slf4j.LoggerFactory;
  * <p>It compares their time for each message row, over periods in which loops have taken long enough to matter. A machine with far
  * more rows than its share is left out, since a busy partition would be as slow anywhere.
  *
- * <p>Fewer partitions help little where each has a core of its own, or where the machine stalls now and then. So the slowest
- * machines are <em>spared</em>: they own a partition only if no other node may take it, and get no new copies of ledgers. They still
- * serve as standbys. See journal/decisions/loop/what-a-window-waits-for.md.
+ * <p>Fewer partitions help little where each has a core of its own. So the slowest machines go to the {@link Sidelines}
+ * instead. See journal/decisions/loop/what-a-window-waits-for.md.
  */
 final class Paces {
     private static final Logger LOG = LoggerFactory.getLogger(Paces.class);
@@ -42,22 +40,15 @@ final class Paces {
 
     private static final double MOST_SLOWNESS = 3;
 
-    private static final double SPARED_FROM_SLOWNESS = 2.5;
-
-    /**
-     * At most one node in so many is relieved of its partitions for being slow, so that the cluster loses under a tenth
-     * of its capacity.
-     */
-    private static final int NODES_PER_SPARED = 6;
-
-    /**
-     * The slowness that is reported for a node that is to own no partitions. It is so high that one partition there
-     * weighs more than any other node's whole load.
-     */
-    private static final double SLOWNESS_OF_SPARED = 1e6;
+    private static final double FAR_SLOWER = 2.5;
 
     /** A machine counts as slow only after so many slow periods in a row, since a new process is slow until its code is compiled. */
     private static final int PERIODS_TO_BE_SLOW = 2;
+
+    /** Below this slowness it takes more periods, since the time for a row often swings that much for a minute. */
+    private static final double PLAINLY_SLOW = 2;
+
+    private static final int PERIODS_TO_BE_A_LITTLE_SLOW = 6;
 
     /** A slow machine counts as recovered only after so many good periods in a row, since it may only look better for having less work. */
     private static final int PERIODS_TO_RECOVER = 4;
@@ -76,7 +67,6 @@ final class Paces {
     private final Map<Integer, Pace> paces = new HashMap<>();
     private Map<Plan.Member, Effort> atStart = Map.of();
     private List<Directive.Pace> described;
-    private List<Integer> spared = List.of();
     private long epoch;
     private boolean areLoopsBusy;
 
@@ -94,14 +84,6 @@ final class Paces {
 
     /** Returns how many times as long as a typical node one is reckoned to take. */
     double slownessOf(int node) {
-        return spared.contains(node) ? SLOWNESS_OF_SPARED : measuredSlownessOf(node);
-    }
-
-    IntStream sparedNodes() {
-        return spared.stream().mapToInt(Integer::intValue);
-    }
-
-    private double measuredSlownessOf(int node) {
         Pace pace = paces.get(node);
         return pace == null ? 1 : pace.slowness;
     }
@@ -111,18 +93,12 @@ final class Paces {
         return areLoopsBusy;
     }
 
-    void review(Plan plan) {
-        endPeriodIfDue(plan);
-        List<Integer> slowest = paces.keySet().stream()
-                .filter(node -> measuredSlownessOf(node) >= SPARED_FROM_SLOWNESS)
-                .sorted()
-                .toList();
-        spared = slowest.size() * NODES_PER_SPARED <= plan.members().size()
-                ? slowest
-                : slowest.stream().filter(spared::contains).toList();
+    boolean isFarSlower(int node) {
+        return slownessOf(node) >= FAR_SLOWER;
     }
 
-    private void endPeriodIfDue(Plan plan) {
+    /** Ends the period if it is due, or if a new plan has cut it short. */
+    void review(Plan plan) {
         if (plan.epoch() == epoch && sinceLook.isWithin(PERIOD_MILLIS)) {
             return;
         }
@@ -155,9 +131,9 @@ final class Paces {
         }
         // A node that was relieved of all work gives no new measurement. Repeat its old one, so that the period counts
         // towards its next trial with a full share.
-        spared.stream()
-                .filter(node -> !efforts.containsKey(node))
-                .forEach(node -> judge(List.of(node), measuredSlownessOf(node)));
+        paces.keySet().stream()
+                .filter(node -> slownessOf(node) > 1 && !efforts.containsKey(node))
+                .forEach(node -> judge(List.of(node), slownessOf(node)));
         List<Machine> machines = machinesOf(efforts, plan);
         if (machines.size() >= FEWEST_MACHINES) {
             double usualMillis = Outliers.lowerMedian(
@@ -183,9 +159,9 @@ final class Paces {
     }
 
     private void judge(List<Integer> machine, double ratio) {
-        double before = measuredSlownessOf(machine.getFirst());
+        double before = slownessOf(machine.getFirst());
         machine.forEach(node -> paces.computeIfAbsent(node, _ -> new Pace()).note(ratio));
-        double after = measuredSlownessOf(machine.getFirst());
+        double after = slownessOf(machine.getFirst());
         if (after > before) {
             LOG.warn(
                     "Nodes {} take {} times as long as the others for their work, and get fewer partitions",
@@ -215,7 +191,7 @@ final class Paces {
     }
 
     /** One node's slowness. It moves in steps of a half, since each change moves partitions. */
-    private static final class Pace {
+    static final class Pace {
         private final Deque<Double> ratios = new ArrayDeque<>();
         private int periodsToTrial = FIRST_PERIODS_TO_TRIAL;
         private int slowPeriods;
@@ -249,17 +225,21 @@ final class Paces {
                 firstRatio = ratio;
             }
             ratios.addFirst(ratio);
-            if (ratios.size() > PERIODS_TO_RECOVER) {
+            if (ratios.size() > PERIODS_TO_BE_A_LITTLE_SLOW) {
                 ratios.removeLast();
             }
-            double least = ratios.stream().limit(PERIODS_TO_BE_SLOW).reduce(MOST_SLOWNESS, Math::min);
+            double least = leastOf(PERIODS_TO_BE_SLOW) >= PLAINLY_SLOW
+                    ? leastOf(PERIODS_TO_BE_SLOW)
+                    : leastOf(PERIODS_TO_BE_A_LITTLE_SLOW);
             slowPeriods = slowness > 1 ? slowPeriods + 1 : 0;
             if (slowPeriods >= periodsToTrial) {
                 periodsToTrial = Math.min(2 * periodsToTrial, MOST_PERIODS_TO_TRIAL);
                 slowness = 1;
-            } else if (ratios.size() >= PERIODS_TO_BE_SLOW && least >= SLOW) {
+            } else if (least >= SLOW) {
                 slowness = Math.max(slowness, Math.floor(2 * least) / 2);
-            } else if (ratios.stream().allMatch(recent -> recent < Math.max(RECOVERED, firstRatio / SLOW))) {
+            } else if (ratios.stream()
+                    .limit(PERIODS_TO_RECOVER)
+                    .allMatch(recent -> recent < Math.max(RECOVERED, firstRatio / SLOW))) {
                 slowness = 1;
             }
             if (slowness != before) {
@@ -268,6 +248,11 @@ final class Paces {
             if (slowness < before) {
                 ratios.clear();
             }
+        }
+
+        /** Returns the least of the last so many ratios, or 0 if there are fewer. */
+        private double leastOf(int periods) {
+            return ratios.size() < periods ? 0 : ratios.stream().limit(periods).reduce(MOST_SLOWNESS, Math::min);
         }
     }
 }

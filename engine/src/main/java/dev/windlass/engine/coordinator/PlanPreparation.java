@@ -48,6 +48,7 @@ final class PlanPreparation {
     private final Budget budget;
     private final Standbys standbys;
     private final Paces paces;
+    private final Sidelines sidelines;
     private final WarmUps warmUps;
     private final Machines machines;
     private final Timeout sinceReview;
@@ -57,7 +58,7 @@ final class PlanPreparation {
     private @Nullable Plan reviewed;
     private List<Assignment.Handover> handovers = List.of();
     private Set<Integer> opening = Set.of();
-    private boolean allReady;
+    private Set<Integer> loading = Set.of();
     private int unprotected;
     private long reviewedChanges;
 
@@ -65,6 +66,8 @@ final class PlanPreparation {
             NodeContext node, Roster roster, Quarantine quarantine, Damage damage, Budget budget, Machines machines) {
         this.machines = machines;
         this.paces = new Paces(node.fibers()::now, roster, node.view().paces());
+        this.sidelines = new Sidelines(
+                node.fibers()::now, roster, budget, paces, node.view().nodesSetAside());
         this.warmUps = new WarmUps(node.fibers()::now, roster);
         this.damage = damage;
         this.quarantine = quarantine;
@@ -92,6 +95,7 @@ final class PlanPreparation {
         assignment.noteAwaitsReturn(awaitsReturn(plan));
         members.stream().filter(warmUps::isCold).forEach(member -> assignment.noteCold(member.node()));
         assignment.noteSlowness(paces::slownessOf);
+        assignment.noteSetAside(sidelines.nodes());
         return assignment;
     }
 
@@ -117,6 +121,9 @@ final class PlanPreparation {
 
     /** Brings each node's {@link Duties} up to date with the stored plan and the latest reports. */
     void review(Plan plan) {
+        if (sidelines.review(plan, loading)) {
+            sinceReview.stop();
+        }
         // Review once in each round at most, since that reads every node's report. Skip it while a member is dead,
         // whose duties must stay until the next plan.
         if ((isReviewed(plan)
@@ -141,9 +148,11 @@ final class PlanPreparation {
         warmUps.review(plan, paces.areLoopsBusy(), node.view().progress().published());
         Assignment assignment = assignment(plan, plan.members());
         handovers = assignment.handovers();
-        long ready = handovers.stream().filter(assignment::isReady).count();
-        allReady = ready == handovers.size();
-        someReady.runWhile(ready > 0);
+        loading = handovers.stream()
+                .filter(handover -> !assignment.isReady(handover))
+                .map(Assignment.Handover::to)
+                .collect(Collectors.toSet());
+        someReady.runWhile(handovers.stream().anyMatch(assignment::isReady));
 
         boolean wanted = node.tuning().standbys() != Tuning.Standbys.NONE;
         Copies copies = assignment.copies();
@@ -175,7 +184,11 @@ final class PlanPreparation {
 
     /** Returns the nodes that are too slow to get new copies of ledgers, but remain members of the plan. */
     IntStream sparedNodes() {
-        return paces.sparedNodes();
+        return sidelines.sparedOfCopies();
+    }
+
+    int[] nodesSetAside() {
+        return sidelines.nodes().stream().mapToInt(Integer::intValue).toArray();
     }
 
     List<String> zoneWarnings() {
@@ -204,8 +217,14 @@ final class PlanPreparation {
         return isReviewed(plan)
                 && (!workIsAtStake || someReady.hasReached(MAX_WAIT_FOR_WORK_MILLIS))
                 && someReady.isRunning()
-                && ((allReady && lull && !awaitsRestOfAMachine(plan)) || someReady.hasReached(MAX_HANDOVER_WAIT_MILLIS))
+                && ((loading.isEmpty() && lull && !awaitsRestOfAMachine(plan))
+                        || someReady.hasReached(MAX_HANDOVER_WAIT_MILLIS))
                 && roster.all(plan, report -> report.loop().ready());
+    }
+
+    /** Tells whether the handovers take partitions from nodes that are set aside. */
+    boolean relievesSlowOwners(Plan plan) {
+        return handovers.stream().anyMatch(handover -> sidelines.nodes().contains(plan.owners()[handover.partition()]));
     }
 
     private boolean awaitsReturn(Plan plan) {

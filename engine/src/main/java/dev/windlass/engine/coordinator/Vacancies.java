@@ -25,7 +25,7 @@ import java.util.stream.IntStream;
  * than a lease claims it. Judging by the record, and not by messages, means that two voters who cannot reach each other
  * do not depose each other in turn.
  *
- * <p>A coordinator that seems to have crashed is succeeded at once. So is one that has found itself slow, or that was
+ * <p>A coordinator that seems to have crashed is succeeded at once. So is one that has found itself slow or is set aside, or that was
  * {@linkplain Promptness always on time} and now shows no sign of life. It may live on, but its next write fails, and
  * readers never take its word for the latest window.
  *
@@ -253,14 +253,22 @@ final class Vacancies {
         return cell;
     }
 
+    /** Returns how unfit for the office a voter is: 0 if it is well, 1 if it is set aside, and 2 if it is slow. */
+    private int standingOf(int voter) {
+        return node.view().isSlow(voter) ? 2 : node.view().isSetAside(voter) ? 1 : 0;
+    }
+
     private long millisUntilVacant(Cell<Control> cell, Timeout unchanged, Timeout storeUp, long lookMillis) {
         long staggerMillis = STAGGER_MILLIS * (node.id() - (holder >= 0 && holder < node.id() ? 1 : 0));
+        if (standingOf(holder) > standingOf(node.id())
+                && node.view().term() == cell.value().term()) {
+            return 0;
+        }
         if (node.view().isSlow(node.id())) {
             // Claim the office much later, so that this node gets it only if no other voter does.
             staggerMillis += 2 * TimeLimits.TAKEOVER_MILLIS;
-        } else if (node.view().isSlow(holder)
-                && node.view().term() == cell.value().term()) {
-            return 0;
+        } else if (node.view().isSetAside(node.id())) {
+            staggerMillis += STAGGER_MILLIS * node.lineup().voters();
         }
         Timeout sinceCrash = crashes.get(holder);
         if (cell.value().term() == crashedTerm && sinceCrash != null && sinceCrash.isWithin(RECENT_CRASH_MILLIS)) {

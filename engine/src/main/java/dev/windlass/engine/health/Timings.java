@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param lastStall the last time that its process stood still, if it has
  * @param leastCpuMicros the least CPU time that the computation has used, or 0 if that is unknown
  * @param diskHangs whether some call to its disk has not returned for seconds
+ * @param wakeUps all that it has timed since its process started
  */
 public record Timings(
         List<Peer> peers,
@@ -21,7 +22,8 @@ public record Timings(
         int highDiskMillis,
         @Nullable Stall lastStall,
         int leastCpuMicros,
-        boolean diskHangs) {
+        boolean diskHangs,
+        WakeUps wakeUps) {
     /** The mean time that a node has taken to sync a small write for this one, with the way there and back. */
     public record Peer(int node, int millis) {}
 

@@ -88,6 +88,12 @@ public interface Scheduler {
     CompletableFuture<Long> doStandardWork(long delayMillis);
 
     /**
+     * Sleeps {@code count} times in a row, on a thread that queues behind no other work. The result is by how many
+     * microseconds the sleeps have ended late in all.
+     */
+    CompletableFuture<Long> nap(int count, long millis);
+
+    /**
      * Lets other fibers run while copies of {@code work} run, and returns their completed future. The copies must share
      * one pool of work, because those that have not started when another ends may never run.
      */

@@ -33,6 +33,7 @@ public final class ThreadScheduler implements Scheduler {
     private final ComputePool queryThreads;
     private final Semaphore longQueries;
     private final StandardWork standardWork = new StandardWork();
+    private final Naps naps = new Naps();
     private final int cores;
 
     public ThreadScheduler(int cores) {
@@ -160,6 +161,11 @@ public final class ThreadScheduler implements Scheduler {
         } finally {
             turn.lock();
         }
+    }
+
+    @Override
+    public CompletableFuture<Long> nap(int count, long millis) {
+        return naps.take(count, millis);
     }
 
     @Override

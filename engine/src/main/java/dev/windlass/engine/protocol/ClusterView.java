@@ -71,6 +71,7 @@ public final class ClusterView {
     private volatile int[] downNodes = {};
     private int[] excludedNodes = {};
     private volatile List<SlowNode> slowNodes = List.of();
+    private volatile int[] nodesSetAside = {};
     private List<Directive.Pace> paces = List.of();
     private @Nullable Batch batch;
     private @Nullable Allowance allowance;
@@ -113,6 +114,7 @@ public final class ClusterView {
         downNodes = directive.standings().down();
         excludedNodes = directive.standings().excluded();
         slowNodes = directive.standings().slow();
+        nodesSetAside = directive.standings().setAside();
         plansWhenFoundSlow.keySet().removeIf(node -> !isSlow(node));
         slowNodes.forEach(slow -> plansWhenFoundSlow.putIfAbsent(slow.node(), plan));
         announcedFollowers = directive.followers();
@@ -270,6 +272,24 @@ public final class ClusterView {
     /** Tells whether the coordinator has found a node slow. Any thread may call this. */
     public boolean isSlow(int node) {
         return !slowNodes.isEmpty() && slowNodes.stream().anyMatch(slow -> slow.node() == node);
+    }
+
+    /** Returns the nodes that are set aside, in order. */
+    public int[] nodesSetAside() {
+        return nodesSetAside;
+    }
+
+    /**
+     * Tells whether a node is set aside for being somewhat slow, so that no window should wait for it. Any thread may
+     * call this.
+     */
+    public boolean isSetAside(int node) {
+        return Arrays.binarySearch(nodesSetAside, node) >= 0;
+    }
+
+    /** Tells whether the coordinator has ordered a pass, as last heard. */
+    public boolean hasBatch() {
+        return batch != null;
     }
 
     /** Refuses a client of the given node if that is slow, since any other node will serve it sooner. Any thread may call this. */

@@ -85,8 +85,10 @@ public record Directive(
      * @param spared those that get no new copies of ledgers, because they are somewhat slow or have yet to show that they are not,
      *     or because their disks are nearly full
      * @param cutOff those that report that they cannot reach the stores
+     * @param setAside those that are somewhat slow, and own no partitions while the others have room
      */
-    public record Standings(int[] down, int[] excluded, List<SlowNode> slow, int[] spared, int[] cutOff) {}
+    public record Standings(
+            int[] down, int[] excluded, List<SlowNode> slow, int[] spared, int[] cutOff, int[] setAside) {}
 
     /**
      * What lets a node serve clients.

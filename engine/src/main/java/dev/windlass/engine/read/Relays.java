@@ -73,7 +73,8 @@ public final class Relays {
             if (lineup.contains(other)
                     && !node.rpc().isLate(other)
                     && !node.view().isDown(other)
-                    && !node.view().isSlow(other)) {
+                    && !node.view().isSlow(other)
+                    && !node.view().isSetAside(other)) {
                 return other;
             }
         }

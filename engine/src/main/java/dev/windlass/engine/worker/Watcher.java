@@ -3,6 +3,7 @@ package dev.windlass.engine.worker;
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.health.Outliers;
 import dev.windlass.engine.health.Timings;
+import dev.windlass.engine.health.WakeUps;
 import dev.windlass.engine.platform.Lineup;
 import dev.windlass.engine.platform.Pulse;
 import dev.windlass.engine.platform.Scheduler;
@@ -30,6 +31,9 @@ final class Watcher {
     /** Everything is measured about this often. */
     private static final long INTERVAL_MILLIS = 1_000;
 
+    private static final long NAP_MILLIS = 25;
+    private static final int NAPS_AT_ONCE = 20;
+
     private final NodeContext node;
     private final Fibers fibers;
     private final Scheduler scheduler;
@@ -37,6 +41,7 @@ final class Watcher {
     private final Samples processor = new Samples(OWN_SAMPLES);
     private final Samples cpuMicros = new Samples(OWN_SAMPLES);
     private final Samples disk = new Samples(OWN_SAMPLES);
+    private WakeUps wakeUps = WakeUps.NONE;
     private int[] downNodes = {};
     private volatile Stall lastStall = new Stall(0, 0, 0);
 
@@ -59,6 +64,7 @@ final class Watcher {
         scheduler.followPulse((_, lateMillis) -> noteBeat(Pulse.INTERVAL.toMillis() + lateMillis));
         fibers.spawn(this::probePeers);
         fibers.spawn(this::timeOwnMachine);
+        fibers.spawn(this::timeWakeUps);
     }
 
     /** A node that is down is forgotten, so that its silence does not count as slowness when it returns. */
@@ -85,7 +91,8 @@ final class Watcher {
                         ? null
                         : new Timings.Stall(stall.number(), stall.millis(), fibers.now() - stall.endedAt()),
                 cpuMicros.least(),
-                node.platform().disk().hasHungCall());
+                node.platform().disk().hasHungCall(),
+                wakeUps);
     }
 
     private void probePeers() {
@@ -141,6 +148,20 @@ final class Watcher {
             processor.add(workMillis);
             cpuMicros.add(() -> usedMicros);
             disk.add(stopwatch(fibers.now(), node.platform().disk().probe(0)));
+        }
+    }
+
+    /**
+     * Times how late this process wakes while the cluster runs passes, which is when others wait for it. An idle cluster
+     * is spared the cost, but for the nodes that have to show that they are well again.
+     */
+    private void timeWakeUps() {
+        while (true) {
+            node.view()
+                    .changed()
+                    .await(() -> node.view().hasBatch() || node.view().isSetAside(node.id()));
+            long lateMicros = fibers.await(scheduler.nap(NAPS_AT_ONCE, NAP_MILLIS));
+            wakeUps = wakeUps.plus(new WakeUps(NAPS_AT_ONCE, lateMicros));
         }
     }
 

@@ -65,9 +65,10 @@ class OutliersTest {
 
     @Test
     void aProcessorThatAnswersAtOnceButComputesSlowlyStandsOut() {
-        Timings fast = new Timings(List.of(), 4, 5, 1, null, 0, false);
+        Timings fast = new Timings(List.of(), 4, 5, 1, null, 0, false, WakeUps.NONE);
 
-        assertThat(outliers.review(Map.of(0, fast, 1, new Timings(List.of(), 80, 90, 1, null, 0, false), 2, fast)))
+        assertThat(outliers.review(
+                        Map.of(0, fast, 1, new Timings(List.of(), 80, 90, 1, null, 0, false, WakeUps.NONE), 2, fast)))
                 .containsExactly(entry(1, Bottleneck.PROCESSOR));
     }
 
@@ -85,11 +86,11 @@ class OutliersTest {
 
     @Test
     void whatANodeSeesOfItselfNamesTheBottleneck() {
-        assertThat(new Timings(List.of(), 5, 20, 3, null, 0, false).explain(300))
+        assertThat(new Timings(List.of(), 5, 20, 3, null, 0, false, WakeUps.NONE).explain(300))
                 .isEqualTo(Bottleneck.NETWORK);
-        assertThat(new Timings(List.of(), 5, 20, 250, null, 0, false).explain(300))
+        assertThat(new Timings(List.of(), 5, 20, 250, null, 0, false, WakeUps.NONE).explain(300))
                 .isEqualTo(Bottleneck.DISK);
-        assertThat(new Timings(List.of(), 90, 600, 3, null, 0, false).explain(300))
+        assertThat(new Timings(List.of(), 90, 600, 3, null, 0, false, WakeUps.NONE).explain(300))
                 .isEqualTo(Bottleneck.PROCESSOR);
     }
 
@@ -98,7 +99,8 @@ class OutliersTest {
                 .boxed()
                 .collect(Collectors.toMap(
                         node -> node,
-                        node -> new Timings(List.of(), micros[node] / 1_000, 0, 0, null, micros[node], false))));
+                        node -> new Timings(
+                                List.of(), micros[node] / 1_000, 0, 0, null, micros[node], false, WakeUps.NONE))));
     }
 
     /** Has every node watch all others, and see the delay that the function gives for a watcher and a node. */
@@ -117,6 +119,7 @@ class OutliersTest {
                                 0,
                                 null,
                                 0,
-                                false))));
+                                false,
+                                WakeUps.NONE))));
     }
 }

@@ -100,6 +100,16 @@ final class SimScheduler implements Scheduler {
         return done;
     }
 
+    @Override
+    public CompletableFuture<Long> nap(int count, long millis) {
+        long dueAt = monotonicMillis() + count * millis;
+        CompletableFuture<Void> naps = timer(millis);
+        for (int nap = 1; nap < count; nap++) {
+            naps = naps.thenCompose(_ -> timer(millis));
+        }
+        return naps.thenApply(_ -> 1_000 * (monotonicMillis() - dueAt));
+    }
+
     private long computeMicros() {
         int limit = world.chance(LONG_COMPUTE_CHANCE) ? MAX_LONG_COMPUTE_MICROS : MAX_COMPUTE_MICROS;
         return process.machine().slowed(world.random().nextInt(limit));
