@@ -10,7 +10,9 @@ import dev.windlass.engine.calls.GatheredRead;
 import dev.windlass.simulation.workload.Components;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -45,7 +47,7 @@ class StutteringLookupsTest {
             s.clients.publish(3);
             s.world.sleep(5_000);
             s.cluster.nodes().forEach(node -> s.cluster.process(node).machine().setSendDelayMicros(WAY_MICROS));
-            s.cluster.nodes().forEach(this::stutter);
+            s.cluster.nodes().forEach(node -> stutter(node, new SplittableRandom(node)));
 
             List<CompletableFuture<?>> replies = new ArrayList<>();
             s.cluster.nodes().forEach(_ -> replies.add(CompletableFuture.completedFuture(null)));
@@ -64,17 +66,18 @@ class StutteringLookupsTest {
         });
     }
 
-    private void stutter(int node) {
+    /** Each machine draws its stops by itself. Drawn from the world, they would change with every timer that the engine sets. */
+    private void stutter(int node, RandomGenerator stops) {
         s.cluster.process(node).resume();
-        long running = micros(MEAN_STOP_MICROS * (100.0 - PERCENT_STOPPED[node]) / PERCENT_STOPPED[node]);
+        long running = micros(stops, MEAN_STOP_MICROS * (100.0 - PERCENT_STOPPED[node]) / PERCENT_STOPPED[node]);
         if (isStuttering) {
             s.world.after(running, s.cluster.process(node)::pause);
-            s.world.after(running + micros(MEAN_STOP_MICROS), () -> stutter(node));
+            s.world.after(running + micros(stops, MEAN_STOP_MICROS), () -> stutter(node, stops));
         }
     }
 
-    private long micros(double mean) {
-        return 1 + (long) (mean * s.world.random().nextExponential());
+    private static long micros(RandomGenerator stops, double mean) {
+        return 1 + (long) (mean * stops.nextExponential());
     }
 
     private CompletableFuture<?> lookUp(int node, CompletableFuture<?> replyBefore) {
