@@ -10,4 +10,4 @@
 
 **Test.** `BrokerOutagesTest.theGroupsWriterIsRenewed…`.
 
-**Cost.** Windows wait for as long as Kafka is down, or as a running source is cut off from all of it. A source that is started during the outage [renews nothing](restart-in-an-outage-lapses-the-group.md).
+**Cost.** Windows wait for as long as Kafka is down, or as a running source is cut off from all of it. A source that was started during the outage [needed another fix](restart-in-an-outage-lapses-the-group.md).

@@ -15,6 +15,7 @@ import dev.windlass.kafka.source.brokers.PartitionLag;
 import dev.windlass.kafka.source.brokers.SourceTopic;
 import dev.windlass.kafka.source.closing.Closer;
 import dev.windlass.kafka.source.closing.GroupWriter;
+import dev.windlass.kafka.source.closing.WriterKeeper;
 import dev.windlass.kafka.source.delivery.BookmarkStore;
 import dev.windlass.kafka.source.delivery.Commits;
 import dev.windlass.kafka.source.delivery.Delivery;
@@ -136,17 +137,28 @@ public final class KafkaSource {
      * @throws KafkaException or {@link WindlassException} for a failure that trying again cannot mend
      */
     public void run() throws InterruptedException {
+        try (WriterKeeper keeper = new WriterKeeper(settings, client)) {
+            if (parser.tag() == null) {
+                keeper.start();
+            }
+            runBeside(keeper);
+        }
+    }
+
+    private void runBeside(WriterKeeper keeper) throws InterruptedException {
         while (!stopping) {
             try (SourceTopic topics = new SourceTopic(settings)) {
+                keeper.noteConnection(topics);
                 Optional<Start> start = Optional.empty();
                 while (start.isEmpty() && !stopping) {
                     start = tryToStart(topics);
                 }
                 if (start.isPresent()) {
-                    feed(topics, start.get());
+                    feed(topics, start.get(), keeper);
                 }
 
             } catch (Clients.Unresolved e) {
+                keeper.noteConnection(null);
                 tolerate(e);
                 Thread.sleep(RETRY_PAUSE);
             }
@@ -200,7 +212,7 @@ public final class KafkaSource {
         return Optional.empty();
     }
 
-    private void feed(SourceTopic topics, Start start) throws InterruptedException {
+    private void feed(SourceTopic topics, Start start, WriterKeeper keeper) throws InterruptedException {
         Commits commits = start.commits();
         groupOffsets = topics.groupOffsets();
         int feedBytes =
@@ -227,7 +239,7 @@ public final class KafkaSource {
             Feeds feeds = new Feeds(means, start.offsets(), feedBytes);
             runningFeeds = feeds;
             ExecutorService readers = Executors.newVirtualThreadPerTaskExecutor();
-            var _ = readers.submit(closer::outlastKafkaOutages);
+            keeper.noteCloser(closer);
             Lookahead lookahead = new Lookahead(means, readers);
             LeapChecks leapChecks = new LeapChecks(means, readers);
             LetterTopic letterTopic = new LetterTopic(topics, readers);

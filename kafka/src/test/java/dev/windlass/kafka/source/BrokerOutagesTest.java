@@ -3,11 +3,9 @@ package dev.windlass.kafka.source;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.kafka.Broker;
-import dev.windlass.kafka.SourceStats.Dependency;
 import dev.windlass.kafka.source.brokers.SourceTopic;
 import dev.windlass.kafka.source.delivery.Commits;
 import dev.windlass.kafka.source.time.PartitionSighting;
-import dev.windlass.knownbugs.KnownBug;
 import java.time.Duration;
 import java.util.Map;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -33,7 +31,6 @@ class BrokerOutagesTest extends SourceFixture {
     }
 
     @Test
-    @KnownBug(fails = "the marks since the restart")
     void soIsItByASourceThatStartsMeanwhile() throws Exception {
         produce(0, 0, 1, 0);
         Running first = start(Duration.ZERO, NEVER);
@@ -43,9 +40,8 @@ class BrokerOutagesTest extends SourceFixture {
         broker.stop();
         try {
             long before = cluster.marks.get();
-            KafkaSource second = start(Duration.ZERO, NEVER).source();
-            await(() -> second.stats().waitingFor().contains(Dependency.KAFKA));
-            assertThat(cluster.marks.get()).as("the marks since the restart").isGreaterThan(before);
+            start(Duration.ZERO, NEVER);
+            await(() -> cluster.marks.get() >= before + 3);
         } finally {
             broker.start();
         }

@@ -2,7 +2,6 @@ package dev.windlass.kafka.source.closing;
 
 import dev.windlass.client.Status;
 import dev.windlass.client.WindlassClient;
-import dev.windlass.client.WindlassException;
 import dev.windlass.kafka.Futures;
 import dev.windlass.kafka.SourceSettings;
 import dev.windlass.kafka.source.brokers.LogProbe;
@@ -38,8 +37,6 @@ public final class Closer {
      * checks to see that a partition has passed a window.
      */
     private static final Duration HASTY_LOOK_INTERVAL = Duration.ofMillis(10);
-
-    private static final Duration RENEWAL_CHECK_INTERVAL = Duration.ofMillis(500);
 
     private static final Duration HASTE = Duration.ofMillis(500);
 
@@ -349,21 +346,8 @@ public final class Closer {
         statusDueNanos = countedFromNanos;
     }
 
-    /**
-     * Keeps the group's writer from lapsing while no broker at all answers, until it is interrupted. Looks renew it otherwise, but they
-     * then hang or fail, and so does the source's main loop.
-     */
-    public Void outlastKafkaOutages() throws InterruptedException {
-        while (true) {
-            Thread.sleep(RENEWAL_CHECK_INTERVAL);
-            try {
-                if (writer.isOverdue() && !topics.hasAnsweringBroker()) {
-                    writer.renew(cluster);
-                }
-            } catch (WindlassException _) {
-                // Looks call the cluster too, and report its failures.
-            }
-        }
+    GroupWriter writer() {
+        return writer;
     }
 
     /** Returns the cluster's own grace, once a look has ended. */

@@ -31,6 +31,7 @@ public final class GroupWriter {
     private final String name;
     private final String earlierHold;
     private final Duration timeout;
+    private final LeftWriter left;
 
     private volatile @Nullable Receipt last;
     private boolean hasEnded;
@@ -43,10 +44,15 @@ public final class GroupWriter {
         this.commits = commits;
         name = commits.writerName();
         earlierHold = commits.nameInCluster(MAX_GROUP_CHARS_OF_HOLD);
+        timeout = timeoutFor(settings, cluster);
+        left = new LeftWriter(settings, client);
+    }
+
+    static Duration timeoutFor(SourceSettings settings, Status cluster) {
         // If all sources stop, windows should wait for them as for a lagging partition. That wait starts only when a
         // window is due, so add a window and the grace.
         Duration wanted = settings.maxHold().plus(settings.grace()).plusMillis(cluster.windowMs());
-        timeout = Duration.ofMillis(Math.clamp(wanted.toMillis(), 5 * RENEWAL.toMillis(), MAX_TIMEOUT.toMillis()));
+        return Duration.ofMillis(Math.clamp(wanted.toMillis(), 5 * RENEWAL.toMillis(), MAX_TIMEOUT.toMillis()));
     }
 
     boolean hasRegistered() {
@@ -137,7 +143,8 @@ public final class GroupWriter {
     /**
      * Unregisters the named writer that this group had for an earlier, deleted topic of the same name. Call it once
      * the present writer is registered, so that no window closes between the two. The earlier writer is found
-     * through a stored key, since a topic of another Kafka cluster may have the same name and group.
+     * through a stored key, since a topic of another Kafka cluster may have the same name and group. It also lets later sources
+     * find this one as the {@link LeftWriter}.
      */
     void succeed(SourceTopic topics, LastingKeys keys) throws InterruptedException {
         if (hasSucceeded) {
@@ -154,6 +161,7 @@ public final class GroupWriter {
             }
             keys.offer(key, new Turn(earlier.number() + 1, name));
         }
+        left.store(name, keys);
         hasSucceeded = true;
     }
 }
