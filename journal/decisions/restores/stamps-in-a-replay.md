@@ -26,7 +26,7 @@ So these links are reported. Strictly, any record may have been restamped, and w
 - A retraction from the backup matches few links that were read after it, so all of those get letters.
 - For caps, and for retractions that are made again, only a record that shows signs of lateness does. The range of a bad feed would otherwise give a letter to each of its links, with the advice to send it again.
 
-That misses punctual links which the first cluster restamped because it had given the group up. The manual says so.
+That missed punctual links which the first cluster restamped because it had given the group up. Those now get [one letter for each batch](../../bugs/kafka/punctual-link-restamped-before-a-restore.md).
 
 ## Checked
 

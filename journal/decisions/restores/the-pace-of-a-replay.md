@@ -12,4 +12,4 @@
 My first version asked whether the cluster was replaying. But `go-live` waits only for the writers, so most of a long replay is computed after it. A window now counts as replayed if it ended before the switch.
 A retraction that is made again arrives as input, in the middle of a batch of windows, so in a replay such input ends its batch.
 
-**What is left.** If the first cluster was busy and took more windows than it had to, the replay is earlier. An id that became full there in between then stays free. Nothing records that after the backup, and for a backup of an older window I did not build the delay.
+**What is left.** If the first cluster was busy and took more windows than it had to, the replay is earlier. An id that became full there in between then stays free. Nothing records that after the backup, and for a backup of an older window I did not build the delay. The replay now [lists such ids](../../bugs/restores/slow-retraction-filled-an-id.md).

@@ -58,12 +58,27 @@ class SpoiledBackupIT {
         }
     }
 
+    @Test
+    void anIdThatOnlyAReplayedRetractionKeepsFreeIsInDoubt(@TempDir Path directory) throws IOException {
+        try (RunningCluster cluster = createIn(directory)) {
+            run(cluster, "restore", BACKUP);
+            long window = LAST_WINDOW + 2;
+            run(cluster, "retract", "--account", "cy", "--until", window * 60_000);
+            cluster.send(0, "first", "cy,mail:new," + (window - 1) * 60_000 + "\n");
+            cluster.send(0, "second", "di,mail:new," + window * 60_000 + "\n");
+            cluster.publish(window);
+
+            assertThat(run(cluster, "full-accounts", "--in-doubt").lines())
+                    .containsExactly("account,window", "mail:new," + window);
+        }
+    }
+
     private static RunningCluster createIn(Path directory) throws IOException {
         return RunningCluster.create(directory, 1, "--for-backup", BACKUP.toString(), "--clock", "manual");
     }
 
-    private static void run(RunningCluster cluster, Object... command) throws IOException {
-        Launch.start(cluster.directory(), List.of(command), "--url", "http://127.0.0.1:" + cluster.port())
+    private static String run(RunningCluster cluster, Object... command) throws IOException {
+        return Launch.start(cluster.directory(), List.of(command), "--url", "http://127.0.0.1:" + cluster.port())
                 .output();
     }
 

@@ -187,7 +187,9 @@ public final class WindowReader {
         /** {@code src,dst,time,kind} for each of this window's accepted links. */
         LINKS,
         /** A row {@code account,window} for each account that has exceeded its cap, with the window in which it did. */
-        FULL_ACCOUNTS
+        FULL_ACCOUNTS,
+        /** The same for each account that a replay has left free, but that may have been full in the cluster that was backed up. */
+        DOUBTFUL_ACCOUNTS
     }
 
     private record Results(List<Account> results) {}
@@ -367,6 +369,10 @@ public final class WindowReader {
                 switch (export) {
                     case LABELS -> Call.get("/v1/labels").with("window", summary.window());
                     case FULL_ACCOUNTS -> Call.get("/v1/full-accounts").with("window", summary.window());
+                    case DOUBTFUL_ACCOUNTS ->
+                        Call.get("/v1/full-accounts")
+                                .with("window", summary.window())
+                                .with("in_doubt", true);
                     case MERGES -> Call.get(window + "/merges");
                     case MERGES_BEFORE_SPLITS ->
                         Call.get(window + "/merges").with("splits", summary.retractions() == 0 ? null : "known");

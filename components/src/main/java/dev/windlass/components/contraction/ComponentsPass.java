@@ -6,6 +6,7 @@ import dev.windlass.api.LoopContext;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
 import dev.windlass.components.contraction.caps.BindingRules;
+import dev.windlass.components.contraction.caps.DoubtfulAccounts;
 import dev.windlass.components.contraction.removal.RetractedIds;
 import dev.windlass.components.contraction.split.ExpiryRoom;
 import dev.windlass.components.contraction.split.Mending;
@@ -19,6 +20,7 @@ final class ComponentsPass implements Loop {
     private final LoopContext context;
     private final Strategy strategy;
     private final boolean expires;
+    private final boolean hasCaps;
     private final Mending mending;
     private final BiFunction<LoopContext, @Nullable Rows, ContractionLoop> contraction;
 
@@ -36,6 +38,7 @@ final class ComponentsPass implements Loop {
         this.context = context;
         this.strategy = strategy;
         this.expires = expires;
+        hasCaps = rules.hasCaps();
         mending = new Mending(context, rules);
         this.contraction = contraction;
         staged = context.rows("staged", 1);
@@ -44,6 +47,9 @@ final class ComponentsPass implements Loop {
     @Override
     public void entry(Superstep step) {
         mending.entry(step);
+        if (hasCaps) {
+            DoubtfulAccounts.followReplay(step, context);
+        }
         if (RetractingPass.isNeeded(step, context)) {
             staged.add(Setbacks.review(step, context) ? 1 : 0);
         } else if (RetractedIds.hasAny(step)) {

@@ -2,7 +2,6 @@ package dev.windlass.kafka.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.windlass.knownbugs.KnownBug;
 import dev.windlass.server.backup.SavedTurns;
 import java.time.Duration;
 import java.util.List;
@@ -155,12 +154,14 @@ class RestoredRetractionsTest extends SourceFixture {
         write(1_600, 1_600);
 
         assertThat(replay()).hasSize(5);
-        assertThat(inDoubt()).singleElement().asString().contains("/0/5 ", "a cap");
+        assertThat(inDoubt().stream().filter(letter -> !letter.contains("the punctual records")))
+                .singleElement()
+                .asString()
+                .contains("/0/5 ", "a cap");
     }
 
     /** The first cluster's windows had gone on without the group, so it restamped a link that shows no sign of being late. */
     @Test
-    @KnownBug(fails = "the letters")
     void soDoesAPunctualOneThatWasRestampedAfterIt() throws Exception {
         cluster.retractedUntil = List.of();
         cluster.caps = Map.of("hub", 2);
@@ -174,7 +175,7 @@ class RestoredRetractionsTest extends SourceFixture {
         resetTo(0);
 
         assertThat(replay()).containsExactly("1@1500");
-        assertThat(inDoubt()).as("the letters").isNotEmpty();
+        assertThat(inDoubt()).singleElement().asString().contains("offset 1 to 1");
     }
 
     @Test

@@ -64,7 +64,7 @@ record Exports(Backend backend, Components components) {
                 get("/v1/labels", READ, lanes.exports(), this::labels).takingWindow("part", "of", "format"),
                 new GraphExports(backend, components).route(lanes),
                 get("/v1/full-accounts", READ, lanes.exports(), this::fullAccounts)
-                        .takingWindow(),
+                        .takingWindow("in_doubt"),
                 get("/v1/windows/{window}/links", READ, lanes.exports(), this::links)
                         .takingWindow(),
                 get("/v1/accepted-links", READ, lanes.exports(), this::linksSoFar)
@@ -160,10 +160,14 @@ record Exports(Backend backend, Components components) {
     /** Streams the accounts that have exceeded their caps. A cluster without a link store cannot have caps, so its export has no rows. */
     private void fullAccounts(Call call, Reply reply) {
         components.requireJob();
+        Function<LinkReader, Iterator<List<LinkReader.FullAccount>>> listing =
+                call.parameter("in_doubt", Rings::parseBoolean).orElse(false)
+                        ? LinkReader::doubtfulAccounts
+                        : LinkReader::fullAccounts;
         long window = backend.windowFor(call);
         PublishedWindow published = backend.engine().open(window);
         Iterator<List<LinkReader.FullAccount>> pages = Contraction.keepsLinks(backend.plan())
-                ? Contraction.linkReader(published).fullAccounts()
+                ? listing.apply(Contraction.linkReader(published))
                 : Collections.emptyIterator();
         try (Engine.Seat _ = Exporting.begin(backend, call, Exporting.PAGE_BYTES)) {
             CsvWriter csv = new CsvWriter(Exporting.csvOf(window, reply));

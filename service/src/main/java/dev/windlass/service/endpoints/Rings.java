@@ -219,7 +219,7 @@ record Rings(Backend backend, Components components) {
         return call.parameter("limit", Numbers.between(1, max)).orElse(fallback);
     }
 
-    private static boolean parseBoolean(String text) {
+    static boolean parseBoolean(String text) {
         if (!text.equals("true") && !text.equals("false")) {
             throw new IllegalArgumentException("it must be true or false");
         }

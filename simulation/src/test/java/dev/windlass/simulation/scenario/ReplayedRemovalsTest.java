@@ -38,7 +38,10 @@ class ReplayedRemovalsTest {
         compare(isInBackup, goesLive, UNHURRIED_MILLIS);
     }
 
-    /** The first cluster's windows close one after another, so its retraction gets only one pass in each. */
+    /**
+     * The first cluster's windows close one after another, so its retraction gets only one pass in each. Its backup and its replay are
+     * the same as for one with time to spare, so no replay can pass both tests. The ids for which that matters are listed as in doubt.
+     */
     @Test
     @KnownBug(fails = "the window of the retraction")
     void oneThatTheFirstClusterTookLongerForTakesEffectAsLate() {

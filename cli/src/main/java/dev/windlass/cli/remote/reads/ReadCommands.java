@@ -310,8 +310,19 @@ public final class ReadCommands {
             name = "full-accounts",
             description = "Print the accounts that have passed their caps, and in which window.")
     public static final class FullAccounts extends Export {
+        @Option(
+                names = "--in-doubt",
+                description =
+                        "Print instead those that a replay has left free, but that may have been full before the restore.")
+        private boolean inDoubt;
+
         FullAccounts() {
             super(WindowReader.Export.FULL_ACCOUNTS);
+        }
+
+        @Override
+        InputStream open(WindowReader window) {
+            return inDoubt ? window.csv(WindowReader.Export.DOUBTFUL_ACCOUNTS) : super.open(window);
         }
     }
 

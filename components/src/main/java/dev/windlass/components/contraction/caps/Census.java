@@ -69,6 +69,9 @@ public final class Census {
      */
     private static final long STORED = -1;
 
+    /** Stands in a report's {@link #WINDOW} field if a retraction of the running replay has removed the link. */
+    private static final long LOST = -1;
+
     private static final long NOT_FULL = Long.MAX_VALUE;
     private static final int FIRST_TO_COUNT = 3;
     private static final int SUPERSTEPS_FOR_QUESTIONS = 2;
@@ -108,6 +111,7 @@ public final class Census {
     public static void declareIn(Dataflow flow) {
         flow.declare(Binding.FULL, Binding.GONE_WHILE_FULL, NeighbourBounds.TABLE, SIGHTINGS, VERDICTS, QUESTIONS);
         flow.declare(MORE_TO_COME, Finish.AWAITING_CLOSE);
+        DoubtfulAccounts.declareIn(flow);
     }
 
     /** Reports a neighbour to the owner of an account that has a cap and {@linkplain Standing#mayFill is not known to be full}. */
@@ -226,6 +230,11 @@ public final class Census {
             }
 
             @Override
+            public void lost(long account, long neighbour) {
+                sightings.add(account, neighbour, LOST, STORED);
+            }
+
+            @Override
             public void elsewhere(long account, int cap, int partition) {
                 step.outbox(QUESTIONS).send(Keys.address(partition, 0), account, cap);
                 spread.set(spread.insert(account), 1, cap + 1L);
@@ -252,6 +261,11 @@ public final class Census {
             @Override
             public void neighbour(long account, long neighbour) {
                 step.outbox(SIGHTINGS).send(account, neighbour, context.window(), STORED);
+            }
+
+            @Override
+            public void lost(long account, long neighbour) {
+                step.outbox(SIGHTINGS).send(account, neighbour, LOST, STORED);
             }
 
             @Override
@@ -282,7 +296,13 @@ public final class Census {
      */
     private void decide(Superstep step, NeighbourBounds bounds, Sightings own) {
         long window = own.windowOfFilling();
-        bounds.reset(own.slot, own.distinct);
+        int withLost = own.distinct + own.countLost();
+        // The bound keeps the lost neighbours, so that the account is read again when it would have passed its cap with
+        // them.
+        bounds.reset(own.slot, withLost <= own.cap ? withLost : own.distinct);
+        if (withLost > Math.max(own.cap, own.distinct) && window > context.window()) {
+            DoubtfulAccounts.add(step, own.slot, context.window());
+        }
         if (window == NOT_FULL) {
             own.noteCounted(bounds);
         } else {
@@ -358,6 +378,16 @@ public final class Census {
             return count;
         }
 
+        /** Counts the neighbours that the present account has {@link #LOST}, and that {@link #windowOfFilling} has not found again. */
+        int countLost() {
+            int count = 0;
+            for (int place = from; place < to; place++) {
+                boolean isLost = rows.get(order[place], WINDOW) == LOST;
+                count += isLost && neighbours.find(rows.get(order[place], NEIGHBOUR)) == KeyedRows.ABSENT ? 1 : 0;
+            }
+            return count;
+        }
+
         /** Remembers the neighbours that {@link #windowOfFilling} has just collected as counted. */
         void noteCounted(NeighbourBounds bounds) {
             for (int row = neighbours.size() - 1; row >= 0; row--) {
@@ -370,7 +400,7 @@ public final class Census {
             neighbours.truncate(0);
             for (int place = from; place < to; place++) {
                 long neighbour = rows.get(order[place], NEIGHBOUR);
-                if (neighbour != NO_NEIGHBOUR && neighbour != TOO_MANY) {
+                if (neighbour != NO_NEIGHBOUR && neighbour != TOO_MANY && rows.get(order[place], WINDOW) != LOST) {
                     int known = neighbours.size();
                     int row = neighbours.insert(neighbour);
                     long window = rows.get(order[place], WINDOW);

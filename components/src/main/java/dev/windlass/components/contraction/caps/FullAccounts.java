@@ -69,6 +69,7 @@ public final class FullAccounts {
             int slot = (int) gone.get(row, 0);
             if (Nodes.of(finish.table(Forest.ACCOUNTS), slot) == KeyedRows.ABSENT) {
                 set(finish, slot, Binding.NEVER);
+                DoubtfulAccounts.add(finish, slot, context.window());
                 new NeighbourBounds(finish, rules).reset(slot, 0);
                 if (isRebuilding) {
                     Table dates = finish.table(Binding.GONE_WHILE_FULL);

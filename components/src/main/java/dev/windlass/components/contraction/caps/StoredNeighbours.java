@@ -24,6 +24,9 @@ final class StoredNeighbours {
         /** Is called once for each distinct neighbour of an account. */
         void neighbour(long account, long neighbour);
 
+        /** Is called, perhaps repeatedly, for each neighbour to which a retraction of the running replay has removed a link. */
+        default void lost(long account, long neighbour) {}
+
         /** Is called for each other partition that stores some of the account's links. */
         void elsewhere(long account, int cap, int partition);
     }
@@ -33,6 +36,7 @@ final class StoredNeighbours {
     private final Listener listener;
     private final Binding binding;
     private final SetsView links;
+    private final long replayedFrom;
 
     // The account that is being listed, its cap, how many neighbours it has had so far, and the last of them.
     private long account;
@@ -40,12 +44,17 @@ final class StoredNeighbours {
     private int found;
     private long lastValue;
 
+    // The same for the neighbours that it has lost in a replay.
+    private int lost;
+    private long lastLost;
+
     private StoredNeighbours(Superstep step, int partition, Listener listener) {
         this.step = step;
         this.partition = partition;
         this.listener = listener;
         binding = Binding.of(step);
         links = step.sets(LinkStore.LINKS);
+        replayedFrom = DoubtfulAccounts.earliestUntil(step);
     }
 
     /** Reports the neighbours of the accounts in {@code wanted} to a listener. No account may be there twice. */
@@ -84,6 +93,8 @@ final class StoredNeighbours {
         account = LinkStore.accountOf(key, partition);
         cap = itsCap;
         found = 0;
+        lost = 0;
+        lastLost = Long.MIN_VALUE;
         lastValue = Long.MIN_VALUE;
     }
 
@@ -113,16 +124,27 @@ final class StoredNeighbours {
     private void take(Rows entries, int from, int to) {
         for (int row = from; row < to && found <= cap; row++) {
             long value = entries.get(row, SetsView.VALUE);
-            if (entries.get(row, SetsView.FIRST_TIME) == SetsView.REMOVED) {
+            boolean isRemoved = entries.get(row, SetsView.FIRST_TIME) == SetsView.REMOVED;
+            if (isRemoved && entries.get(row, SetsView.LAST_TIME) < replayedFrom) {
                 continue;
             }
             if (LinkStore.isMark(value)) {
                 listener.elsewhere(account, cap, LinkStore.partitionIn(value));
             } else if (value != lastValue && value != LinkStore.valueOf(account) && binding.mayBind(entries, row)) {
-                listener.neighbour(account, LinkStore.neighbourIn(value));
-                lastValue = value;
-                found++;
+                report(value, isRemoved);
             }
+        }
+    }
+
+    private void report(long value, boolean isRemoved) {
+        if (!isRemoved) {
+            listener.neighbour(account, LinkStore.neighbourIn(value));
+            lastValue = value;
+            found++;
+        } else if (value != lastLost && lost <= cap) {
+            listener.lost(account, LinkStore.neighbourIn(value));
+            lastLost = value;
+            lost++;
         }
     }
 }

@@ -77,7 +77,7 @@ public final class LinkPages implements LinkReader {
 
     public static void declareQueries(Dataflow flow) {
         ForestView.declare(flow, FIND);
-        flow.declare(LinkScan.SCAN, ADMITTED, FullPages.PAGE);
+        flow.declare(LinkScan.SCAN, ADMITTED, FullPages.PAGE, FullPages.DOUBTFUL_PAGE);
     }
 
     @Override
@@ -128,7 +128,12 @@ public final class LinkPages implements LinkReader {
 
     @Override
     public Iterator<List<FullAccount>> fullAccounts() {
-        return new FullPages(window);
+        return new FullPages(window, FullPages.PAGE);
+    }
+
+    @Override
+    public Iterator<List<FullAccount>> doubtfulAccounts() {
+        return new FullPages(window, FullPages.DOUBTFUL_PAGE);
     }
 
     private Rows locate(AccountId account) {

@@ -156,6 +156,7 @@ public record Delivery(
         Deque<Rejection> rejections = new ArrayDeque<>(reply.rejected());
         long reached = Math.max(before.firm(), before.tip());
         long previous = before.last();
+        boolean mayDoubtBatch = isRestamping;
         for (int place = 0; place < entries.size(); place++) {
             List<Rejection> own = new ArrayList<>();
             while (!rejections.isEmpty() && rejections.getFirst().index() < ends[place]) {
@@ -174,7 +175,13 @@ public record Delivery(
                 // fast clocks among them would seem to come in a row.
                 times[place] = SHOWING_TIME.contains(letters.getLast().reason()) ? times[place] : LinkTimes.UNKNOWN;
             } else if (wasSent) {
-                doubting.apply(() -> entry.sentLinks(parser)).ifPresent(doubt -> letters.add(letterFor(entry, doubt)));
+                Supplier<List<Link>> sent = () -> entry.sentLinks(parser);
+                Optional<Doubt> doubt = doubting.apply(sent);
+                if (doubt.isEmpty() && mayDoubtBatch && stamps.doubts().isDoubtedIfLate(entry, time, sent, cluster)) {
+                    mayDoubtBatch = false;
+                    doubt = Optional.of(Doubt.ofBatch(entries.subList(place, entries.size()), sent.get()));
+                }
+                doubt.ifPresent(found -> letters.add(letterFor(entry, found)));
             }
             if (times[place] != LinkTimes.UNKNOWN) {
                 // As for the partition's tip, it takes two links in a row to reach a time.

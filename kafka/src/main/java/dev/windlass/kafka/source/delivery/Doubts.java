@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 
 /**
@@ -18,11 +19,22 @@ import java.util.function.Supplier;
  *
  * <p>For a record that was read after the backup, nothing bounds that range: any other writer may have held windows open, and the group
  * may have been down while they closed. So every such link that a retraction from the backup may match is doubted. For caps, and for
- * retractions that were made later, that would be all links, so there only a link that shows signs of being late is.
+ * retractions that were made later, that would be nearly all links. So there only a link that shows signs of being late is
+ * doubted by itself, and the others {@linkplain #isDoubtedIfLate together}.
  */
 final class Doubts {
     /** Why a record is doubted, and those of its links that no retraction removes here. */
-    record Doubt(String detail, List<Link> counting) {}
+    record Doubt(String detail, List<Link> counting) {
+        /** Returns the doubt about the punctual records in the rest of a batch. The first bears it, and names all its links, so that a retry adds none. */
+        static Doubt ofBatch(List<ParsedRecord> rest, List<Link> own) {
+            return new Doubt(
+                    "this stands for the punctual records from offset %d to %d, whose links keep their times here. If windows had stopped waiting for this group, the cluster that was backed up restamped them, and a cap or a retraction may have treated them otherwise"
+                            .formatted(
+                                    rest.getFirst().record().offset(),
+                                    rest.getLast().record().offset()),
+                    own);
+        }
+    }
 
     /** The times from one up to, but not including, another. */
     private record Range(long from, long to) {
@@ -59,13 +71,22 @@ final class Doubts {
      * @param accepted gives those of its links that this cluster has accepted
      */
     Optional<Doubt> about(ParsedRecord entry, long time, long reached, Supplier<List<Link>> accepted, Status cluster) {
+        return about(entry, time, earliest -> seemsLate(entry, earliest, reached, cluster), accepted, cluster);
+    }
+
+    /** Tells whether a record would be in doubt if it had been late, as even a punctual one is once windows have stopped waiting. */
+    boolean isDoubtedIfLate(ParsedRecord entry, long time, Supplier<List<Link>> accepted, Status cluster) {
+        return first.mayHaveRead(entry.record())
+                && about(entry, time, _ -> true, accepted, cluster).isPresent();
+    }
+
+    private Optional<Doubt> about(
+            ParsedRecord entry, long time, LongPredicate isLate, Supplier<List<Link>> accepted, Status cluster) {
         if (!first.exists() || (entry.time() >= lastUntil && cluster.caps().isEmpty())) {
             return Optional.empty();
         }
         Range possible = possibleTimes(entry, time, cluster);
-        Range likely = time > entry.time() || seemsLate(entry, possible.from(), reached, cluster)
-                ? possible
-                : Range.of(possible.from());
+        Range likely = time > entry.time() || isLate.test(possible.from()) ? possible : Range.of(possible.from());
         boolean mayHaveMoved = first.mayHaveRead(entry.record())
                 && (cluster.windowOf(likely.from()) != cluster.windowOf(time)
                         || cluster.windowOf(likely.to() - 1) != cluster.windowOf(time));
