@@ -124,6 +124,7 @@ final class ContractionLoop implements Loop {
                 Course.LATER_ROWS,
                 Course.SOLVER_ROOM,
                 Course.SOLVER_EDGES,
+                Course.BULK_AHEAD,
                 Climbs.QUESTIONS,
                 Climbs.ANSWERS,
                 Climbs.PAIRS);
@@ -243,7 +244,7 @@ final class ContractionLoop implements Loop {
     private List<LaterWindow> sharingWindows(Superstep step, int most, long room) {
         List<LaterWindow> offered = step.laterWindows();
         int limit = Math.min(
-                Math.min(most, Course.laterWindowsToTry(step)),
+                Math.min(most, SolverLoad.of(step).laterWindowsThatFit()),
                 keepsLinks ? retractions.sharingWindows(step) : offered.size());
         int count = 0;
         for (long rows = 0; count < limit; count++) {

@@ -21,6 +21,8 @@ import java.util.List;
  *                too many, and later windows       UNDECIDED, with fewer of those
  *                too many, and none                HOOKING, unless a count after the weeding may do
  * </pre>
+ *
+ * <p>Only a whole pass can be shared. So the bounds are higher for closed windows, and in a backlog mostly the solver's heap sets them.
  */
 final class Course {
     enum Way {
@@ -39,6 +41,9 @@ final class Course {
     /** The number of edges that have just been sent to the solver of a {@link WholePass}. */
     static final Aggregate SOLVER_EDGES = Aggregate.sum("solver-edges");
 
+    /** For how many more passes any partition expects too many edges for the solver. */
+    static final Aggregate BULK_AHEAD = Aggregate.max("bulk-ahead");
+
     private static final List<Way> WAYS = List.of(Way.values());
 
     /**
@@ -46,8 +51,14 @@ final class Course {
      * rounds. Dropping repeats would hardly leave few enough.
      */
     private static final int BULK_LINKS_PER_EDGE = 6;
-    /** After a pass that was too large for the solver, this many further passes are expected to be large too. */
-    private static final int PASSES_AFTER_BULK = 4;
+    /** Likewise, once the wall clock has closed the window. A wrong guess then costs a few supersteps, and a right one saves half or more. */
+    private static final int BULK_LINKS_PER_EDGE_ONCE_CLOSED = 16;
+    /**
+     * The solver takes this many times as many edges of a window that the wall clock has closed. That needs more processor time than
+     * rounds of hooking, but readers now wait for each superstep, and between machines one takes as long as solving 50,000 edges.
+     */
+    private static final int MORE_EDGES_ONCE_CLOSED = 4;
+
     /**
      * While large passes are expected, a partition looks up both accounts of its links at once only if it has at most
      * {@link Strategy#fewLinks} divided by this for each window.
@@ -62,22 +73,14 @@ final class Course {
 
     private static final int HEAP_BYTES_PER_LINK = 400;
     private static final int COPIES_OF_TEXT = 10;
-    /**
-     * The heap reckoned for each of the solver's edges. That is twice what one takes with its accounts and messages, so
-     * that the solver leaves half of its node's spare heap to other partitions.
-     */
-    private static final int HEAP_BYTES_PER_EDGE = 1_000;
-
-    /**
-     * When estimating how many windows the next pass can take, plan to fill only this share of the solver's heap, since
-     * the next windows may have more edges than the last ones had.
-     */
-    private static final double PLANNED_SHARE_OF_ROOM = 0.8;
 
     private static final int WAY = 0;
     private static final int SHARING = 1;
     private static final int ROOM = 2;
-    private static final int EDGES = 3;
+    /** The field with how many edges the solver takes for each window. */
+    private static final int EDGES_PER_WINDOW = 3;
+    /** The field that is above 0 if partitions have expected a large pass, and so have not looked its links up in the way that weeds them. */
+    private static final int EXPECTED_BULK = 4;
 
     private final LoopContext context;
     private final Strategy strategy;
@@ -92,7 +95,7 @@ final class Course {
     Course(LoopContext context, Strategy strategy) {
         this.context = context;
         this.strategy = strategy;
-        state = context.rows("course-v1", EDGES + 1);
+        state = context.rows("course-v2", EXPECTED_BULK + 1);
         offered = context.rows("later-windows", 1);
     }
 
@@ -114,24 +117,18 @@ final class Course {
     }
 
     /**
-     * Returns how many later windows the solver is likely to have room for. The links of any more would be looked up
-     * only to be dropped, in pass after pass, so that a cluster that is behind would get ever slower.
-     */
-    static int laterWindowsToTry(Superstep step) {
-        return step.memo(LastPass.class, LastPass::new).laterWindowsThatFit;
-    }
-
-    /**
      * Returns the most links, in {@code windows} windows together, for which a partition may look up both accounts at
      * once. With more, it sends each link to its accounts' owners in turn.
      */
     long linksToAsk(Superstep step, int windows) {
-        long forEach = step.memo(LastPass.class, LastPass::new).bulkIsExpectedFor > 0
-                ? strategy.fewLinks() / FEWER_AFTER_BULK
-                : strategy.solverEdges(context.partitions()) / 4;
-        return Math.min(
-                forEach * windows,
-                Math.max(strategy.fewLinks() / FEWER_AFTER_BULK, step.headroom().heapBytes() / HEAP_BYTES_PER_LINK));
+        long least = strategy.fewLinks() / FEWER_AFTER_BULK;
+        long fitting = Math.max(least, step.headroom().heapBytes() / HEAP_BYTES_PER_LINK);
+        if (SolverLoad.of(step).bulkAhead() > 0) {
+            return Math.min(least * windows, fitting);
+        }
+        return step.headroom().isClosed()
+                ? fitting
+                : Math.min(strategy.solverEdges(context.partitions()) / 4 * windows, fitting);
     }
 
     /**
@@ -142,12 +139,13 @@ final class Course {
         state.add();
         step.laterWindows().forEach(later -> offered.add(later.window()));
         step.shareWith(read.size());
+        step.contribute(BULK_AHEAD, SolverLoad.of(step).bulkAhead());
         read.forEach(later -> step.contribute(LATER_ROWS, PassInput.size(later.input())));
         if (Keys.addressPartition(solverOf(context)) == context.partition()) {
             step.contribute(
                     SOLVER_ROOM,
                     Math.clamp(
-                            step.headroom().nodeHeapBytes() / HEAP_BYTES_PER_EDGE,
+                            SolverLoad.of(step).edgesIn(step.headroom().nodeHeapBytes()),
                             strategy.fewLinks(),
                             Integer.MAX_VALUE));
         }
@@ -168,14 +166,16 @@ final class Course {
         } else if (before == Way.UNDECIDED && step.number() > ContractionLoop.FIRST_WITH_EDGES) {
             weighEdges(open, step.number() > Climbs.LAST_SUPERSTEP);
         }
-        if (way() == Way.HOOKING && before != Way.HOOKING) {
-            LastPass last = step.memo(LastPass.class, LastPass::new);
-            last.bulkIsExpectedFor = PASSES_AFTER_BULK;
-            last.laterWindowsThatFit = 0;
-        }
-        noteEdges(step);
+        noteLoad(step, /* isDecidedNow= */ way() != before);
         step.shareWith(sharing());
         return way() != before;
+    }
+
+    /** Notes, in the solver's partition, how much heap it has needed for its edges. A few edges are no guide to many. */
+    void noteSolved(Superstep step, int edges, long heapBytes) {
+        if (edges > strategy.fewLinks() / FEWER_AFTER_BULK) {
+            SolverLoad.of(step).noteSolved(edges, heapBytes);
+        }
     }
 
     Way way() {
@@ -208,15 +208,20 @@ final class Course {
 
     /** Returns how many edges the solver takes if it does all of a pass's joining. */
     private long solverEdges() {
-        return Math.min(state.get(0, ROOM), strategy.solverEdges(context.partitions()) * (1 + sharing()));
+        return Math.min(state.get(0, ROOM), state.get(0, EDGES_PER_WINDOW) * (1 + sharing()));
     }
 
     private void weighLinks(Superstep step, long links) {
+        boolean isClosed = step.headroom().isClosed();
         state.set(0, ROOM, step.aggregated(SOLVER_ROOM));
+        state.set(
+                0,
+                EDGES_PER_WINDOW,
+                strategy.solverEdges(context.partitions()) * (isClosed ? MORE_EDGES_ONCE_CLOSED : 1));
 
-        LastPass last = step.memo(LastPass.class, LastPass::new);
-        last.bulkIsExpectedFor = Math.max(0, last.bulkIsExpectedFor - 1);
-        if (links > BULK_LINKS_PER_EDGE * solverEdges()) {
+        state.set(0, EXPECTED_BULK, step.aggregated(BULK_AHEAD));
+        SolverLoad.of(step).noteStart(state.get(0, ROOM), (int) state.get(0, EXPECTED_BULK));
+        if (links > (isClosed ? BULK_LINKS_PER_EDGE_ONCE_CLOSED : BULK_LINKS_PER_EDGE) * solverEdges()) {
             take(Way.HOOKING);
             return;
         }
@@ -239,12 +244,16 @@ final class Course {
         }
     }
 
-    private void noteEdges(Superstep step) {
+    private void noteLoad(Superstep step, boolean isDecidedNow) {
+        SolverLoad load = SolverLoad.of(step);
         if (way() == Way.WHOLE) {
-            long edges = state.get(0, EDGES) + step.aggregated(SOLVER_EDGES);
-            state.set(0, EDGES, edges);
-            double windows = PLANNED_SHARE_OF_ROOM * state.get(0, ROOM) * (1 + sharing()) / Math.max(1, edges);
-            step.memo(LastPass.class, LastPass::new).laterWindowsThatFit = (int) Math.max(0, windows - 1);
+            if (isDecidedNow) {
+                load.noteWhole(1 + sharing());
+            }
+            load.noteHandedOver(step.aggregated(SOLVER_EDGES));
+        } else if (isDecidedNow) {
+            boolean isSure = step.number() == ContractionLoop.ANSWERING || state.get(0, EXPECTED_BULK) == 0;
+            load.noteBulk(isSure);
         }
     }
 
@@ -254,10 +263,5 @@ final class Course {
 
     private void take(Way way) {
         state.set(0, WAY, WAYS.indexOf(way));
-    }
-
-    private static final class LastPass {
-        int bulkIsExpectedFor;
-        int laterWindowsThatFit = Integer.MAX_VALUE;
     }
 }

@@ -3,6 +3,7 @@ package dev.windlass.components.contraction;
 import dev.windlass.api.KeyedRows;
 import dev.windlass.api.LoopPhase;
 import dev.windlass.api.Rows;
+import dev.windlass.api.TableView;
 
 /**
  * Prefetches the keyed rows that the next messages will need into the CPU's cache. A partition starts each superstep
@@ -24,11 +25,14 @@ final class Lookahead {
      * {@code field}, masked by {@code keyMask}.
      */
     void load(KeyedRows rows, Rows messages, int from, int field, long keyMask) {
-        count = Math.min(ROWS, messages.size() - from);
-        for (int index = 0; index < count; index++) {
-            keys[index] = messages.get(from + index, field) & keyMask;
-        }
+        takeKeys(messages, from, field, keyMask);
         rows.prefetch(keys, count, slots);
+    }
+
+    /** Prefetches a table's rows for up to {@link #ROWS} messages, starting at {@code from}, whose first field is the key. */
+    void load(TableView table, Rows messages, int from) {
+        takeKeys(messages, from, 0, -1L);
+        table.prefetchKeys(keys, count);
     }
 
     /**
@@ -41,6 +45,13 @@ final class Lookahead {
                 slots[index] = Math.max(0, (int) rows.get(slots[index], field) - 1);
             }
             others.prefetch(slots, 0, count);
+        }
+    }
+
+    private void takeKeys(Rows messages, int from, int field, long keyMask) {
+        count = Math.min(ROWS, messages.size() - from);
+        for (int index = 0; index < count; index++) {
+            keys[index] = messages.get(from + index, field) & keyMask;
         }
     }
 }

@@ -16,6 +16,9 @@ import java.util.Arrays;
  * the edges of the pass's windows, one window after the other, and tells each owner all that it has to store in each.
  */
 final class Settlement {
+    /** About what a node takes in the findings and in the arrays here, with the messages that attach it. */
+    private static final int HEAP_BYTES_PER_NODE = 250;
+
     private final Superstep step;
     private final Findings findings;
     /** The rings' sizes and labels, as rows of {@link WholePass#RINGS}. A ring that grows gets a new row. */
@@ -115,6 +118,18 @@ final class Settlement {
             }
         }
         sums.send(step);
+    }
+
+    int edges() {
+        return edges.size();
+    }
+
+    /**
+     * Returns about the most heap that the solver has held. Edges and rings are there as messages too, and the rings once more while
+     * they grow.
+     */
+    long heapBytes() {
+        return 2 * edges.encodedBytes() + 3 * rings.encodedBytes() + (long) HEAP_BYTES_PER_NODE * parents.length;
     }
 
     /** Adds a window's edges to the tree. Sends the hooks that replace those of earlier passes, and returns the roots that are hooked. */

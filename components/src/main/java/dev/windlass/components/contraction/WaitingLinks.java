@@ -241,10 +241,12 @@ final class WaitingLinks {
         private final OwnAccounts accounts;
         private final Outbox askers;
         private final Climbs.Asking parents;
+        private final Lookahead ahead;
 
         Answers(Superstep step, OwnAccounts accounts) {
             this.accounts = accounts;
             askers = step.outbox(ANSWERS);
+            ahead = Lookahead.of(step);
             long links = step.aggregated(ContractionLoop.OPEN_EDGES) + step.aggregated(Course.LATER_ROWS);
             parents = new Climbs.Asking(step, way == Course.Way.UNDECIDED ? links : 0, context.partitions());
         }
@@ -263,6 +265,9 @@ final class WaitingLinks {
                 return;
             }
             for (int row = 0; row < questions.size(); row++) {
+                if (row % Lookahead.ROWS == 0) {
+                    ahead.load(accounts.table(), questions, row);
+                }
                 int slot = accounts.find(questions, row);
                 if (Nodes.of(accounts.table(), slot) != KeyedRows.ABSENT) {
                     send(questions, row, slot);

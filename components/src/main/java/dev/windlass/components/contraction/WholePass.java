@@ -174,6 +174,7 @@ final class WholePass implements Remainder.Roots {
         Settlement settlement = new Settlement(step, findings, rings, course.windows(), context.partitions());
         settlement.join(course);
         settlement.countTags(tagCounts);
+        course.noteSolved(step, settlement.edges(), settlement.heapBytes());
         findings.clear();
         tagCounts.clear();
     }
