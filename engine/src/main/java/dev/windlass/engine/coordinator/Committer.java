@@ -27,27 +27,12 @@ import org.jspecify.annotations.Nullable;
  * members' results into commits. One exists for each epoch.
  */
 final class Committer {
-    private static final int BATCH_GROWTH = 4;
-
-    /**
-     * The most windows in a batch while the job has work of its own. A batch's changes wait in the heap, and their size then cannot
-     * be told from its records.
-     */
-    private static final int MAX_AWAKE_WINDOWS = 8;
-
-    /**
-     * If windows share one loop, a batch may hold this many times the usual records for each node. Such a loop costs mostly its
-     * barriers, so a backlog shrinks faster the more windows share one, and this much keeps a node busy for well under a second.
-     * Nodes with small heaps report a lower limit.
-     */
-    private static final int SHARED_BATCHES_PER_MEMBER = 4;
-
     private final Catalog catalog;
     private final Roster roster;
     private final Budget budget;
     private final int maxBatchWindows;
     private final int maxBatchCommits;
-    private final long batchRecords;
+    private final BatchSize size;
     private final NodeContext node;
     private final EarlyPasses early;
     private final Grants grants;
@@ -61,12 +46,6 @@ final class Committer {
     /** Whether the job had asked for a pass over a window of the last batch that was started. */
     private boolean hasOwnWork;
 
-    /**
-     * The most windows in the next batch. It starts at one, so that after a failure the window at fault runs alone, and
-     * its loop can be saved part-way.
-     */
-    private int batchWindows = 1;
-
     Committer(NodeContext node, Roster roster, Budget budget) {
         this(node, roster, budget, new PassScale(node.fibers()::now));
     }
@@ -77,7 +56,7 @@ final class Committer {
         this.maxBatchCommits = CommitSizes.batchCommits(node.catalog().aggregates());
         this.maxBatchWindows = Math.min(node.tuning().limit(Limit.BATCH_WINDOWS), maxBatchCommits);
         this.catalog = node.catalog();
-        this.batchRecords = node.tuning().limit(Limit.BATCH_RECORDS);
+        this.size = new BatchSize(node, maxBatchWindows);
         this.node = node;
         this.early = new EarlyPasses(node);
         this.grants = new Grants(node.settings(), early::superstepMillis);
@@ -96,7 +75,7 @@ final class Committer {
         }
         Committer next = new Committer(node, roster, budget, scale);
         if (catalog.job().sharesLoops() && failure == null && (batch == null || batches > 1)) {
-            next.batchWindows = batchWindows;
+            next.size.goOnFrom(size);
         }
         return next;
     }
@@ -188,7 +167,7 @@ final class Committer {
                 && passes.records() == waiting.getFirst().records()
                 && !ReplayPace.wantsAnotherPass(control)
                 && (!control.results().needsAnotherPass() || passes.count() == LoopContext.MAX_PASSES)) {
-            batchWindows = Math.min(maxBatchWindows, batchWindows * BATCH_GROWTH);
+            size.notePublished();
             return commitPasses(control, clusterTime);
         }
         if (ready) {
@@ -197,9 +176,8 @@ final class Committer {
             if (isEmpty && !ReplayPace.wantsAnotherPass(control)) {
                 empty.noteRun(waiting.getFirst().window());
             }
-            int windows = control.results().wake() <= waiting.getLast().window()
-                    ? Math.min(MAX_AWAKE_WINDOWS, batchWindows)
-                    : batchWindows;
+            int windows = size.maxWindows(
+                    control.results().wake() <= waiting.getLast().window());
             long window = waiting.getFirst().window();
             boolean isReplayed = ReplayPace.appliesTo(window, control);
             long due = isReplayed
@@ -249,6 +227,7 @@ final class Committer {
         LongStream.Builder windows = LongStream.builder();
         int commits = 0;
         long next = CarriedState.NO_WINDOW;
+        int taken = 0;
         long records = 0;
         for (WindowCount window : waiting.subList(0, Math.min(maxWindows, waiting.size()))) {
             if (commits > 0 && next > firstThatMayAsk && (runsAlone || window.window() > next)) {
@@ -258,24 +237,13 @@ final class Committer {
             next = window.window() + 1;
             windows.add(window.window());
             records += window.records();
-            if (records >= Math.max(1, batchRecords(reports.size()) >> scale.halvings())
+            if (size.isFull(++taken, records, reports.size(), scale.halvings())
                     || window.window() >= firstLarge
                     || commits + 2 > maxBatchCommits) {
                 break;
             }
         }
         return windows.build().toArray();
-    }
-
-    /**
-     * Returns how many records a batch may have, so that a large window is not kept waiting for its successors. Windows that share a
-     * loop, or loop side by side, get more, since they also share their barriers, which cost more the more nodes there are.
-     */
-    private long batchRecords(int members) {
-        if (catalog.job().sharesLoops()) {
-            return batchRecords * SHARED_BATCHES_PER_MEMBER * members;
-        }
-        return catalog.job().overlapsWindows() ? batchRecords * members : batchRecords;
     }
 
     private void start(
@@ -328,12 +296,8 @@ final class Committer {
                     .plus(result, totals, owners.getFirst().program().build()));
         }
         batch = null;
-        early.noteEnd(
-                finished.getFirst().results().stream()
-                        .mapToLong(Report.Result::supersteps)
-                        .sum(),
-                reports,
-                owners.size());
+        size.noteEnd(done.windows().length, finished.getFirst().loops());
+        early.noteEnd(finished.getFirst().barriers(), reports, owners.size());
         // A batch is announced before this record is stored. So start one only if it neither builds on unstored
         // commits, nor could replace the saved loop (cut) that the stored record names.
         return goOn(next, reports, next.published() == control.published() && control.cut() == null, clusterTime);

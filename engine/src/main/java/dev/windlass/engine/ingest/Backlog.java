@@ -28,12 +28,6 @@ import java.util.function.Predicate;
  * journal. Input that had to be accepted although it does not fit into the heap waits in scratch space.
  */
 public final class Backlog {
-    /**
-     * The windows of a batch before its last may together take only 1/4 of the input of a pass, since the last may take a whole
-     * pass, and all are in the heap at once.
-     */
-    private static final int PASS_PER_BATCH = 4;
-
     /** About what a part takes in the heap, besides its rows. */
     private static final int PART_OVERHEAD_BYTES = 130;
 
@@ -230,21 +224,13 @@ public final class Backlog {
 
     /**
      * Returns the first window after {@code after} at which a batch has to end, because the waiting input of a node's partitions up
-     * to there fills a batch's share of the heap. The partitions share that room, since a request with the links of many windows
-     * lands on just one of them.
+     * to there fills a batch's share of the heap, or because the next window's would overfill it. The partitions share that room,
+     * since a request with the links of many windows lands on just one of them.
      */
-    public static long firstToFillBatch(List<Backlog> ofNode, long after, NodeContext node) {
-        long room = PassSize.bytesForNode(node) / PASS_PER_BATCH;
+    public static long firstToFillBatch(List<Backlog> ofNode, long after, BatchRoom room) {
         NavigableMap<Long, Long> bytesByWindow = new TreeMap<>();
-        ofNode.forEach(backlog -> backlog.addBytesAfter(after, room, bytesByWindow));
-        long left = room;
-        for (Map.Entry<Long, Long> window : bytesByWindow.entrySet()) {
-            left -= window.getValue();
-            if (left < 0) {
-                return window.getKey();
-            }
-        }
-        return Long.MAX_VALUE;
+        ofNode.forEach(backlog -> backlog.addBytesAfter(after, room.bytes(), bytesByWindow));
+        return room.lastWindowOf(bytesByWindow);
     }
 
     /**

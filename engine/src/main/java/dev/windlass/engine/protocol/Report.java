@@ -289,8 +289,8 @@ public record Report(Answer answer, Holdings holdings, Usage usage, Program prog
         }
     }
 
-    /** A node's results for the {@link Batch} with that number. */
-    public record Finished(long batch, List<Result> results) {}
+    /** A node's results for the {@link Batch} with that number, which took so many loops and barriers in all. */
+    public record Finished(long batch, List<Result> results, int loops, int barriers) {}
 
     /**
      * The result of one pass over a window, in which the loop took that many records.

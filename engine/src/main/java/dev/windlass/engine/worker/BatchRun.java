@@ -74,6 +74,7 @@ final class BatchRun {
     private @Nullable Cutter cutter;
 
     private int started;
+    private int finishedLoops;
     private int barriers;
 
     /** All partitions must be restored. */
@@ -126,7 +127,7 @@ final class BatchRun {
         news.tellAndWait();
         trace.noteDone(BatchTrace.Chore.TELLING_STANDBYS);
         trace.end();
-        return new Report.Finished(batch.number(), results);
+        return new Report.Finished(batch.number(), results, finishedLoops, barriers);
     }
 
     /** Says what the run is doing, in words. */
@@ -315,6 +316,7 @@ final class BatchRun {
 
     private void finishOldest() {
         cutter = null;
+        finishedLoops++;
         int supersteps = loops.oldest().position().barriers();
         List<List<PartitionLoop.Outcome>> windows = loops.finishOldest();
         addResult(windows.getFirst(), supersteps);

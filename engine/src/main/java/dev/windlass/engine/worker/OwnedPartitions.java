@@ -10,6 +10,7 @@ import dev.windlass.engine.fiber.Signal;
 import dev.windlass.engine.health.Timeout;
 import dev.windlass.engine.ingest.Admission;
 import dev.windlass.engine.ingest.Backlog;
+import dev.windlass.engine.ingest.BatchRoom;
 import dev.windlass.engine.ingest.InputLog;
 import dev.windlass.engine.ingest.Outstanding;
 import dev.windlass.engine.log.OpeningLimit;
@@ -169,7 +170,9 @@ final class OwnedPartitions {
                 ? 0
                 : logs.stream().mapToLong(InputLog::sealedBelow).reduce(firstOpen, Math::min);
         long firstToFillBatch = Backlog.firstToFillBatch(
-                logs.stream().map(InputLog::backlog).toList(), last == null ? Long.MIN_VALUE : last.lastWindow(), node);
+                logs.stream().map(InputLog::backlog).toList(),
+                last == null ? Long.MIN_VALUE : last.lastWindow(),
+                BatchRoom.of(node, last == null ? 0 : last.halvings()));
         int listedWindows = node.tuning().listedWindows();
         List<WindowCount> waiting = WindowCount.merge(
                 logs.stream()

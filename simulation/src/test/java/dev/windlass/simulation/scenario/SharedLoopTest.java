@@ -96,6 +96,13 @@ class SharedLoopTest {
                 .isEqualTo(1);
     }
 
+    /** The batch's usual records are those of a few windows. */
+    @Test
+    void andBeyondThoseOnceTheyHaveSharedOne() {
+        assertThat(loopsForBacklog(tuning -> tuning.withLimit(Limit.BATCH_RECORDS, 2)))
+                .isLessThanOrEqualTo(3);
+    }
+
     @Test
     void butNotBeyondAPartOfWhatOnePassMayHold() {
         assertThat(loopsForBacklog(tuning -> tuning.withPassBytes(8 << 10))).isBetween(2, WINDOWS / 2);
