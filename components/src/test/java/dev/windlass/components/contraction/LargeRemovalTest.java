@@ -11,6 +11,7 @@ import dev.windlass.components.contraction.removal.RetractionReader;
 import dev.windlass.components.contraction.split.Effort;
 import dev.windlass.components.link.AccountId;
 import dev.windlass.components.testing.Harness;
+import dev.windlass.engine.loop.PassHeadroom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +33,31 @@ class LargeRemovalTest {
     @Test
     void aHubFourTimesAsLargeTakesNoMoreHeap() {
         assertThat(heapToRetractHub(800)).isLessThan(heapToRetractHub(200) * 3 / 2);
+    }
+
+    @Test
+    void aRemovalFromVeryManyRingsKeepsToTheHeap() {
+        int heapKib = 256;
+        meter.start();
+        try (RetractingRun run = new RetractingRun(
+                meter.around(JobPlan.of(new Contraction().with(Effort.DEFAULT.preparing(2, 100_000)), Map.of())),
+                Harness.REPEATABLE.withPartitions(2))) {
+            IntStream.range(0, 5_000).forEach(pair -> run.link(2L * pair, 2L * pair + 1));
+            run.close(1);
+            run.retractSeen(0, WINDOW_MILLIS);
+            run.close(1);
+            run.runner.setSpare(
+                    new PassHeadroom(Long.MAX_VALUE, Long.MAX_VALUE, heapKib << 10, _ -> 1_000, /* isBehind= */ false));
+            var _ = meter.takeCosts();
+            while (run.hasPending()) {
+                assertThat(run.window()).isLessThan(300);
+                run.close(1);
+            }
+
+            assertThat(Contraction.reader(run.runner.open(run.window() - 1)).components())
+                    .isEqualTo(10_000);
+            assertThat(meter.takeCosts().get(Meter.Cost.HEAP_KIB)).isLessThan(2L * heapKib);
+        }
     }
 
     @Test

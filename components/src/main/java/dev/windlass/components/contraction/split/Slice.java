@@ -141,11 +141,14 @@ final class Slice {
         for (int row = 0; row < anchors.size() && distinct.size() <= repair.entriesLeft(); row++) {
             distinct.insert(anchors.get(row, 0));
         }
-        for (int from = 0; from < sums.size() && rings.size() <= repair.entriesLeft(); from += SUMS_PER_READ) {
+        for (int from = 0; from < sums.size() && rings.size() <= repair.entriesAllowed(); from += SUMS_PER_READ) {
             Rows some = sums.read(from, Math.min(sums.size(), from + SUMS_PER_READ));
             IntStream.range(0, some.size()).forEach(row -> Losses.addTo(rings, step, some, row));
         }
-        if (distinct.size() > repair.entriesLeft() || !repair.spend(Math.ceilDiv(rings.size(), 2))) {
+        // Many rings fill all partitions alike, so none can use heap that the others leave.
+        if (distinct.size() > repair.entriesLeft()
+                || rings.size() > repair.entriesAllowed()
+                || !repair.spend(Math.ceilDiv(rings.size(), 2))) {
             repair.giveUp(Repair.Obstacle.TOO_MANY_RINGS);
             return;
         }
