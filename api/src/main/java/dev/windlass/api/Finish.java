@@ -13,8 +13,8 @@ public interface Finish extends LoopPhase {
 
     /**
      * A job publishes a value above 0 here while somebody is waiting for large background work, such as a removal. Its {@link
-     * Headroom} then offers spare supersteps even if they make windows late by about 2 s, and for a third of each window's length
-     * however late windows are. Each of those supersteps stands for 10 ms.
+     * Headroom} then offers spare supersteps even if they make short windows late by about 2 s, and for a third of each window's
+     * length, up to 1.5 s, however late windows are. Each of those supersteps stands for 10 ms.
      */
     Aggregate URGENT_WORK = Aggregate.sum("urgent-work");
 
