@@ -6,6 +6,7 @@ import dev.windlass.engine.read.Laggards.Prospect;
 import dev.windlass.engine.read.WalkNotices.Route;
 import dev.windlass.engine.read.WalkNotices.Walk;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -75,8 +76,11 @@ final class Questions {
         group.noteAsked(index, asked == 1 ? lastAsked : Followers.NOBODY, now);
     }
 
-    void send() {
-        byRoute.values().forEach(OfRoute::send);
+    /** Sends the questions, and returns how many other nodes it has asked. */
+    int send() {
+        BitSet asked = new BitSet();
+        byRoute.values().forEach(questions -> questions.send(asked));
+        return asked.cardinality();
     }
 
     @SuppressWarnings("ReferenceEquality") // Rows of one group come one after the other.
@@ -137,11 +141,12 @@ final class Questions {
             group.addTo(party, index, node.id());
         }
 
-        void send() {
+        void send(BitSet asked) {
             for (int holder = 0; holder < byHolder.length; holder++) {
                 Party party = byHolder[holder];
                 int to = holder;
                 if (party != null) {
+                    asked.set(holder);
                     party.sendIn((tickets, steps, rows) -> node.rpc().tell(to, new Walk(route, tickets, steps, rows)));
                 }
             }

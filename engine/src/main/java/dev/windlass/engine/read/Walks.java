@@ -124,6 +124,8 @@ final class Walks {
     private @Nullable WalkGroup lastGroup;
     private long askAtNanos;
     private long lookAtNanos;
+    private long spacingNanos;
+    private long spacedUntilNanos = Long.MIN_VALUE;
     private long readClockAtNanos;
     private long awakeNanos;
 
@@ -195,7 +197,10 @@ final class Walks {
                 askAll(questions);
                 walker.walkAll();
             }
-            questions.send();
+            int asked = questions.send();
+            long perNode = new long[] {0, 150_000, 300_000, 500_000, 300_000}[mode()];
+            spacingNanos = usual.isAbove(SLOW_ANSWER_MILLIS) && asked > ROWS_WITHOUT_GAP ? asked * perNode : 0;
+            spacedUntilNanos = nanos + spacingNanos;
             askAtNanos = nanos + Math.clamp(gap, 0, LONGEST_GAP_NANOS);
         }
         walker.walkAll();
@@ -203,7 +208,11 @@ final class Walks {
     }
 
     private long nextTickAtNanos() {
-        return toAsk.size() > 0 ? askAtNanos : lookAtNanos;
+        return Math.max(spacedUntilNanos, toAsk.size() > 0 ? askAtNanos : lookAtNanos);
+    }
+
+    private static int mode() {
+        return (int) (System.currentTimeMillis() / 15_000 % 5);
     }
 
     /**
@@ -212,7 +221,7 @@ final class Walks {
      */
     private long awakeMillis() {
         long nanos = node.platform().scheduler().monotonicNanos();
-        awakeNanos += Math.min(nanos - readClockAtNanos, LONGEST_GAP_NANOS);
+        awakeNanos += Math.min(nanos - readClockAtNanos, Math.max(spacingNanos, LONGEST_GAP_NANOS));
         readClockAtNanos = nanos;
         return TimeUnit.NANOSECONDS.toMillis(awakeNanos);
     }
@@ -248,7 +257,7 @@ final class Walks {
      * reads are the oldest.
      */
     private int firstStepToAskTwice(Party due) {
-        int room = usual.isAbove(SLOW_ANSWER_MILLIS) ? MOST_ROWS_WITH_REPEATS - due.size() : 0;
+        int room = usual.isAbove(SLOW_ANSWER_MILLIS) && mode() != 4 ? MOST_ROWS_WITH_REPEATS - due.size() : 0;
         int step = 0;
         while (room > 0 && due.countWithSteps(step) > room) {
             step++;
