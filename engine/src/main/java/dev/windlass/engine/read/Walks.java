@@ -86,6 +86,16 @@ final class Walks {
     private static final double SLOW_ANSWER_MILLIS = Ticks.GAP_NANOS / 1e6;
 
     /**
+     * While answers are slow, the next tick waits this long for each node that the last one has asked, even if it is hurried. A slow
+     * network pays for each packet, and the lookups' packets would delay every barrier and each other. On 24 machines this made
+     * supersteps four times as fast, and lookups more than twice. See journal/decisions/reads/fewer-packets-on-a-slow-network.md.
+     */
+    private static final long SPACING_NANOS_PER_NODE = 300_000;
+
+    /** Among many more nodes, few rows would share a packet however long they waited. */
+    private static final long LONGEST_SPACING_NANOS = 8_000_000;
+
+    /**
      * Second holders are asked as well only while a tick has fewer rows than this. A node with more rows has no time to spare for
      * double questions.
      */
@@ -197,9 +207,7 @@ final class Walks {
                 askAll(questions);
                 walker.walkAll();
             }
-            int asked = questions.send();
-            long perNode = new long[] {0, 150_000, 300_000, 500_000, 300_000}[mode()];
-            spacingNanos = usual.isAbove(SLOW_ANSWER_MILLIS) && asked > ROWS_WITHOUT_GAP ? asked * perNode : 0;
+            spacingNanos = spacingAfter(questions.send());
             spacedUntilNanos = nanos + spacingNanos;
             askAtNanos = nanos + Math.clamp(gap, 0, LONGEST_GAP_NANOS);
         }
@@ -211,8 +219,10 @@ final class Walks {
         return Math.max(spacedUntilNanos, toAsk.size() > 0 ? askAtNanos : lookAtNanos);
     }
 
-    private static int mode() {
-        return (int) (System.currentTimeMillis() / 15_000 % 5);
+    private long spacingAfter(int askedNodes) {
+        return askedNodes > ROWS_WITHOUT_GAP && usual.isAbove(SLOW_ANSWER_MILLIS)
+                ? Math.min(askedNodes * SPACING_NANOS_PER_NODE, LONGEST_SPACING_NANOS)
+                : 0;
     }
 
     /**
@@ -257,7 +267,7 @@ final class Walks {
      * reads are the oldest.
      */
     private int firstStepToAskTwice(Party due) {
-        int room = usual.isAbove(SLOW_ANSWER_MILLIS) && mode() != 4 ? MOST_ROWS_WITH_REPEATS - due.size() : 0;
+        int room = usual.isAbove(SLOW_ANSWER_MILLIS) ? MOST_ROWS_WITH_REPEATS - due.size() : 0;
         int step = 0;
         while (room > 0 && due.countWithSteps(step) > room) {
             step++;

@@ -50,6 +50,27 @@ class BatchedLookupsTest {
         });
     }
 
+    /** A message takes 2 ms, and every node gets a batch in each millisecond. Without gaps each sends over 14,000 a second. */
+    @Test
+    void aSlowNetworkGetsFewerMessages() {
+        run(() -> {
+            s.cluster.nodes().forEach(node -> s.cluster.process(node).machine().setSendDelayMicros(2_000));
+            lookUpFor(100, 1, -1);
+            int[] frames = {0};
+            s.meter().set((operation, _) -> {
+                frames[0] += operation == Operation.CONTROL_FRAME ? 1 : 0;
+                return false;
+            });
+
+            lookUpFor(200, 1, -1);
+
+            assertThat(frames[0] / s.nodes / 0.2)
+                    .as("messages a second from each node")
+                    .isLessThan(13_000);
+            assertThat(check()).isZero();
+        });
+    }
+
     @ParameterizedTest
     @CsvSource({"0, true", "0, false", "7, true", "7, false"})
     void noneFailsOrWaitsLongWhileANodeFailsAndWindowsArePublished(int victim, boolean isKilled) {

@@ -34,7 +34,7 @@ class StutteringLookupsTest {
     private final List<Long> millis = new ArrayList<>();
     private boolean isStuttering = true;
 
-    /** The median latency is about 10 ms. It would be 15 ms if a partition's second holder were asked only once the first is late. */
+    /** The median latency is about 12 ms. It would be 15 ms if a partition's second holder were asked only once the first is late. */
     @Test
     void lookupsDoNotWaitForTheSlowestMachineAtEachStep() {
         s.nodes = PERCENT_STOPPED.length;
