@@ -19,7 +19,7 @@ That is one reason why 24 machines did worse than twelve. The network of these m
 
 ## The options
 
-Where answers take over 1.5 ms, the next tick waits for some time for each node that the last one has asked. A trial build (`TRIAL`) changed that time every 15 s, on 24 machines with 70 million accounts, a million links and 1,000 removals a second.
+Where answers take over 1.5 ms, the next tick waits for some time for each node that the last one has asked. A trial build (`7ce5cb53`) changed that time every 15 s, on 24 machines with 70 million accounts, a million links and 1,000 removals a second.
 The hosts took 1 to 2% of the median machine's time, and at most 15%. Each cell has both turns. Three of the four clients finished their check, and their 148 million answers were exact. Our own time limit ended the fourth.
 
 | For each node asked | Packets a second | A light superstep, ms | Readable, p99, s | Lookups, median, ms | Lookups, p99, ms | Removals' median, s |
