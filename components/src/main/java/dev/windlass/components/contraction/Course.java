@@ -84,6 +84,9 @@ final class Course {
 
     private final LoopContext context;
     private final Strategy strategy;
+    // Copied from the context, which may forward each call several times, since each link needs them.
+    private final long window;
+    private final long windowMillis;
     /**
      * One row with the fields above, added in the pass's first superstep. It is missing if another release saved this
      * loop, whose messages would mean other things.
@@ -95,6 +98,8 @@ final class Course {
     Course(LoopContext context, Strategy strategy) {
         this.context = context;
         this.strategy = strategy;
+        window = context.window();
+        windowMillis = context.windowMillis();
         state = context.rows("course-v2", EXPECTED_BULK + 1);
         offered = context.rows("later-windows", 1);
     }
@@ -185,17 +190,17 @@ final class Course {
     /** Returns the pass's own window, and then those that share it. */
     long[] windows() {
         long[] windows = new long[1 + sharing()];
-        Arrays.setAll(windows, index -> index == 0 ? context.window() : offered.get(index - 1, 0));
+        Arrays.setAll(windows, index -> index == 0 ? window : offered.get(index - 1, 0));
         return windows;
     }
 
     long lastWindow() {
-        return sharing() == 0 ? context.window() : offered.get(sharing() - 1, 0);
+        return sharing() == 0 ? window : offered.get(sharing() - 1, 0);
     }
 
     /** Returns the window of a link's time. */
     long windowOf(long time) {
-        return offered.isEmpty() ? context.window() : Math.max(context.window(), time / context.windowMillis());
+        return offered.isEmpty() ? window : Math.max(window, time / windowMillis);
     }
 
     /**

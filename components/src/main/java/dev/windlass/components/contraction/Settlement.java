@@ -21,15 +21,18 @@ final class Settlement {
 
     private final Superstep step;
     private final Findings findings;
-    /** The rings' sizes and labels, as rows of {@link WholePass#RINGS}. A ring that grows gets a new row. */
+    /** The rings' sizes and labels, as rows of {@link WholePass#RINGS}. */
     private final Rows rings;
+
+    /** A new row for each ring that has grown. They are numbered on from the {@link #rings}, which are too many to be copied. */
+    private final Rows grownRings = new Rows(WholePass.RINGS.width());
 
     private final long[] windows;
     private final Rows edges;
     private final JoinTree tree;
     private final long[] priorities;
 
-    // For each node of the Findings that is a root, its ring's present row in rings.
+    // For each node of the Findings that is a root, its ring's present row.
     private final int[] ringRows;
     /** For each node, its handle with the exact rank that it has in the window being joined. */
     private final long[] handles;
@@ -124,12 +127,10 @@ final class Settlement {
         return edges.size();
     }
 
-    /**
-     * Returns about the most heap that the solver has held. Edges and rings are there as messages too, and the rings once more while
-     * they grow.
-     */
+    /** Returns about the most heap that the solver has held. Each row is there twice: as a message too, or while its array grows. */
     long heapBytes() {
-        return 2 * edges.encodedBytes() + 3 * rings.encodedBytes() + (long) HEAP_BYTES_PER_NODE * parents.length;
+        return 2 * (edges.encodedBytes() + rings.encodedBytes() + grownRings.encodedBytes())
+                + (long) HEAP_BYTES_PER_NODE * parents.length;
     }
 
     /** Adds a window's edges to the tree. Sends the hooks that replace those of earlier passes, and returns the roots that are hooked. */
@@ -168,7 +169,7 @@ final class Settlement {
         // raised.
         int[] ownRings = new int[roots.length];
         int[] ownEdges = new int[roots.length];
-        Arrays.setAll(ownRings, index -> ringRows[roots[index]]);
+        Arrays.setAll(ownRings, index -> findings.rootNumber(roots[index]));
         Arrays.setAll(ownEdges, index -> tree.row(roots[index]));
         for (int from = 0, loaded = 0; from < roots.length; ) {
             if (from >= loaded) {
@@ -234,19 +235,22 @@ final class Settlement {
             addRing(roots[to], grown);
         }
         long handle = Handle.ofRing(address(survivor), grown.size());
-        int row = grown.moveTo(rings);
+        int row = grown.moveTo(grownRings);
         handles[survivor] = handle;
-        rings.set(row, WholePass.WINDOW, window);
-        ringRows[survivor] = row;
+        grownRings.set(row, WholePass.WINDOW, window);
+        ringRows[survivor] = rings.size() + row;
         priorities[survivor] = Handle.priority(handle);
         return to;
     }
 
     private void addRing(int root, Group sum) {
-        if (rings.get(ringRows[root], WholePass.WINDOW) == window) {
-            sum.add(rings, ringRows[root]);
+        boolean hasGrown = ringRows[root] >= rings.size();
+        Rows all = hasGrown ? grownRings : rings;
+        int row = hasGrown ? ringRows[root] - rings.size() : ringRows[root];
+        if (all.get(row, WholePass.WINDOW) == window) {
+            sum.add(all, row);
         } else {
-            sum.addPart(rings, ringRows[root], address(root));
+            sum.addPart(all, row, address(root));
         }
     }
 
@@ -269,7 +273,7 @@ final class Settlement {
     }
 
     private long firstHookOf(int root) {
-        return rings.get(ringRows[root], Group.FIRST_HOOK);
+        return rings.get(findings.rootNumber(root), Group.FIRST_HOOK);
     }
 
     private long address(int node) {

@@ -17,7 +17,7 @@ final class SolverLoad {
     private static final int FIRST_HEAP_BYTES_PER_EDGE = 1_000;
 
     /** The least that is reckoned for an edge, whatever the last passes' took, since the next may bring more accounts. */
-    private static final int LEAST_HEAP_BYTES_PER_EDGE = 400;
+    private static final int LEAST_HEAP_BYTES_PER_EDGE = 350;
 
     /** Plan to fill only this share of the solver's heap, since the next windows may have more edges than the last ones had. */
     private static final double PLANNED_SHARE_OF_ROOM = 0.9;

@@ -109,8 +109,7 @@ final class WaitingLinks {
             step.inbox(QUESTIONS).forEach(answers::giveForOwnWindow);
         } else {
             new ByWindow(step.inbox(QUESTIONS), QUESTIONS.width(), WINDOW)
-                    .through(course.lastWindow())
-                    .forEach(answers::give);
+                    .forEachPartThrough(course.lastWindow(), answers::give);
         }
         return answers.ends;
     }
@@ -258,8 +257,8 @@ final class WaitingLinks {
             }
         }
 
-        /** Answers the questions of one window. Windows must come in order. */
-        void give(long window, Rows questions) {
+        /** Answers some questions of one window. Windows must come in order. */
+        void give(Rows questions, long window) {
             if (window == context.window()) {
                 giveForOwnWindow(questions);
                 return;

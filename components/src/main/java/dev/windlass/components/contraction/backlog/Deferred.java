@@ -44,8 +44,9 @@ public final class Deferred {
 
     public Rows take(long window) {
         if (sorted == null) {
-            sorted = new ByWindow(List.of(rows), rows.width(), field, windowOf);
-            rows.clear();
+            Rows all = new Rows(rows.width());
+            all.takeOver(rows);
+            sorted = new ByWindow(List.of(all), rows.width(), field, windowOf);
         }
         return sorted.of(window);
     }
