@@ -69,6 +69,18 @@ final class Appender {
         return end;
     }
 
+    /** Returns where the last record will be if its ledger confirms it, or nothing if it is not under way to one. */
+    Optional<Span> lastSent() {
+        if (!unsent.isEmpty() || unconfirmed.isEmpty()) {
+            return Optional.empty();
+        }
+        Span span = new Span(end, end);
+        for (Sent sent : unconfirmed) {
+            span = spanFrom(span.end(), sent);
+        }
+        return Optional.of(span);
+    }
+
     /** Returns why records cannot be confirmed now, or nothing if they can. */
     String trouble() {
         return trouble;
@@ -138,11 +150,15 @@ final class Appender {
             if (unconfirmed.poll() == null) {
                 return;
             }
-            Span span = new Span(
-                    end, end + Fragments.entryCount(storage, oldest.append().record()));
+            Span span = spanFrom(end, oldest);
             end = span.end();
             oldest.append().done().complete(span);
         }
+    }
+
+    private Span spanFrom(long start, Sent sent) {
+        return new Span(
+                start, start + Fragments.entryCount(storage, sent.append().record()));
     }
 
     private void sendWaiting() {

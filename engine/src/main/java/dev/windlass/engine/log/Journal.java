@@ -162,11 +162,23 @@ public final class Journal {
 
     /** Returns what has been confirmed by now. */
     public JournalView view() {
-        List<Manifest.Segment> confirmed = manifest.value().segments().stream()
-                .map(segment -> segment.entries() == Manifest.Segment.OPEN ? confirmedPartOf(segment) : segment)
+        return new JournalView(storage, outlineUpTo(appender.end()), appender::openLedger);
+    }
+
+    /** Returns the outline that the journal has once all records before a position in its open ledger are confirmed. */
+    public JournalView.Outline outlineUpTo(long end) {
+        List<Manifest.Segment> segments = manifest.value().segments().stream()
+                .map(segment -> segment.entries() == Manifest.Segment.OPEN ? partBefore(end, segment) : segment)
                 .toList();
-        return new JournalView(
-                storage, new JournalView.Outline(confirmed, manifest.value().attachments()), appender::openLedger);
+        return new JournalView.Outline(segments, manifest.value().attachments());
+    }
+
+    /**
+     * Returns the span that the last record will get unless its ledger fails, or nothing if that record is confirmed or still waits for
+     * a ledger.
+     */
+    public Optional<Span> lastSent() {
+        return appender.lastSent();
     }
 
     /** Hands over the confirmed records in a span that are still kept, in batches, while the handler returns true. */
@@ -336,8 +348,8 @@ public final class Journal {
      * Returns the open segment as far as it is confirmed. That may be nothing, since the manifest names a new segment a
      * moment before the appender moves on to it.
      */
-    private Manifest.Segment confirmedPartOf(Manifest.Segment open) {
-        int entries = Span.segmentOf(appender.end()) == open.number() ? Span.entryOf(appender.end()) : 0;
+    private static Manifest.Segment partBefore(long end, Manifest.Segment open) {
+        int entries = Span.segmentOf(end) == open.number() ? Span.entryOf(end) : 0;
         return open.endedAfter(entries);
     }
 }

@@ -74,13 +74,15 @@ public final class JournalView {
     /**
      * Opens the ledger of the last record ahead of time, so that reading it will need no metadata. The future completes
      * even if that fails. Any thread may call this.
+     *
+     * @param confirmedBelow the position from which records may still be under way
      */
-    public CompletableFuture<?> prepareToReadEnd() {
+    public CompletableFuture<?> prepareToReadEnd(long confirmedBelow) {
         return outline.segments().reversed().stream()
                 .filter(segment -> segment.entries() > 0)
                 .findFirst()
                 .map(last -> storage.ledgers()
-                        .peek(last.ledgerId(), last.entries())
+                        .peek(last.ledgerId(), Span.entryOf(Math.min(last.span().end(), confirmedBelow)))
                         .thenAccept(Ledgers.Reader::close)
                         .exceptionally(_ -> null))
                 .orElseGet(() -> CompletableFuture.completedFuture(null));

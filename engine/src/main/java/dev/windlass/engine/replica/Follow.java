@@ -5,6 +5,7 @@ import dev.windlass.engine.log.JournalView;
 import dev.windlass.engine.log.Logged;
 import dev.windlass.engine.platform.Network;
 import dev.windlass.engine.protocol.Progress;
+import dev.windlass.engine.state.Version;
 import dev.windlass.engine.wire.Request;
 import dev.windlass.engine.wire.Rpc;
 import java.util.List;
@@ -33,9 +34,21 @@ public record Follow(int partition, int follower) implements Request<Follow.End>
             JournalView.Outline journal, Committed committed, Footprint footprint, long settledBytes, Moment moment) {
         /** Tells whether the journal held all that has been committed since, so that a standby needs the owner no further. */
         boolean covers(Progress progress) {
-            return moment.rolledBack()
-                    && moment.epoch() == progress.epoch()
-                    && !progress.lastPass().isAfter(committed.lastPass());
+            return isRolledBackIn(progress.epoch()) && !progress.lastPass().isAfter(committed.lastPass());
+        }
+
+        /** Tells whether this is later news than another end. One that is foretold is later than any that lacks its pass. */
+        boolean isAfter(End other) {
+            boolean differInPass = isRolledBackIn(other.moment.epoch())
+                    && other.moment.rolledBack()
+                    && !committed.lastPass().equals(other.committed.lastPass());
+            return differInPass
+                    ? committed.lastPass().isAfter(other.committed.lastPass())
+                    : moment.isAfter(other.moment);
+        }
+
+        private boolean isRolledBackIn(long epoch) {
+            return moment.rolledBack() && moment.epoch() == epoch;
         }
 
         Committed committedAsOf(Progress progress) {
@@ -58,8 +71,36 @@ public record Follow(int partition, int follower) implements Request<Follow.End>
         }
     }
 
-    /** News of a journal's new end. {@code record} is the record that it has just confirmed, if that is small. */
-    public record Move(int partition, End end, @Nullable Logged record) {}
+    /**
+     * News of a journal's new end.
+     *
+     * @param record its last, if that is small
+     * @param foretold null unless the record is still being synced
+     */
+    public record Move(
+            int partition,
+            End end,
+            @Nullable Logged record,
+            @Nullable Foretold foretold) {
+        long confirmedBelow() {
+            return foretold == null ? Long.MAX_VALUE : foretold.confirmedBelow();
+        }
+
+        /** Tells whether the end is true, given that a pass has been synced or committed in an epoch. */
+        boolean isProvenBy(long epoch, Version pass) {
+            return foretold == null || (end.isRolledBackIn(epoch) && pass.isAfter(foretold.lastSynced()));
+        }
+    }
+
+    /**
+     * Marks an end that the journal will have once a batch is synced, so that telling the standby does not add to the sync's time.
+     *
+     * <p>If the ledger fails, the record goes to another. The owner then reports the batch only after the standby has confirmed the
+     * true end. So a commit of any pass after {@code lastSynced}, in the same epoch, proves that the standby knows the truth.
+     *
+     * @param confirmedBelow where the confirmed records end
+     */
+    public record Foretold(Version lastSynced, long confirmedBelow) {}
 
     /**
      * All the news of its journals that one owner has for one standby. It arrives before the owner reports a pass, and

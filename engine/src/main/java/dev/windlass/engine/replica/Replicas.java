@@ -65,8 +65,9 @@ public final class Replicas implements LocalCopies {
         node.rpc().serveAside(Follow.Moved.class, moved -> {
             node.fibers().runInTurn(() -> moved.moves().forEach(this::noteMove));
             return CompletableFuture.allOf(moved.moves().stream()
-                            .map(move ->
-                                    new JournalView(node.storage(), move.end().journal()).prepareToReadEnd())
+                            .map(move -> new JournalView(
+                                            node.storage(), move.end().journal())
+                                    .prepareToReadEnd(move.confirmedBelow()))
                             .toArray(CompletableFuture<?>[]::new))
                     .thenApply(_ -> new Request.Done());
         });

@@ -12,6 +12,7 @@ import dev.windlass.engine.protocol.Copy;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.TimeLimits;
 import dev.windlass.engine.state.CarriedState;
+import dev.windlass.engine.state.Version;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.IntSupplier;
@@ -70,6 +71,9 @@ final class Standby {
     private boolean caughtUp;
     private Follow.@Nullable End end;
 
+    /** The latest {@linkplain Follow.Foretold foretold} news, until it is known to be true. */
+    private Follow.@Nullable Move foretold;
+
     /** The window that was published when this standby last began to read the journal. */
     private long soughtWindow = CarriedState.NO_WINDOW;
 
@@ -113,6 +117,27 @@ final class Standby {
     }
 
     void noteMove(Follow.Move move) {
+        Follow.Foretold ahead = move.foretold();
+        long epoch = move.end().moment().epoch();
+        if (ahead == null) {
+            if (move.end().moment().rolledBack()) {
+                takeForetoldIfProvenBy(epoch, move.end().committed().lastPass());
+            }
+            take(move);
+        } else {
+            takeForetoldIfProvenBy(epoch, ahead.lastSynced());
+            foretold = foretold == null || move.end().isAfter(foretold.end()) ? move : foretold;
+        }
+    }
+
+    private void takeForetoldIfProvenBy(long epoch, Version pass) {
+        if (foretold != null && foretold.isProvenBy(epoch, pass)) {
+            take(foretold);
+            foretold = null;
+        }
+    }
+
+    private void take(Follow.Move move) {
         noteEnd(move.end());
         if (move.record() != null && isLoaded()) {
             handed.add(move.record());
@@ -130,6 +155,8 @@ final class Standby {
      * Returns a {@link Shortcut} to the latest commit, if this standby lacks that commit and has been sent its records.
      */
     Optional<Shortcut> shortcut() {
+        takeForetoldIfProvenBy(
+                node.view().progress().epoch(), node.view().progress().lastPass());
         Follow.End known = end;
         return known == null || !knowsEndOfCommit()
                 ? Optional.empty()
@@ -147,7 +174,7 @@ final class Standby {
 
     /** Takes in where an owner says that its journal ends, unless later news has come first. */
     private void noteEnd(Follow.End told) {
-        if (end == null || told.moment().isAfter(end.moment())) {
+        if (end == null || told.isAfter(end)) {
             end = told;
         }
     }

@@ -359,7 +359,7 @@ final class BatchRun {
 
     /**
      * Appends the batch's records to the partitions' journals all at once, so that they share network writes and disk
-     * syncs. The input is released only now, since a failure during the pass would have to read it again.
+     * syncs, and tells the standbys meanwhile. The input is released only now, since a failure during the pass would have to read it again.
      */
     private void sync(List<Integer> places, FollowerNews news) {
         Map<Integer, StateLog.Entry> entries = new LinkedHashMap<>();
@@ -370,9 +370,14 @@ final class BatchRun {
         }
         Map<Integer, CompletableFuture<Logged>> logged = new LinkedHashMap<>();
         entries.forEach((place, entry) -> logged.put(place, log(place).append(entry)));
+        FollowerNews ahead = new FollowerNews(node);
+        places.forEach(place -> log(place).foretell(batch, entries.get(place), ahead));
         trace.noteDone(BatchTrace.Chore.ENCODING);
-        node.fibers().await(CompletableFuture.allOf(logged.values().toArray(CompletableFuture<?>[]::new)));
-        trace.noteDone(BatchTrace.Chore.SYNCING);
+        Runnable awaitSync = () -> {
+            node.fibers().await(CompletableFuture.allOf(logged.values().toArray(CompletableFuture<?>[]::new)));
+            trace.noteDone(BatchTrace.Chore.SYNCING);
+        };
+        node.fibers().forEach(List.of(ahead::tellAndWait, awaitSync), Runnable::run);
         for (int place : places) {
             log(place)
                     .noteSynced(

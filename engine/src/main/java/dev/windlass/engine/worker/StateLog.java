@@ -5,6 +5,7 @@ import dev.windlass.engine.log.Attachment;
 import dev.windlass.engine.log.Extents;
 import dev.windlass.engine.log.Journal;
 import dev.windlass.engine.log.Logged;
+import dev.windlass.engine.log.Span;
 import dev.windlass.engine.loop.CutPart;
 import dev.windlass.engine.loop.LoopMemory;
 import dev.windlass.engine.protocol.Batch;
@@ -62,6 +63,11 @@ final class StateLog {
 
     private long descriptions;
 
+    /** What a standby has been told of the batch that is being synced. */
+    private @Nullable Forecast forecast;
+
+    private record Forecast(int standby, Span span) {}
+
     /** The last pass that has not been dropped. Each new record builds on it, and so overrides the records of dropped passes. */
     private Version lastPass;
 
@@ -103,6 +109,7 @@ final class StateLog {
         for (StateLog log : logs) {
             log.lastPass = plan.base();
             log.isInPass = false;
+            log.forecast = null;
             log.exactThrough = Long.MAX_VALUE;
             log.copy.noteRolledBack(plan.epoch());
             log.addTo(news, null);
@@ -174,23 +181,65 @@ final class StateLog {
         }
         Follow.End end = end();
         int standby = node.view().followerOf(state.partition());
-        boolean hands = record != null
-                && record.bytes().length <= node.tuning().limit(Limit.HANDED_RECORD_BYTES)
-                && !node.view().isSlow(standby);
-        followers.forEach(follower -> news.add(
-                follower, new Follow.Move(state.partition(), end, hands && follower == standby ? record : null)));
+        for (int follower : followers) {
+            FollowerNews.Wait wait = waitFor(follower, record, news);
+            boolean hasRecord = forecast != null && forecast.standby() == follower && wait == FollowerNews.Wait.NONE;
+            Logged handed = follower == standby && !hasRecord ? toHand(record, standby) : null;
+            news.add(follower, new Follow.Move(state.partition(), end, handed, null), wait);
+        }
+    }
+
+    private FollowerNews.Wait waitFor(int follower, @Nullable Logged record, FollowerNews news) {
+        if (forecast != null && forecast.standby() == follower) {
+            boolean wasRight = record == null || record.span().equals(forecast.span());
+            return wasRight ? FollowerNews.Wait.NONE : FollowerNews.Wait.UNTIL_CONFIRMED;
+        }
+        return follower == node.view().followerOf(state.partition()) && news.isAwaited(follower)
+                ? FollowerNews.Wait.A_MOMENT
+                : FollowerNews.Wait.NONE;
+    }
+
+    private @Nullable Logged toHand(@Nullable Logged record, int standby) {
+        boolean isSmall =
+                record != null && record.bytes().length <= node.tuning().limit(Limit.HANDED_RECORD_BYTES);
+        return isSmall && !node.view().isSlow(standby) ? record : null;
+    }
+
+    /**
+     * {@linkplain Follow.Foretold Foretells} the journal's end after a batch to the standby that serves reads, if that would be waited
+     * for. Call it just after the batch's entry, if it has one, has been appended.
+     */
+    void foretell(Batch batch, @Nullable Entry entry, FollowerNews news) {
+        int standby = node.view().followerOf(state.partition());
+        Span span = entry == null
+                ? new Span(journal.end(), journal.end())
+                : journal.lastSent().orElse(null);
+        if (span == null || !followers.contains(standby) || !news.isAwaited(standby)) {
+            return;
+        }
+        forecast = new Forecast(standby, span);
+        Follow.Move move = new Follow.Move(
+                state.partition(),
+                end(span.end(), Version.afterPass(batch.lastWindow(), batch.pass())),
+                entry == null ? null : toHand(new Logged(span, entry.bytes()), standby),
+                new Follow.Foretold(lastPass, journal.end()));
+        news.add(standby, move, FollowerNews.Wait.A_MOMENT);
+    }
+
+    private Follow.End end() {
+        return end(journal.end(), lastPass);
     }
 
     /**
      * Describes the journal's end for standbys. During a restore it never counts as rolled back, since the plan's base
      * then includes changes that are not made yet.
      */
-    private Follow.End end() {
+    private Follow.End end(long position, Version pass) {
         Progress progress = node.view().progress();
         boolean rolledBack = exactThrough == Long.MAX_VALUE && !progress.isRestoring();
         return new Follow.End(
-                journal.view().outline(),
-                committed(),
+                journal.outlineUpTo(position),
+                new Committed(committed().published(), pass),
                 replica.footprint(),
                 copy.settledBytes(),
                 new Follow.Moment(node.view().plan().epoch(), ++descriptions, rolledBack));
@@ -246,6 +295,7 @@ final class StateLog {
         lastPass = Version.afterPass(batch.lastWindow(), batch.pass());
         isInPass = false;
         addTo(news, record);
+        forecast = null;
     }
 
     private Committed committed() {
