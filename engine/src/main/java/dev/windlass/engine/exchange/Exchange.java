@@ -33,8 +33,9 @@ import org.jspecify.annotations.Nullable;
  * sum over the sender's part of the {@link Grid}, so each hop adds up a larger block. A member that has all its last
  * frames therefore has all its messages, knows that every member has ended the superstep, and holds the global tally.
  *
- * <p>A superstep that follows one with few messages goes by the {@link Stars} instead. If a member has much mail all
- * the same, it holds that back and says so in its frames. All members then make a second exchange by the grid.
+ * <p>If the grid has several hops, a superstep that follows one with few messages goes by the {@link Stars} instead.
+ * If a member has much mail all the same, it holds that back and says so in its frames. All members then make a second
+ * exchange by the grid.
  */
 public final class Exchange implements AutoCloseable {
     private static final long MAX_FRAME_BYTES = 2 << 20;
@@ -51,12 +52,6 @@ public final class Exchange implements AutoCloseable {
      * state and input.
      */
     private static final int HEAP_PER_MAIL_BYTE = 12;
-
-    /**
-     * {@link Stars} are used only from this many members on. With fewer, a second hop and wrong guesses cost more than
-     * the saved frames gain: twelve machines lost 2 to 16 ms.
-     */
-    private static final int STARS_FROM_MEMBERS = 16;
 
     /**
      * Up to this many bytes of messages are relayed by the network's thread itself, which takes well under a
@@ -114,9 +109,9 @@ public final class Exchange implements AutoCloseable {
         // A member that owns no partition runs no loop.
         this.gridHops = self < 0 ? List.of() : Hop.allOf(grid, 0, self, memberOfPartition);
         this.starHops = self < 0 ? List.of() : Hop.allOf(stars, grid.hops(), self, memberOfPartition);
-        this.starMessages = plan.grid() || memberNodes.length >= STARS_FROM_MEMBERS
-                ? (long) stars.stars() * node.tuning().limit(Limit.STAR_MESSAGES)
-                : 0;
+        // Where frames go straight to their receivers, stars save nothing even on 24 machines, and a wrong guess costs
+        // a barrier.
+        this.starMessages = plan.grid() ? (long) stars.stars() * node.tuning().limit(Limit.STAR_MESSAGES) : 0;
         this.takesDetours = plan.grid() && memberNodes.length > 2;
         this.bufferBytes = Math.min(node.tuning().bufferBytes(), node.settings().memoryBytes() / HEAP_PER_MAIL_BYTE);
         this.arrived = new Signal(node.fibers());
