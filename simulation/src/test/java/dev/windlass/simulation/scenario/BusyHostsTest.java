@@ -21,8 +21,10 @@ import dev.windlass.simulation.workload.Workload;
 import dev.windlass.simulation.world.Topology.Port;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -111,23 +113,35 @@ class BusyHostsTest {
 
     private final Scenario s = new Scenario(1);
 
-    /** A window is published too late for a whole pass over the next, but not for that window's change alone. */
+    /** Messages get ever slower, until a window is published too late for a whole pass over the next. */
     @Test
-    void workThatMustComeBeforeTheInputIsDoneWhileTheWindowIsOpen() {
+    void aFirstPassLeavesItsInputRatherThanRunIntoTheClose() {
         underTraffic(new LinksAndRemovals(/* removes= */ true), () -> {
-            delayAll(28);
-            s.world.sleep(20_000);
-            List<Integer> passesWithInput = new ArrayList<>();
+            delayAll(20);
+            s.world.sleep(15_000);
+            Set<Long> begunWhileOpen = new HashSet<>();
+            Set<Long> withInput = new HashSet<>();
+            Set<Long> endedLate = new HashSet<>();
             s.probe.superstep = (place, step) -> {
-                if (step.number() == 0
-                        && place.window() % 2 == 0
-                        && !step.input().isEmpty()) {
-                    passesWithInput.add(place.pass());
+                if (place.pass() == 0 && step.number() == 0 && millisLeftOf(place.window()) > 0) {
+                    begunWhileOpen.add(place.window());
+                    if (!step.input().isEmpty()) {
+                        withInput.add(place.window());
+                    }
                 }
             };
-            s.world.sleep(20_000);
+            s.probe.finish = (place, _) -> {
+                if (place.pass() == 0 && millisLeftOf(place.window()) < -50) {
+                    endedLate.add(place.window());
+                }
+            };
+            for (int millis = 20; millis <= 36; millis++) {
+                delayAll(millis);
+                s.world.sleep(2_000);
+            }
 
-            assertThat(passesWithInput).isNotEmpty().doesNotContain(0);
+            assertThat(withInput).isNotEmpty().noneMatch(endedLate::contains);
+            assertThat(begunWhileOpen).hasSizeGreaterThan(withInput.size() + 5);
         });
     }
 
@@ -146,8 +160,7 @@ class BusyHostsTest {
             List<Long> millisLeft = new ArrayList<>();
             s.probe.superstep = (place, step) -> {
                 if (place.partition() == 0 && step.number() == 0) {
-                    millisLeft.add(s.cluster.settings().startOf(place.window() + 1)
-                            - s.clients.watermark().now());
+                    millisLeft.add(millisLeftOf(place.window()));
                 }
             };
             s.world.sleep(20_000);
@@ -173,6 +186,10 @@ class BusyHostsTest {
 
             assertThat(coordinator.summary(0, Duration.ZERO).records()).isEqualTo(10);
         });
+    }
+
+    private long millisLeftOf(long window) {
+        return s.cluster.settings().startOf(window + 1) - s.clients.watermark().now();
     }
 
     private void delayAll(int millis) {
