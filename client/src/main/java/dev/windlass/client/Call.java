@@ -95,7 +95,11 @@ record Call(String method, String target, Map<String, String> headers, byte @Nul
 
     /** Tells whether a window waits for this call, and so does not allow it a longer time-out. */
     boolean isUrgent() {
-        return isBatch() || target.startsWith(HOLDS) || target.startsWith(WRITERS);
+        return isBatch() || isMarkOrHold();
+    }
+
+    boolean isMarkOrHold() {
+        return target.startsWith(HOLDS) || target.startsWith(WRITERS);
     }
 
     /** Tells whether a second attempt costs less than waiting for a node that may have stopped. */

@@ -5,7 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +59,11 @@ final class KeyOwners<N> {
     @Nullable
     N ownerOf(String key) {
         return owners.get(partitionOf(key, partitions));
+    }
+
+    /** Returns the nodes that own partitions, or none while the owner of some partition is not known. */
+    Set<N> allOwners() {
+        return owners.size() < partitions ? Set.of() : new HashSet<>(owners.values());
     }
 
     /**

@@ -55,20 +55,22 @@ final class Nodes {
 
     /**
      * Chooses the node for a call. It takes the nodes in turn, but skips those that have failed or asked for a pause while there are
-     * others. A batch goes to the owner of its key, unless that node is worse by those measures.
+     * others. A batch goes to the owner of its key, unless that node is worse by those measures. In the same way a mark goes to some
+     * owner: a window waits for all of those anyway, and a node without partitions may have lost them for being slow.
      *
      * @param failed the node that this call has just failed on, if any
      * @param key a batch's idempotency key
      */
-    synchronized Choice choose(FailedNodes standings, @Nullable Node failed, @Nullable String key) {
+    synchronized Choice choose(FailedNodes standings, @Nullable Node failed, @Nullable String key, boolean isMark) {
         Node owner = key == null ? null : owners.ownerOf(key);
+        Set<Node> preferred = isMark ? owners.allOwners() : Collections.singleton(owner);
         long now = System.nanoTime();
         Node best = Collections.min(
                 nodes,
                 Comparator.comparing((Node node) -> standings.standingOf(node.url))
                         .thenComparing(node -> node.equals(failed))
                         .thenComparingLong(node -> Math.max(0, node.notBeforeNanos - now))
-                        .thenComparing(node -> !node.equals(owner)));
+                        .thenComparing(node -> !preferred.contains(node)));
         nodes.remove(best);
         nodes.add(best);
         return new Choice(best, Duration.ofNanos(Math.max(0, best.notBeforeNanos - now)));

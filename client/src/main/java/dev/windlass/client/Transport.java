@@ -232,7 +232,8 @@ final class Transport implements AutoCloseable {
         boolean wasOverloaded = false;
         Set<Nodes.Node> strangers = new HashSet<>();
         String key = attempts instanceof Unchanging(Call batch) && batch.isSubmission() ? batch.key() : null;
-        Nodes.Choice choice = nodes.choose(failed, null, key);
+        boolean isMark = attempts.next().isMarkOrHold();
+        Nodes.Choice choice = nodes.choose(failed, null, key, isMark);
         Duration pause = attempts instanceof Unchanging(Call only) && only.isLookup() ? Duration.ZERO : choice.delay();
         Runnable onSuccess = () -> {};
         while (true) {
@@ -312,7 +313,7 @@ final class Transport implements AutoCloseable {
                 attempt += e instanceof ConnectException ? 0 : 1;
                 timeouts += e instanceof HttpTimeoutException ? 1 : 0;
             }
-            choice = nodes.choose(failed, node, key);
+            choice = nodes.choose(failed, node, key, isMark);
             pause = call.isLookup() ? pause : longer(pause, choice.delay());
             if (givesUp.test(pause.plusNanos(System.nanoTime() - start))) {
                 throw WindlassException.outOfPatience(node.url.toString(), failure, refusal);

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -70,6 +71,37 @@ class KeyOwnersTest {
             isSecondDown.set(true);
             assertThat(send(client, OF_PARTITION_1)).isEqualTo(0);
         }
+    }
+
+    @Test
+    void marksGoOnlyToOwnersOnceAllAreKnown() throws IOException {
+        ClientOptions options = ClientOptions.defaults()
+                .withAttemptTimeout(Duration.ofSeconds(30))
+                .withAutomaticHolds(false);
+        try (FakeNode first = marking(owning("0/2", () -> false), 0);
+                FakeNode second = marking(owning("1/2", () -> false), 1);
+                FakeNode idle = marking(new FakeNode(), 2);
+                WindlassClient client = new WindlassClient(List.of(first.url(), second.url(), idle.url()), options)) {
+            assertThat(nodesOfSixMarks(client)).containsOnly(0L, 1L, 2L);
+
+            assertThat(List.of(send(client, OF_PARTITION_0), send(client, OF_PARTITION_1)))
+                    .containsExactly(0, 1);
+
+            assertThat(nodesOfSixMarks(client)).containsOnly(0L, 1L);
+        }
+    }
+
+    private static List<Long> nodesOfSixMarks(WindlassClient client) {
+        return LongStream.range(0, 6)
+                .mapToObj(time ->
+                        client.writers().mark("a", time, Duration.ofSeconds(10)).mark())
+                .toList();
+    }
+
+    /** Has a fake node give its number as the mark in its receipts. */
+    private static FakeNode marking(FakeNode node, int number) {
+        node.healthy = true;
+        return node.serve("/v1/writers/", exchange -> FakeNode.answer(exchange, 200, "{\"mark\": " + number + "}"));
     }
 
     private static int send(WindlassClient client, String key) {
