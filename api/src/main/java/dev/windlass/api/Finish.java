@@ -12,6 +12,12 @@ public interface Finish extends LoopPhase {
     Aggregate WORK_AT_STAKE = Aggregate.sum("work-at-stake");
 
     /**
+     * A job publishes a value above 0 here while its memos hold any work that a move would lose. A move that can wait then
+     * {@linkplain Headroom#awaitsHandover says so}, and comes after the first pass that leaves none.
+     */
+    Aggregate WORK_UNDER_WAY = Aggregate.sum("under-way");
+
+    /**
      * A job publishes a value above 0 here while somebody is waiting for large background work, such as a removal. Its {@link
      * Headroom} then offers spare supersteps even if they make short windows late by about 2 s, and for a third of each window's
      * length, up to 1.5 s, however late windows are. Each of those supersteps stands for 10 ms.

@@ -133,6 +133,8 @@ final class RetractingPass implements Loop {
         IS_BUSY,
         /** The window has had time for background work while it was open, or has it in this pass. */
         IS_ON_TIME,
+        /** Partitions are waiting to move. So the live repair ends even if windows are late, and no other begins. */
+        MAKES_WAY,
         HAS_BEGUN_LINKS,
         HAS_ENDED_ROUND
     }
@@ -172,7 +174,7 @@ final class RetractingPass implements Loop {
 
     static void declareIn(Dataflow flow) {
         HeightKeeper.declareIn(flow);
-        flow.declare(ALARMS, Finish.WORK_AT_STAKE, Finish.URGENT_WORK, Stages.SIGNALS);
+        flow.declare(ALARMS, Finish.WORK_AT_STAKE, Finish.WORK_UNDER_WAY, Finish.URGENT_WORK, Stages.SIGNALS);
         Removed.declareIn(flow);
         Rebuild.declareIn(flow);
         Preparation.declareIn(flow);
@@ -189,7 +191,12 @@ final class RetractingPass implements Loop {
     @Override
     public void entry(Superstep step) {
         flags.set(Flag.MARKS, Marking.isDue(step, context) && Work.MARKING.mayRun(step));
-        flags.set(Flag.PUTS_WORK_OFF, noteLateness(step));
+        flags.set(
+                Flag.MAKES_WAY,
+                step.headroom().awaitsHandover() && !Preparation.isUnderWay(step) && !isBuildSearching(step));
+        flags.set(
+                Flag.PUTS_WORK_OFF,
+                noteLateness(step) && !(flags.is(Flag.MAKES_WAY) && Register.SUSPENDED_REPAIR.get(step) != 0));
         flags.set(
                 Flag.IS_ON_TIME,
                 step.headroom().isClosed()
@@ -293,6 +300,8 @@ final class RetractingPass implements Loop {
                 && Register.SUSPENDED_REPAIR.get(finish) != 0
                 && window > Register.REPAIR_WINDOW.get(finish) + WINDOWS_OF_YOUNG_REPAIR;
         finish.publish(Finish.WORK_AT_STAKE, isAtStake ? 1 : 0);
+        boolean isUnderWay = (!lacksRoom && Register.SUSPENDED_REPAIR.get(finish) != 0) || isBuildSearching(finish);
+        finish.publish(Finish.WORK_UNDER_WAY, isUnderWay ? 1 : 0);
         boolean awaitsMove =
                 Preparation.phase(finish) == Preparation.Phase.READY && Register.REPAIR_WAITS.get(finish) != 0;
         boolean isUrgent = Work.REPAIR.mayRun(finish)
@@ -318,6 +327,10 @@ final class RetractingPass implements Loop {
                             ? window
                             : window + 1);
         }
+    }
+
+    private static boolean isBuildSearching(LoopPhase phase) {
+        return Register.SUSPENDED_BUILD.get(phase) != 0 && Register.BUILD_IS_IN_REPAIR.get(phase) != 0;
     }
 
     private static void resume(Superstep step, Background work, Register ticket, long alarm) {
@@ -427,6 +440,7 @@ final class RetractingPass implements Loop {
     private boolean shouldMergeRepairs(Superstep step) {
         return flags.is(Flag.HOLDS)
                 && flags.is(Flag.MARKS)
+                && !flags.is(Flag.MAKES_WAY)
                 && hasTimeForWholeRepair(step)
                 && context.window() % WINDOWS_PER_MERGE == 0
                 && Register.REPAIR_WAITS.get(step) != 0
@@ -555,7 +569,7 @@ final class RetractingPass implements Loop {
         if (!repair.isUnderWay() && flags.is(Flag.HOLDS) && flags.is(Flag.MARKS) && marking.isBusy(step)) {
             return;
         }
-        boolean mayBegin = Preparation.isUnderWay(step) || !flags.is(Flag.PUTS_WORK_OFF);
+        boolean mayBegin = Preparation.isUnderWay(step) || !(flags.is(Flag.PUTS_WORK_OFF) || flags.is(Flag.MAKES_WAY));
         boolean pauses = pausesRepair(step);
         if (pauses) {
             repair.pause(step);

@@ -152,7 +152,8 @@ class LateWindowsTest {
                 /* isClosed= */ true,
                 /* isBehind= */ false,
                 1,
-                Retry.NONE);
+                Retry.NONE,
+                /* awaitsHandover= */ false);
     }
 
     private void fallBehind(int spareSupersteps) {

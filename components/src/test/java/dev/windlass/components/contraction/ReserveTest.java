@@ -149,7 +149,8 @@ class ReserveTest {
                 /* isClosed= */ false,
                 /* isBehind= */ false,
                 1,
-                Retry.NONE));
+                Retry.NONE,
+                /* awaitsHandover= */ false));
     }
 
     private long heightBytes() {

@@ -346,8 +346,11 @@ final class Budget {
         boolean isReserved = Math.ceilDiv(partitions, nodes.size()) <= reserved;
         double limit =
                 (isReserved ? SHARE_TO_SET_ASIDE : SHARE_TO_SET_ASIDE_UNRESERVED) * (haveThem ? GROWTH_WHILE_ASIDE : 1);
-        boolean isShort = shortage != null && shortage.resource() == Resource.MEMORY;
-        return afterLoss <= reserved || (afterLoss * shareOfAPartition < limit && (isReserved || !isShort));
+        return afterLoss <= reserved || (afterLoss * shareOfAPartition < limit && (isReserved || !isShortOfMemory()));
+    }
+
+    boolean isShortOfMemory() {
+        return shortage != null && shortage.resource() == Resource.MEMORY;
     }
 
     /** Tells whether the other nodes' disks could hold all copies of ledgers if so many nodes held none. */

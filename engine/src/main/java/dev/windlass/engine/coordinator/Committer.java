@@ -42,6 +42,7 @@ final class Committer {
     private long batches;
 
     private @Nullable Batch batch;
+    private boolean awaitsHandover;
 
     /** Whether the job had asked for a pass over a window of the last batch that was started. */
     private boolean hasOwnWork;
@@ -78,6 +79,11 @@ final class Committer {
             next.size.goOnFrom(size);
         }
         return next;
+    }
+
+    /** Notes whether partitions are ready to move, and wait only for a gap between two passes and in the job's own work. */
+    void noteAwaitsHandover(boolean awaits) {
+        awaitsHandover = awaits;
     }
 
     /** Returns what the members should be running. */
@@ -271,7 +277,8 @@ final class Committer {
                 scale.spareHalvings(),
                 scale.retry(),
                 control.results().wantsPassBeforeInput(windows[0]),
-                early.leavesInput());
+                early.leavesInput(),
+                awaitsHandover);
     }
 
     private Control endBatch(Control control, Batch done, List<Report> reports, long clusterTime) {
@@ -300,7 +307,9 @@ final class Committer {
         early.noteEnd(finished.getFirst().barriers(), reports, owners.size());
         // A batch is announced before this record is stored. So start one only if it neither builds on unstored
         // commits, nor could replace the saved loop (cut) that the stored record names.
-        return goOn(next, reports, next.published() == control.published() && control.cut() == null, clusterTime);
+        boolean mayStart = next.published() == control.published() && control.cut() == null;
+        boolean leavesGap = awaitsHandover && !HandoverTiming.isWorkUnderWay(next);
+        return goOn(next, reports, mayStart && !leavesGap, clusterTime);
     }
 
     /** Returns all members' result for one window of a batch. */

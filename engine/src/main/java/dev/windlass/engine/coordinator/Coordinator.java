@@ -406,12 +406,13 @@ final class Coordinator {
         if (planner.hasPlanned()) {
             placement.review(stored.plan());
         }
-        Optional<Plan> plan = planner.replan(next, committer, isLull(next));
+        Optional<Plan> plan = planner.replan(next, committer, momentOf(next));
         if (plan.isPresent()) {
             failures.noteReplanning();
             committer = plan.get().epoch() == next.plan().epoch() ? committer : committer.successor(planner.failure());
             next = next.withPlan(plan.get());
         } else if (planner.hasPlanned() && next.stageFor(build) == Control.Stage.RUNNING) {
+            committer.noteAwaitsHandover(placement.awaitsHandover(next.plan()));
             next = withCommits(next);
         }
         next = expiring.advance(next);
@@ -446,15 +447,15 @@ final class Coordinator {
         }
     }
 
-    private boolean isLull(Control control) {
-        // Windows that are late because of slow owners would never leave a pause, so those are relieved between two.
-        boolean idle = committer.batch() == null
-                && (control.published() + 1 == control.watermark().firstOpen()
-                        || placement.relievesSlowOwners(control.plan()));
-        return idle
+    private HandoverTiming.Moment momentOf(Control control) {
+        if (committer.batch() != null) {
+            return HandoverTiming.Moment.IN_A_PASS;
+        }
+        boolean isLull = control.published() + 1 == control.watermark().firstOpen()
                 && (fibers.now() - committedAt < TimeLimits.RENEW_MILLIS
                         || millisUntilDue() > LULL_MILLIS
                         || isHeld(control));
+        return isLull ? HandoverTiming.Moment.LULL : HandoverTiming.Moment.BETWEEN_PASSES;
     }
 
     /**

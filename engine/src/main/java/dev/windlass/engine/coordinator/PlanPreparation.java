@@ -12,6 +12,7 @@ import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Plan;
 import dev.windlass.engine.protocol.TimeLimits;
 import dev.windlass.engine.replica.CacheRoom;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -29,15 +30,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class PlanPreparation {
 
-    /**
-     * A handover holds up windows, so it waits for a pause between windows and for the other handovers, but no longer
-     * than this.
-     */
-    private static final long MAX_HANDOVER_WAIT_MILLIS = 30_000;
-
-    /** A handover waits this long for background work of the job that it would force to start again. */
-    private static final long MAX_WAIT_FOR_WORK_MILLIS = 120_000;
-
     /** The time between two reviews while everything is in its place and no change is reported, so that there is nothing to find. */
     private static final long AT_REST_MILLIS = 5_000;
 
@@ -53,7 +45,7 @@ final class PlanPreparation {
     private final Machines machines;
     private final Timeout sinceReview;
     private final Timeout sinceLoss;
-    private final Timeout someReady;
+    private final HandoverTiming timing;
     private @Nullable Map<Integer, Duties> duties;
     private @Nullable Plan reviewed;
     private List<Assignment.Handover> handovers = List.of();
@@ -77,7 +69,8 @@ final class PlanPreparation {
         this.standbys = new Standbys(node.settings().partitions());
         this.sinceReview = new Timeout(node.fibers()::now);
         this.sinceLoss = Timeout.started(node.fibers()::now);
-        this.someReady = new Timeout(node.fibers()::now);
+        this.timing =
+                new HandoverTiming(node.fibers()::now, node.settings().window().toMillis());
     }
 
     /** Returns an {@link Assignment} of a plan's partitions to these members. */
@@ -138,7 +131,7 @@ final class PlanPreparation {
         if (!isReviewed(plan)) {
             // Restart the wait under a new plan. Otherwise each handover that has just missed a plan would get one of
             // its own, and undo the running pass again.
-            someReady.stop();
+            timing.reset();
         }
         reviewed = plan;
         reviewedChanges = roster.changes();
@@ -152,7 +145,7 @@ final class PlanPreparation {
                 .filter(handover -> !assignment.isReady(handover))
                 .map(Assignment.Handover::to)
                 .collect(Collectors.toSet());
-        someReady.runWhile(handovers.stream().anyMatch(assignment::isReady));
+        timing.review(handovers.stream().anyMatch(assignment::isReady), purposeOfHandovers(plan, assignment.workers()));
 
         boolean wanted = node.tuning().standbys() != Tuning.Standbys.NONE;
         Copies copies = assignment.copies();
@@ -213,18 +206,34 @@ final class PlanPreparation {
     }
 
     /** Tells whether to make a new plan for the same members, to carry out handovers. */
-    boolean isTimeToHandOver(Plan plan, boolean lull, boolean workIsAtStake) {
+    boolean isTimeToHandOver(Control control, HandoverTiming.Moment moment) {
+        Plan plan = control.plan();
         return isReviewed(plan)
-                && (!workIsAtStake || someReady.hasReached(MAX_WAIT_FOR_WORK_MILLIS))
-                && someReady.isRunning()
-                && ((loading.isEmpty() && lull && !awaitsRestOfAMachine(plan))
-                        || someReady.hasReached(MAX_HANDOVER_WAIT_MILLIS))
+                && timing.isTime(control, moment, () -> areAllReady(plan))
                 && roster.all(plan, report -> report.loop().ready());
     }
 
-    /** Tells whether the handovers take partitions from nodes that are set aside. */
-    boolean relievesSlowOwners(Plan plan) {
-        return handovers.stream().anyMatch(handover -> sidelines.nodes().contains(plan.owners()[handover.partition()]));
+    /** Tells whether handovers wait only for a good moment. */
+    boolean awaitsHandover(Plan plan) {
+        return isReviewed(plan) && timing.isDue(() -> areAllReady(plan));
+    }
+
+    private boolean areAllReady(Plan plan) {
+        return loading.isEmpty() && !awaitsRestOfAMachine(plan);
+    }
+
+    private HandoverTiming.Purpose purposeOfHandovers(Plan plan, List<Integer> workers) {
+        Set<Integer> givers = handovers.stream()
+                .map(handover -> plan.owners()[handover.partition()])
+                .collect(Collectors.toSet());
+        boolean changesWorkers = !Set.copyOf(workers).containsAll(givers)
+                || handovers.stream().map(Assignment.Handover::to).distinct().anyMatch(warmUps::hasRunNoLoop);
+        if (changesWorkers || budget.isShortOfMemory()) {
+            return HandoverTiming.Purpose.CAPACITY;
+        }
+        return Collections.disjoint(givers, sidelines.nodes())
+                ? HandoverTiming.Purpose.BALANCE
+                : HandoverTiming.Purpose.RELIEF;
     }
 
     private boolean awaitsReturn(Plan plan) {

@@ -94,9 +94,9 @@ final class Planner {
     /**
      * Returns the next plan, if one is due, or the same one with other members if none of those owns a partition.
      *
-     * @param lull whether this is a good moment to move partitions
+     * @param moment how well this moment suits a move of partitions
      */
-    Optional<Plan> replan(Control control, Committer committer, boolean lull) {
+    Optional<Plan> replan(Control control, Committer committer, HandoverTiming.Moment moment) {
         Plan plan = control.plan();
         Optional<List<Plan.Member>> chosen = membership.choose(plan);
         if (!hasPlanned && chosen.filter(members -> keepsOwners(plan, members)).isPresent()) {
@@ -107,10 +107,7 @@ final class Planner {
         }
         // Without room on the disks, another attempt would fail like the last.
         boolean retry = awaitsRetry && !retries.isWaiting() && (cancelled || budget.canWriteLedgers());
-        boolean renew = !hasPlanned
-                || retry
-                || isTimeToMend(plan)
-                || placement.isTimeToHandOver(plan, lull, control.results().hasWorkAtStake());
+        boolean renew = !hasPlanned || retry || isTimeToMend(plan) || placement.isTimeToHandOver(control, moment);
         Predicate<List<Plan.Member>> isDue = members -> renew || !members.equals(plan.members());
         budget.setOverload(null);
         if (chosen.filter(isDue).isEmpty()) {

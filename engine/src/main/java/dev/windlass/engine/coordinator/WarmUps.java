@@ -40,7 +40,7 @@ final class WarmUps {
         boolean pays = areLoopsBusy && now - publishedBeforeAt < WARM_UP_MILLIS;
         warmAt.values().removeIf(time -> time <= now);
         for (Plan.Member member : plan.members()) {
-            if (pays && hasRunNoLoop(member) && !plan.hasPartitionsOn(member)) {
+            if (pays && hasRunNoLoop(member.node()) && !plan.hasPartitionsOn(member)) {
                 warmAt.put(member, now + WARM_UP_MILLIS);
             }
         }
@@ -54,8 +54,8 @@ final class WarmUps {
         return warmAt.keySet().stream().anyMatch(plan::hasPartitionsOn);
     }
 
-    private boolean hasRunNoLoop(Plan.Member member) {
-        return roster.live(member.node())
+    boolean hasRunNoLoop(int node) {
+        return roster.live(node)
                 .filter(report -> report.answer().effort().rows() == 0)
                 .isPresent();
     }

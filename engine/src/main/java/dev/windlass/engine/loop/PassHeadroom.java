@@ -16,14 +16,25 @@ public record PassHeadroom(
         boolean isClosed,
         boolean isBehind,
         int partitionsPerThread,
-        Retry retry) {
+        Retry retry,
+        boolean awaitsHandover) {
     public static final PassHeadroom UNLIMITED = new PassHeadroom(
             Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE, _ -> Integer.MAX_VALUE, /* isBehind= */ false);
 
     /** Creates one with a single partition for each thread, for callers where that is so or where time does not matter. */
     public PassHeadroom(
             long memoryBytes, long diskBytes, long heapBytes, IntUnaryOperator superstepsAfter, boolean isBehind) {
-        this(memoryBytes, 0, diskBytes, heapBytes, superstepsAfter, /* isClosed= */ isBehind, isBehind, 1, Retry.NONE);
+        this(
+                memoryBytes,
+                0,
+                diskBytes,
+                heapBytes,
+                superstepsAfter,
+                /* isClosed= */ isBehind,
+                isBehind,
+                1,
+                Retry.NONE,
+                /* awaitsHandover= */ false);
     }
 
     public PassHeadroom with(Retry next) {
@@ -36,6 +47,7 @@ public record PassHeadroom(
                 isClosed,
                 isBehind,
                 partitionsPerThread,
-                next);
+                next,
+                awaitsHandover);
     }
 }

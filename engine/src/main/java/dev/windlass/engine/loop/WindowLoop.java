@@ -232,7 +232,8 @@ public final class WindowLoop {
                 limits.spare().isClosed(),
                 limits.spare().isBehind(),
                 limits.spare().partitionsPerThread(),
-                limits.spare().retry());
+                limits.spare().retry(),
+                limits.spare().awaitsHandover());
     }
 
     private StateUse stateUse(int stage) {

@@ -21,6 +21,7 @@ import dev.windlass.api.Retry;
  * @param retry whether the job has failed in an earlier attempt at the first window
  * @param beforeInput whether this is a pass over one window that takes no input, as the job has asked
  * @param leavesInput whether this early pass takes no input either, since it could then not end before the window's close
+ * @param awaitsHandover whether partitions will move once the job has no work under way
  */
 public record Batch(
         long number,
@@ -36,7 +37,8 @@ public record Batch(
         int spareHalvings,
         Retry retry,
         boolean beforeInput,
-        boolean leavesInput) {
+        boolean leavesInput,
+        boolean awaitsHandover) {
     /**
      * The most passes that a window may have while it is open. The remaining eighth of the limit is kept for the input that is
      * waiting when it closes.

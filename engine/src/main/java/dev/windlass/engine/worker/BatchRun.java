@@ -281,7 +281,8 @@ final class BatchRun {
                         batch.lastDue() > 0 && batch.windows()[index] <= batch.lastDue(),
                         batch.windows()[index] < batch.lastDue(),
                         partitionsPerThread,
-                        batch.retry()),
+                        batch.retry(),
+                        batch.awaitsHandover()),
                 node.fibers()::now);
         WindowLoop loop = new WindowLoop(
                 node.catalog(), limits, batch.windows()[index], List.copyOf(shares.keySet()), firstInbox, index);

@@ -75,7 +75,18 @@ class RestoredInputTest {
                         limits(),
                         new Mailbox(mail(), 0),
                         new Headroom(
-                                0, 0, 0, 0, 0, 1, 0, /* isClosed= */ false, /* isBehind= */ false, 1, Retry.NONE)));
+                                0,
+                                0,
+                                0,
+                                0,
+                                0,
+                                1,
+                                0,
+                                /* isClosed= */ false,
+                                /* isBehind= */ false,
+                                1,
+                                Retry.NONE,
+                                /* awaitsHandover= */ false)));
     }
 
     private static Position position(int superstep) {

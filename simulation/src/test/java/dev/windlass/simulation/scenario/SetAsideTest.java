@@ -30,6 +30,7 @@ class SetAsideTest {
     @Test
     void aThirdOfTheNodesLeaveTheBarriersAndReturnOnceTheyAreWell() {
         s.run(() -> {
+            s.clients.leaveOut(Set.copyOf(LAST_FOUR));
             startWindows();
             LAST_FOUR.forEach(node -> tenants.take(node, 40));
             s.world.sleep(5_000);
@@ -41,6 +42,7 @@ class SetAsideTest {
             long stored = s.cluster.site().ledgers().bytesOn(8);
             lagMillis.clear();
             s.world.sleep(90_000);
+            System.out.printf("A window took %d ms, and then %d ms%n", before, medianLag());
             assertThat(medianLag()).isLessThan(before / 2);
             assertThat(s.cluster.site().ledgers().bytesOn(8)).isLessThanOrEqualTo(stored);
             assertThat(s.clients.status().epoch()).isEqualTo(epoch);
