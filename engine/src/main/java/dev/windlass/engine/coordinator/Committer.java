@@ -277,7 +277,7 @@ final class Committer {
                 scale.spareHalvings(),
                 scale.retry(),
                 control.results().wantsPassBeforeInput(windows[0]),
-                early.leavesInput(),
+                early.taking(),
                 awaitsHandover);
     }
 

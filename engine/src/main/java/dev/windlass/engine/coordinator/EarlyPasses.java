@@ -5,6 +5,7 @@ import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.health.Timeout;
 import dev.windlass.engine.protocol.Batch;
+import dev.windlass.engine.protocol.Batch.Taking;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Report;
 import dev.windlass.engine.protocol.WindowCount;
@@ -71,8 +72,8 @@ final class EarlyPasses {
     private static final long MAX_SUPERSTEP_MILLIS = 200;
 
     /**
-     * A pass that starts at a window's close, before all owners confirm that its input is complete, must be repeated if
-     * another record arrives. After that happens, no such pass starts for this many windows.
+     * A pass that starts at a window's close, before the owners have heard of it, must be repeated if another record arrives. After
+     * that happens, the owners {@linkplain Taking#ONCE_SEALED wait} to hear of the close for this many windows.
      */
     private static final int WINDOWS_AFTER_STRAGGLER = 200;
 
@@ -83,8 +84,8 @@ final class EarlyPasses {
     /** How long the last pass took that did not leave its input. */
     private long lastPassMillis;
 
-    /** Whether the pass that is starting or running leaves its input for a later one. */
-    private boolean leavesInput;
+    /** When the pass that is starting or running takes its input. */
+    private Taking taking = Taking.AT_ONCE;
 
     private long computedBeforeMillis;
     private long superstepMillis = MAX_SUPERSTEP_MILLIS;
@@ -93,7 +94,7 @@ final class EarlyPasses {
     /** The last window that got a pass as it was being closed. */
     private long passedAtClose = Long.MIN_VALUE;
 
-    private long firstToPassAtClose;
+    private long firstToRunUnsealed;
 
     /** The last window that got a large early pass shortly before its close, and how long that pass took. */
     private long relieved = Long.MIN_VALUE;
@@ -115,13 +116,14 @@ final class EarlyPasses {
     /** Notes that a window whose input is complete still has some that no pass has taken. */
     void noteLeftOver(long window) {
         if (window == passedAtClose) {
-            firstToPassAtClose = window + WINDOWS_AFTER_STRAGGLER;
+            firstToRunUnsealed = window + WINDOWS_AFTER_STRAGGLER;
         }
     }
 
     void noteEnd(long supersteps, List<Report> reports, int owners) {
-        if (leavesInput) {
-            leavesInput = false;
+        boolean hasLeftInput = taking == Taking.NEVER;
+        taking = Taking.AT_ONCE;
+        if (hasLeftInput) {
             return;
         }
         lastPassMillis = sinceLastStart.elapsed();
@@ -182,6 +184,7 @@ final class EarlyPasses {
         }
         if (isClosingNow(control, window)) {
             passedAtClose = window;
+            taking = window < firstToRunUnsealed ? Taking.ONCE_SEALED : Taking.AT_ONCE;
             return true;
         }
         if (!hasTimeForInput(control, clusterTime)) {
@@ -221,7 +224,7 @@ final class EarlyPasses {
      * Tells whether the open window has time for a pass that the job has asked for, and if so counts that.
      *
      * <p>A window's first pass is worth starting even near the close, since the job may have work that must come before the window's
-     * input, and would otherwise make the last pass longer. It then {@linkplain #leavesInput leaves the input}, so that it can end as
+     * input, and would otherwise make the last pass longer. It then {@linkplain Taking#NEVER leaves the input}, so that it can end as
      * soon as that work does.
      */
     boolean takeSpare(Control control, long clusterTime) {
@@ -234,13 +237,13 @@ final class EarlyPasses {
             return false;
         }
         sparePasses++;
-        leavesInput = !hasTimeForInput(control, clusterTime);
+        taking = hasTimeForInput(control, clusterTime) ? Taking.AT_ONCE : Taking.NEVER;
         return true;
     }
 
-    /** Tells whether the pass that is starting must take no input. */
-    boolean leavesInput() {
-        return leavesInput;
+    /** Returns when the pass that is starting takes its input. */
+    Taking taking() {
+        return taking;
     }
 
     /**
@@ -272,8 +275,7 @@ final class EarlyPasses {
         return control.watermark().clock() == ClockMode.WALL
                 && control.watermark().firstOpen() == window + 1
                 && !node.catalog().job().awaitsClose()
-                && window > passedAtClose
-                && window >= firstToPassAtClose;
+                && window > passedAtClose;
     }
 
     /**

@@ -20,7 +20,7 @@ import dev.windlass.api.Retry;
  * @param spareHalvings how often to halve the heap for the job's own work, for the same reason
  * @param retry whether the job has failed in an earlier attempt at the first window
  * @param beforeInput whether this is a pass over one window that takes no input, as the job has asked
- * @param leavesInput whether this early pass takes no input either, since it could then not end before the window's close
+ * @param taking when the pass takes its input, if it is not one before input
  * @param awaitsHandover whether partitions will move once the job has no work under way
  */
 public record Batch(
@@ -37,8 +37,17 @@ public record Batch(
         int spareHalvings,
         Retry retry,
         boolean beforeInput,
-        boolean leavesInput,
+        Taking taking,
         boolean awaitsHandover) {
+    /** When a pass takes its input. */
+    public enum Taking {
+        AT_ONCE,
+        /** The pass is early, and with input it could not end before its window's close. */
+        NEVER,
+        /** The window is being closed, and each owner first waits until it has heard that and has logged all input. */
+        ONCE_SEALED
+    }
+
     /**
      * The most passes that a window may have while it is open. The remaining eighth of the limit is kept for the input that is
      * waiting when it closes.

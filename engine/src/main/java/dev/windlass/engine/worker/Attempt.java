@@ -26,6 +26,12 @@ import org.slf4j.LoggerFactory;
 final class Attempt {
     private static final Logger LOG = LoggerFactory.getLogger(Attempt.class);
 
+    /**
+     * How long a pass waits for its window's close. The coordinator may fail before it has stored that, and the next may keep the
+     * window open for any time, so the pass then runs as an early one.
+     */
+    private static final long CLOSE_MILLIS = 1_000;
+
     private final NodeContext node;
     private final Plan plan;
     private final List<Partition> partitions;
@@ -171,6 +177,10 @@ final class Attempt {
     }
 
     private Report.Finished runBatch(Batch batch) {
+        if (batch.taking() == Batch.Taking.ONCE_SEALED) {
+            activity = () -> "waiting for the close of window " + batch.lastWindow();
+            changed.await(() -> isSealed(batch.lastWindow()), CLOSE_MILLIS);
+        }
         partitions.forEach(partition -> partition.state().orElseThrow().notePassBegun());
         BatchRun run = new BatchRun(node, plan, exchange, threads, partitions, batch);
         activity = run::activity;
@@ -193,6 +203,11 @@ final class Attempt {
         }
         scope.cancel();
         onChange.run();
+    }
+
+    private boolean isSealed(long window) {
+        return partitions.stream()
+                .allMatch(partition -> partition.input().orElseThrow().sealedBelow() > window);
     }
 
     private int[] damagedPartitions() {

@@ -222,7 +222,7 @@ final class BatchRun {
      * small.
      */
     private void takeInput(long window) {
-        if (batch.beforeInput() || batch.leavesInput()) {
+        if (batch.beforeInput() || batch.taking() == Batch.Taking.NEVER) {
             places().forEach(place -> passes[place] = preparer(place).takeNone(window));
             return;
         }

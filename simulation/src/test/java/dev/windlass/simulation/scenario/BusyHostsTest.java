@@ -25,6 +25,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -166,6 +167,46 @@ class BusyHostsTest {
             s.world.sleep(20_000);
 
             assertThat(millisLeft).hasSizeGreaterThanOrEqualTo(19).noneMatch(left -> left > 0 && left < 250);
+        });
+    }
+
+    /** A sender without marks has records under way at each close, so a pass that began with the decision would miss some. */
+    @Test
+    void afterStragglersTheLastPassWaitsForTheCloseButNotForReports() {
+        underTraffic(new LinksAndRemovals(/* removes= */ false), () -> {
+            delayAll(15);
+            for (int sender = 0; sender < 4; sender++) {
+                Writer plain = s.clients.newWriter();
+                s.world.start(() -> {
+                    while (true) {
+                        plain.submitAt(s.clients.watermark().now() - s.windowMillis / 2);
+                        s.world.sleep(1);
+                    }
+                });
+            }
+            s.world.sleep(10_000);
+            Map<Long, List<Long>> startsByWindow = new TreeMap<>();
+            s.probe.superstep = (place, step) -> {
+                if (place.partition() == 0 && step.number() == 0 && millisLeftOf(place.window()) <= 0) {
+                    startsByWindow
+                            .computeIfAbsent(place.window(), _ -> new ArrayList<>())
+                            .add(s.clients.watermark().now());
+                }
+            };
+            s.world.sleep(10_000);
+            s.probe.superstep = (_, _) -> {};
+
+            assertThat(startsByWindow.values()).hasSizeGreaterThan(8).allMatch(starts -> starts.size() == 1);
+            // Storing the close takes four hops, and the news of it one. Reports and an order would add two at least.
+            double meanMillis = startsByWindow.entrySet().stream()
+                    .mapToLong(each -> each.getValue().getFirst()
+                            - s.cluster
+                                    .engine(0)
+                                    .summary(each.getKey(), Duration.ofSeconds(2))
+                                    .closedAt())
+                    .average()
+                    .orElseThrow();
+            assertThat(meanMillis).isLessThan(7 * 15);
         });
     }
 
