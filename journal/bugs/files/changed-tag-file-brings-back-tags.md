@@ -6,10 +6,10 @@
 
 **Cause.** Only whole batches were recognised, by a key made from their rows. One new row gave a batch a new key.
 
-**Fix.** `ingest` sends each row's time as its *stamp*. Partition 0 keeps a hash of each stamped change on disk, and drops a repeat (`Stamps`). [The decision](../../decisions/state/which-change-of-a-tag-counts.md) has the options.
+**Fix.** `ingest` sends each row's time as its *stamp*. Partition 0 keeps a hash of each stamped change on disk, and drops a repeat (`Stamps`). An export carries the stamps. [The decision](../../decisions/state/which-change-of-a-tag-counts.md) has the options.
 
-**Tests.** `IngestTagsIT.theOldRowsOfAChangedFile…`, on both clocks, and `TagOrderTest`.
+**Tests.** `IngestTagsIT.theOldRowsOfAChangedFile…`, on both clocks, `MoveIT.theOldRowsOfAFileOfTags…` and `TagOrderTest`.
 
 **Cost.** An entry of two 64-bit numbers on disk for each row, for good, and a lookup for each row that does not share a pass with an earlier window.
 
-**What is left.** Rows that 0.7.0 sent have no stamps, and a move does not carry stamps. In both cases the first run of a changed file can still bring a tag back.
+**What is left.** Rows that 0.7.0 sent have no stamps, and nothing else was kept of them. So the first run of such a file after the upgrade can still bring a tag back, if the file has changed.

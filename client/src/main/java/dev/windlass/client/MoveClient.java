@@ -48,8 +48,16 @@ public final class MoveClient {
 
     /** Makes up to 100,000 ids count as once retracted from the time {@code from} on, like {@link #loadAccounts}. An export has their two numbers. */
     public int loadRetractedIds(List<Long> keys, List<Long> hashes, long from, long holding) {
-        Call call = Call.postJson("/v1/load/retracted-ids", Map.of("keys", keys, "hashes", hashes))
-                .with("from", from);
+        return loadDigests("/v1/load/retracted-ids", keys, hashes, from, holding);
+    }
+
+    /** Like {@link #loadRetractedIds}, for the rows of files of tags that the exporting cluster has had. Those then change nothing. */
+    public int loadTagStamps(List<Long> keys, List<Long> hashes, long from, long holding) {
+        return loadDigests("/v1/load/tag-stamps", keys, hashes, from, holding);
+    }
+
+    private int loadDigests(String path, List<Long> keys, List<Long> hashes, long from, long holding) {
+        Call call = Call.postJson(path, Map.of("keys", keys, "hashes", hashes)).with("from", from);
         return transport
                 .json(call.withHeader("Windlass-Holding", holding), Loaded.class)
                 .late();

@@ -358,7 +358,11 @@ final class Columns {
     int require(String option, String given) {
         int column = find(given);
         if (column == NONE) {
-            throw failure("%s %s is not a column".formatted(option, Excerpts.quote(given)));
+            throw failure(
+                    options.isForTags
+                            ? "a file of tags needs the columns 'account' and 'time', and this one lacks "
+                                    + Excerpts.quote(given)
+                            : "%s %s is not a column".formatted(option, Excerpts.quote(given)));
         }
         return column;
     }

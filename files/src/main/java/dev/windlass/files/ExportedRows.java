@@ -83,14 +83,11 @@ public record ExportedRows(ExportFolder folder, ExportFolder.Description export,
         return accounts(ExportTable.FULL, row -> row.getLong("time"));
     }
 
-    /** Returns the ids that were once retracted, all at one time. Fields 1 and 2 have an id's key and hash. */
-    public SortedRows retractedIds(long time) throws IOException {
-        return export.tables().contains(ExportTable.RETRACTED)
+    /** Returns the rows of the table of retracted ids or of stamps, all at one time. Fields 1 and 2 have a row's key and hash. */
+    public SortedRows digests(ExportTable table, long time) throws IOException {
+        return export.tables().contains(table)
                 ? sorted((part, rows) -> rows.read(
-                        folder,
-                        ExportTable.RETRACTED,
-                        part,
-                        row -> rows.block.add(time, row.getLong("key"), row.getLong("hash"))))
+                        folder, table, part, row -> rows.block.add(time, row.getLong("key"), row.getLong("hash"))))
                 : noAccounts();
     }
 

@@ -89,6 +89,9 @@ public final class FileOptions {
     /** Whether the links are used as they are read, and are not sent to a cluster. */
     boolean isLastJudge;
 
+    /** Whether these are {@link #forTags}, whose columns no option names. */
+    boolean isForTags;
+
     @Option(names = "--skip-lines", paramLabel = "N", description = "Leave out the file's first N lines.")
     long skipLines;
 
@@ -195,6 +198,7 @@ public final class FileOptions {
     /** Returns the options for reading a file of tags that is sent together with link files that have these options. */
     FileOptions forTags() {
         FileOptions tags = new FileOptions();
+        tags.isForTags = true;
         tags.accounts = List.of("account");
         tags.time = Role.TIME.word();
         tags.op = NO_COLUMN.equals(op) ? op : null;

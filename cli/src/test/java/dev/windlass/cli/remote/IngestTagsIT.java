@@ -233,6 +233,10 @@ class IngestTagsIT {
                         .contains("line 3 has '%s' in '%s'".formatted(cells[2], cells[0]));
             }
 
+            assertThat(run("ingest", links, "--tags=mule=" + file("account,day\n", Stream.of("a1,2024-01-01")))
+                            .err())
+                    .contains("a file of tags needs the columns", "lacks 'time'");
+
             String tags = file("account,time,fraud_count,memo\n", Stream.of("a1,2024-01-01,0,\"a \\\"b\\\", c\""));
             String option = "--tags=fraud=" + tags;
             assertThat(run("ingest", links, option, "--backslash-escapes", "--src-prefix=u:", "--dst-prefix=c:")

@@ -11,6 +11,8 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -98,6 +100,28 @@ class MoveIT {
             assertThat(moved.succeed("account", "a"))
                     .as("the id that was cleared")
                     .endsWith("a,a,2,0\n");
+        }
+    }
+
+    @Test
+    void theOldRowsOfAFileOfTagsBringBackNoTag() throws IOException {
+        Path tags = Files.writeString(
+                directory.resolve("tags.csv"), "account,time\na,2024-01-01 00:00\nb,2024-01-01 00:01\n");
+        long start = Instant.parse("2024-01-01T00:00:00Z").toEpochMilli();
+        Path links = Files.writeString(
+                directory.resolve("links.csv"), "src,dst,time\na,x,%d\nb,y,%<d\nc,z,%<d\n".formatted(start));
+        try (Site old = start("old", List.of());
+                Site moved = start("new", List.of())) {
+            old.succeed("ingest", links.toString(), "--tags=fraud=" + tags);
+            old.cluster.publish(old.client.tag("fraud").remove(List.of("a", "b")));
+            move(old, moved);
+
+            Files.writeString(tags, "c,2024-01-01 00:01\n", StandardOpenOption.APPEND);
+            moved.succeed("ingest", "--tags=fraud=" + tags);
+            moved.cluster.publish(moved.client.tag("fraud").add(List.of()));
+
+            assertThat(moved.succeed("account", "a", "b", "c").lines().skip(1))
+                    .containsExactly("a,a,2,0", "b,b,2,0", "c,c,2,1");
         }
     }
 

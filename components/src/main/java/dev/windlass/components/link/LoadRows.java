@@ -16,6 +16,7 @@ import java.util.stream.Stream;
  * FULL_ACCOUNT      the account's key        its text           It exists, and has passed its cap.
  * EXPIRY_HELD       the export's last time                      No window before that time's makes an expiry.
  * ONCE_RETRACTED    the id's key             its second hash    The id exists only while it has a link.
+ * TAG_STAMP         the account's key        the change's hash  That stamped change of a tag has come before.
  * </pre>
  *
  * <p>A pass looks an account's row up as a <i>stand-in</i>: a link from the account to itself, with a kind that no real link can
@@ -42,18 +43,19 @@ public final class LoadRows {
         RowType.EXPIRY_HELD.appendHeader(out);
     }
 
-    public static void addOnceRetracted(Rows out, long time, IdDigest id) {
+    /** Adds a row of the type ONCE_RETRACTED or TAG_STAMP. */
+    public static void addDigest(Rows out, RowType type, long time, IdDigest id) {
         out.add(time, id.key());
-        RowType.ONCE_RETRACTED.appendHeader(out);
+        type.appendHeader(out);
         out.appendBytes(ByteBuffer.allocate(Long.BYTES).putLong(id.secondHash()).array(), 0, Long.BYTES);
     }
 
-    /** Returns the ids that some input lists as once retracted. */
-    public static Stream<IdDigest> onceRetracted(List<Rows> input) {
+    /** Returns the digests in some input's rows of one type. */
+    public static Stream<IdDigest> digests(List<Rows> input, RowType type) {
         return input.stream()
                 .filter(Rows::hasBytes)
                 .flatMap(batch -> IntStream.range(0, batch.size())
-                        .filter(row -> RowType.of(batch, row) == RowType.ONCE_RETRACTED)
+                        .filter(row -> RowType.of(batch, row) == type)
                         .mapToObj(row -> new IdDigest(
                                 batch.get(row, VALUE),
                                 ByteBuffer.wrap(batch.bytes())

@@ -19,7 +19,8 @@ public enum RowType {
     ACCOUNT(7),
     FULL_ACCOUNT(8),
     EXPIRY_HELD(9),
-    ONCE_RETRACTED(10);
+    ONCE_RETRACTED(10),
+    TAG_STAMP(11);
 
     public static final int HEADER_BYTES = 2;
 

@@ -14,6 +14,7 @@ import dev.windlass.components.link.IdDigest;
 import dev.windlass.components.link.Link;
 import dev.windlass.components.link.LinkRows;
 import dev.windlass.components.link.LoadRows;
+import dev.windlass.components.link.RowType;
 import dev.windlass.components.testing.BindingOracle;
 import dev.windlass.components.testing.Harness;
 import dev.windlass.components.testing.Oracle;
@@ -172,7 +173,7 @@ class ExportTest {
                     partition,
                     page -> page.forEach(full -> add(full.account(), full.window(), /* isFull= */ true, rows)));
         }
-        retractedIn(window).forEach(id -> LoadRows.addOnceRetracted(next(rows), WINDOW_MILLIS, id));
+        retractedIn(window).forEach(id -> LoadRows.addDigest(next(rows), RowType.ONCE_RETRACTED, WINDOW_MILLIS, id));
         loneIn(window).forEach(lone -> add(lone, window.window(), /* isFull= */ false, rows));
         SortedMap<Long, List<Rows>> input = new TreeMap<>(Map.of(window.window(), new ArrayList<>()));
         rows.forEach(row -> input.computeIfAbsent(row.get(0, 0) / WINDOW_MILLIS, _ -> new ArrayList<>())

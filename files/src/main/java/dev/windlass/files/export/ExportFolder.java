@@ -69,7 +69,7 @@ public record ExportFolder(Path root) {
             Objects.requireNonNull(checksums);
         }
 
-        /** Returns the tables that the export has. Format 1 lacks the full accounts and the retracted ids. */
+        /** Returns the tables that the export has. Format 1 has only the first three. */
         public List<ExportTable> tables() {
             return tablesOf(format);
         }
@@ -216,9 +216,9 @@ public record ExportFolder(Path root) {
     }
 
     private static List<ExportTable> tablesOf(int format) {
-        return Arrays.stream(ExportTable.values())
-                .filter(table -> format > 1 || (table != ExportTable.FULL && table != ExportTable.RETRACTED))
-                .toList();
+        return format == 1
+                ? List.of(ExportTable.LINKS, ExportTable.ACCOUNTS, ExportTable.TAGS)
+                : List.of(ExportTable.values());
     }
 
     private static List<String> namesOfFiles(int format, int parts) {

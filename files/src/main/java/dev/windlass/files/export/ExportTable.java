@@ -20,13 +20,16 @@ public enum ExportTable {
     /** The accounts that have passed their caps, each with the start of the window in which it did. */
     FULL,
     /** The ids that were once retracted, by the two numbers that a cluster keeps of each. */
-    RETRACTED;
+    RETRACTED,
+    /** The stamped changes of tags that have come, likewise. */
+    STAMPS;
 
     public static ExportTable parse(String text) {
         return Arrays.stream(values())
                 .filter(table -> table.spelling().equals(text))
                 .findFirst()
-                .orElseThrow(() -> new IllegalArgumentException("it must be links, accounts, tags, full or retracted"));
+                .orElseThrow(() ->
+                        new IllegalArgumentException("it must be links, accounts, tags, full, retracted or stamps"));
     }
 
     public String spelling() {
@@ -44,7 +47,7 @@ public enum ExportTable {
                         new Column("last_time", TIME));
             case ACCOUNTS -> List.of(new Column("account", TEXT));
             case FULL -> List.of(new Column("account", TEXT), new Column("time", TIME));
-            case RETRACTED -> List.of(new Column("key", NUMBER), new Column("hash", NUMBER));
+            case RETRACTED, STAMPS -> List.of(new Column("key", NUMBER), new Column("hash", NUMBER));
             case TAGS -> List.of(new Column("account", TEXT), new Column("tag", TEXT), new Column("added", TRUTH));
         };
     }

@@ -9,6 +9,7 @@ import dev.windlass.components.link.AccountIds;
 import dev.windlass.components.link.IdDigest;
 import dev.windlass.components.link.LinkRows;
 import dev.windlass.components.link.LoadRows;
+import dev.windlass.components.link.RowType;
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.Submission;
 import dev.windlass.engine.Turn;
@@ -34,7 +35,7 @@ record ExportLoading(Backend backend, Components components) {
     private static final Turn ONLY_TURN = new Turn(1, "once");
 
     /** Its two numbers, its row while the array of rows grows, and that row on its way to another node. */
-    private static final int BYTES_PER_RETRACTED_ID = 160;
+    private static final int BYTES_PER_DIGEST = 160;
 
     List<Route> routes(Lanes lanes) {
         return List.of(
@@ -47,9 +48,14 @@ record ExportLoading(Backend backend, Components components) {
                                 lanes.tags(),
                                 (call, reply) -> add(call, reply, /* areFull= */ true))
                         .withBody(),
-                post("/v1/load/retracted-ids", ADMIN, lanes.tags(), this::addRetracted)
-                        .taking("from")
-                        .withBody());
+                digestsRoute("/v1/load/retracted-ids", RowType.ONCE_RETRACTED, lanes),
+                digestsRoute("/v1/load/tag-stamps", RowType.TAG_STAMP, lanes));
+    }
+
+    private Route digestsRoute(String path, RowType type, Lanes lanes) {
+        return post(path, ADMIN, lanes.tags(), (call, reply) -> addDigests(type, call, reply))
+                .taking("from")
+                .withBody();
     }
 
     private void holdExpiry(Call call, Reply reply) {
@@ -80,7 +86,7 @@ record ExportLoading(Backend backend, Components components) {
         answer(rows, /* isOrdered= */ false, call, reply);
     }
 
-    private void addRetracted(Call call, Reply reply) {
+    private void addDigests(RowType type, Call call, Reply reply) {
         long time = checked(call.requiredParameter("from", Times::parseMillis));
         LongList keys = new LongArrayList();
         LongList hashes = new LongArrayList();
@@ -90,12 +96,12 @@ record ExportLoading(Backend backend, Components components) {
         if (keys.size() != hashes.size()) {
             throw Problem.badRequest("hashes must have one number for each of the keys");
         }
-        call.room().holdOnly((long) keys.size() * BYTES_PER_RETRACTED_ID);
+        call.room().holdOnly((long) keys.size() * BYTES_PER_DIGEST);
         Rows rows = new Rows(LinkRows.WIDTH);
         for (int id = 0; components.requireJob() == ComponentsJob.CONTRACTION && id < keys.size(); id++) {
-            LoadRows.addOnceRetracted(rows, time, new IdDigest(keys.getLong(id), hashes.getLong(id)));
+            LoadRows.addDigest(rows, type, time, new IdDigest(keys.getLong(id), hashes.getLong(id)));
         }
-        answer(rows, /* isOrdered= */ false, call, reply);
+        answer(rows, /* isOrdered= */ type == RowType.TAG_STAMP, call, reply);
     }
 
     /** Refuses a call of a load, unless the cluster was made with the manual clock. */

@@ -72,6 +72,9 @@ record GraphExports(Backend backend, Components components) {
                     case RETRACTED ->
                         export.readRetracted(
                                 partition, writing(out, window, id -> Arrays.asList(id.key(), id.secondHash())));
+                    case STAMPS ->
+                        export.readStamps(
+                                partition, writing(out, window, id -> Arrays.asList(id.key(), id.secondHash())));
                     case TAGS ->
                         export.readTags(
                                 partition,

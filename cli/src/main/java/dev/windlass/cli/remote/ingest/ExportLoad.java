@@ -7,6 +7,7 @@ import dev.windlass.files.ExportedRows;
 import dev.windlass.files.SortedRows;
 import dev.windlass.files.Tally;
 import dev.windlass.files.export.ExportFolder;
+import dev.windlass.files.export.ExportTable;
 import dev.windlass.text.CommandFailure;
 import java.io.IOException;
 import java.time.Duration;
@@ -45,12 +46,13 @@ record ExportLoad(ExportFolder folder, ExportFolder.Description export, Windlass
                     .min()
                     .orElse(lastWindow());
             client.moves().holdExpiry(cluster.startOf(first), export.end() - 1);
-            try (SortedRows retracted = rows.retractedIds(cluster.startOf(first))) {
-                ExportedAccounts accounts = new ExportedAccounts(client.moves(), retracted, full, lone);
+            try (SortedRows retracted = rows.digests(ExportTable.RETRACTED, cluster.startOf(first));
+                    SortedRows stamps = rows.digests(ExportTable.STAMPS, export.end() - 1)) {
+                ExportedAccounts accounts = new ExportedAccounts(client.moves(), retracted, full, lone, stamps);
                 sender.send(links, accounts);
                 if (accounts.late() > 0) {
                     throw new CommandFailure(
-                            "%d full, lone or retracted ids came after their windows had closed. Load the export into a new cluster"
+                            "%d full, lone, retracted or tagged ids came after their windows had closed. Load the export into a new cluster"
                                     .formatted(accounts.late()));
                 }
             }

@@ -13,7 +13,7 @@ import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 
-/** Sends an export's retracted ids, its full accounts, each for the window in which it became full, and then its accounts without a link. */
+/** Sends an export's retracted ids, its full accounts, each for the window in which it became full, and then its accounts without a link and the stamps of its tags. */
 final class ExportedAccounts implements Companions {
     private static final int MAX_ROWS = 10_000;
 
@@ -26,13 +26,15 @@ final class ExportedAccounts implements Companions {
     private final SortedRows retracted;
     private final SortedRows full;
     private final SortedRows lone;
+    private final SortedRows stamps;
     private final LongAdder late = new LongAdder();
 
-    ExportedAccounts(MoveClient cluster, SortedRows retracted, SortedRows full, SortedRows lone) {
+    ExportedAccounts(MoveClient cluster, SortedRows retracted, SortedRows full, SortedRows lone, SortedRows stamps) {
         this.cluster = cluster;
         this.retracted = retracted;
         this.full = full;
         this.lone = lone;
+        this.stamps = stamps;
     }
 
     /** Returns how many accounts came after their windows had closed. */
@@ -50,6 +52,7 @@ final class ExportedAccounts implements Companions {
         addThrough(window, retracted, this::sendRetracted, pipeline);
         addThrough(window, full, (batch, holding) -> sendAccounts(batch, /* areFull= */ true, holding), pipeline);
         addThrough(window, lone, (batch, holding) -> sendAccounts(batch, /* areFull= */ false, holding), pipeline);
+        addThrough(window, stamps, this::sendStamps, pipeline);
     }
 
     private void addThrough(long window, SortedRows rows, Sender sender, Pipeline pipeline)
@@ -88,6 +91,10 @@ final class ExportedAccounts implements Companions {
 
     private int sendRetracted(Rows batch, long holding) {
         return cluster.loadRetractedIds(field(batch, 1), field(batch, 2), batch.get(0, 0), holding);
+    }
+
+    private int sendStamps(Rows batch, long holding) {
+        return cluster.loadTagStamps(field(batch, 1), field(batch, 2), batch.get(0, 0), holding);
     }
 
     private static List<Long> field(Rows batch, int field) {

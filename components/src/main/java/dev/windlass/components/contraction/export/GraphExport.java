@@ -16,6 +16,7 @@ import dev.windlass.components.contraction.removal.RetractionReader;
 import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.ForestView;
 import dev.windlass.components.contraction.store.Nodes;
+import dev.windlass.components.contraction.tags.Stamps;
 import dev.windlass.components.contraction.tags.TagBook;
 import dev.windlass.components.link.AccountId;
 import dev.windlass.components.link.IdDigest;
@@ -37,6 +38,9 @@ public record GraphExport(PublishedWindow window) {
     /** Asks a partition for each tag's number and name. */
     private static final Query NAMES = new Query("export-tag-names", Routing.BY_ADDRESS, GraphExport::names);
 
+    /** Reads a page of the {@link Stamps}. */
+    private static final Query STAMPS = new Query("export-tag-stamps", Routing.BY_ADDRESS, GraphExport::stamps);
+
     /** The latest change by hand of one tag of an id: it was added if {@code added}, and otherwise removed. */
     public record TagMark(AccountId account, String tag, boolean added) {}
 
@@ -47,6 +51,7 @@ public record GraphExport(PublishedWindow window) {
                 ACCOUNTS,
                 MARKS,
                 NAMES,
+                STAMPS,
                 OnceRetracted.PAGE,
                 UnusedTags.PAGE,
                 UnusedTags.LASTING);
@@ -108,6 +113,11 @@ public record GraphExport(PublishedWindow window) {
         });
     }
 
+    /** Passes the stamped changes of tags that a partition knows to {@code pages}, a page at a time. */
+    public void readStamps(int partition, Consumer<List<IdDigest>> pages) {
+        forEachPage(STAMPS, partition, page -> pages.accept(Pages.digestsIn(page)));
+    }
+
     private void forEachPage(Query query, int partition, Consumer<Rows> pages) {
         Pages.forEach(window, query, Keys.address(partition, 0), pages);
     }
@@ -130,6 +140,14 @@ public record GraphExport(PublishedWindow window) {
             page.set(row, 1, marks.get(mark, TagBook.ADDED));
             page.set(row, 2, marks.get(mark, TagBook.REMOVED));
         }));
+    }
+
+    private static Rows stamps(Rows request, PartitionView state) {
+        Rows page = new Rows(Pages.WIDTH);
+        return Pages.end(
+                page,
+                Stamps.list(
+                        state, Pages.startOf(request), Pages.ROWS, stamp -> page.add(stamp.key(), stamp.secondHash())));
     }
 
     private static Rows names(Rows request, PartitionView state) {

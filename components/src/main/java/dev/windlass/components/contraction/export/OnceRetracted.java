@@ -17,7 +17,6 @@ import dev.windlass.components.link.IdDigest;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 
 /** Lists the ids whose retractions have taken effect. A partition keeps them in several places, so an id may come more than once. */
 final class OnceRetracted {
@@ -39,9 +38,7 @@ final class OnceRetracted {
                     window,
                     PAGE,
                     Keys.address(partition, source.ordinal()),
-                    page -> pages.accept(IntStream.range(0, page.size())
-                            .mapToObj(row -> new IdDigest(page.get(row, 0), page.get(row, 1)))
-                            .toList()));
+                    page -> pages.accept(Pages.digestsIn(page)));
         }
     }
 

@@ -5,6 +5,8 @@ import dev.windlass.api.Query;
 import dev.windlass.api.Rows;
 import dev.windlass.api.SetsView.Position;
 import dev.windlass.api.TableView;
+import dev.windlass.components.link.IdDigest;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -35,6 +37,13 @@ final class Pages {
             page.addRange(answer, 0, last);
             pages.accept(page);
         }
+    }
+
+    /** Reads a page whose rows each have a key and a second hash. */
+    static List<IdDigest> digestsIn(Rows page) {
+        return IntStream.range(0, page.size())
+                .mapToObj(row -> new IdDigest(page.get(row, 0), page.get(row, 1)))
+                .toList();
     }
 
     static Position startOf(Rows request) {

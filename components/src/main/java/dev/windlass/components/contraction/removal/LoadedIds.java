@@ -7,6 +7,7 @@ import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
 import dev.windlass.components.link.IdDigest;
 import dev.windlass.components.link.LoadRows;
+import dev.windlass.components.link.RowType;
 import java.util.List;
 
 /** Takes the ids that an export lists as once retracted from a pass's input to their owners' {@link RetractedIds}. */
@@ -19,13 +20,15 @@ final class LoadedIds {
     /** Returns the later windows before the first that has such ids, which needs a pass of its own. */
     static List<LaterWindow> before(List<LaterWindow> offered) {
         return offered.stream()
-                .takeWhile(
-                        later -> LoadRows.onceRetracted(later.input()).findAny().isEmpty())
+                .takeWhile(later -> LoadRows.digests(later.input(), RowType.ONCE_RETRACTED)
+                        .findAny()
+                        .isEmpty())
                 .toList();
     }
 
     static void send(Superstep step) {
-        LoadRows.onceRetracted(step.input()).forEach(id -> step.outbox(CHANNEL).send(id.key(), id.secondHash()));
+        LoadRows.digests(step.input(), RowType.ONCE_RETRACTED)
+                .forEach(id -> step.outbox(CHANNEL).send(id.key(), id.secondHash()));
     }
 
     static void store(LoopPhase phase, long window) {

@@ -22,7 +22,6 @@ import dev.windlass.components.link.AccountIds;
 import dev.windlass.components.link.IdDigest;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -55,9 +54,6 @@ public final class RetractedIds {
 
     /** Stands for the {@code until} of a retraction that is known to have taken effect. */
     private static final long IN_EFFECT = 1;
-
-    private static final Comparator<IdDigest> ORDER =
-            Comparator.comparingLong(IdDigest::key).thenComparingLong(IdDigest::secondHash);
 
     private interface Finds {
         /** Receives the first retraction in one lane of the id in a row. */
@@ -206,7 +202,7 @@ public final class RetractedIds {
         KeyedRows keys = new KeyedRows(1);
         IntStream.range(0, ofKeys.size()).forEach(row -> keys.insert(ofKeys.get(row, SetsView.KEY)));
 
-        SortedMap<IdDigest, Integer> likely = new TreeMap<>(ORDER);
+        SortedMap<IdDigest, Integer> likely = new TreeMap<>(IdDigest.ORDER);
         Arrays.stream(rows)
                 .filter(row -> keys.find(ids.get(row, 0)) != KeyedRows.ABSENT)
                 .forEach(row -> likely.put(digestOf(AccountId.read(ids, row, 0)), row));

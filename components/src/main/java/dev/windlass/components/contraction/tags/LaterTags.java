@@ -14,6 +14,8 @@ import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
 import dev.windlass.components.contraction.backlog.ByWindow;
 import dev.windlass.components.contraction.backlog.Deferred;
+import dev.windlass.components.link.LoadRows;
+import dev.windlass.components.link.RowType;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -70,11 +72,12 @@ public final class LaterTags {
 
     /**
      * Tells whether a later window may share this pass. Only a window's own pass can give a new tag its number, look up a stamp that an
-     * earlier window may have had, or keep the times of changes for a further pass.
+     * earlier window or an export may have had, or keep the times of changes for a further pass.
      */
     public static boolean canShare(Superstep step, LaterWindow later) {
         TagBook book = new TagBook(step::table);
-        AtomicBoolean needsOwnPass = new AtomicBoolean();
+        AtomicBoolean needsOwnPass = new AtomicBoolean(
+                LoadRows.digests(later.input(), RowType.TAG_STAMP).findAny().isPresent());
         TagRows.forEach(later.input(), (batch, row) -> {
             if ((TagRows.adds(batch, row) && book.numberOf(TagRows.nameBytes(batch, row)) == TagBook.UNKNOWN)
                     || (TagRows.isStamped(batch, row) && !Stamps.isInOwnWindow(batch, row))

@@ -250,11 +250,9 @@ public final class TagPass {
         if (context.partition() != LoopContext.ORDERED_PARTITION) {
             return;
         }
+        Stamps.store(finish, window);
         TagBook book = new TagBook(finish::table);
         TagRows.forEach(finish.input(), (batch, row) -> {
-            if (TagRows.isStamped(batch, row)) {
-                Stamps.store(finish, window, batch, row);
-            }
             if (!TagRows.adds(batch, row) && book.numberOf(TagRows.nameBytes(batch, row)) == TagBook.UNKNOWN) {
                 UnusedRemovals.store(finish, window, batch, row);
             }
