@@ -21,4 +21,4 @@
 
 **Cost.** The mending needs three replayed windows in a row without a retraction or an expiry. Until then, or until `go-live`, the replay has the wrong rings that the first cluster had. A rebuild that is called off has written its rows in vain, so from the fourth time on it pauses, for up to ten minutes of windows.
 
-**What is left.** A rebuild of 0.7.0 that was running at the backup starts again, since it may be spoiled. Its retractions can so take effect later than in the first cluster.
+**What is left.** A rebuild of 0.7.0 that was running at the backup starts again, since it may be spoiled. Its retractions can so take effect later than in the first cluster. An id that fills meanwhile is [listed as in doubt](slow-retraction-filled-an-id.md).

@@ -188,7 +188,7 @@ public final class WindowReader {
         LINKS,
         /** A row {@code account,window} for each account that has exceeded its cap, with the window in which it did. */
         FULL_ACCOUNTS,
-        /** The same for each account that a replay has left free, but that may have been full in the cluster that was backed up. */
+        /** The same for each account that may have been full in other windows in the cluster that was backed up. */
         DOUBTFUL_ACCOUNTS
     }
 

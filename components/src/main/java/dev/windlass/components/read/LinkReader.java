@@ -53,7 +53,7 @@ public interface LinkReader {
     /** Returns all accounts that have exceeded their caps, in any order. Each page is fetched when it is asked for, and may be empty. */
     Iterator<List<FullAccount>> fullAccounts();
 
-    /** Like {@link #fullAccounts}, for those that a replay has left free, but that may have been full in the cluster that was backed up. */
+    /** Like {@link #fullAccounts}, for those that may have been full in other windows in the cluster that was backed up. */
     Iterator<List<FullAccount>> doubtfulAccounts();
 
     /** Tells whether an account is unseen because it was retracted, and not because no link has named it. */

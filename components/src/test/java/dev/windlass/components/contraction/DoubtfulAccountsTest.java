@@ -81,6 +81,24 @@ class DoubtfulAccountsTest {
         }
     }
 
+    @Test
+    void soIsOneThatBecomesFullWhileTheReplayIsSlowOverARetraction() {
+        try (RetractingRun run = newRun(2)) {
+            run.runner.setReplaying(true);
+            IntStream.range(200, 204).forEach(other -> run.link(10, other));
+            IntStream.range(200, 203).forEach(other -> run.link(11, other));
+            run.close(5);
+            run.retractPair(AccountId.of(11), AccountId.of(200), null);
+            run.close(5);
+            run.spare(0);
+            run.link(11, 203);
+            run.close(5);
+
+            assertThat(byId(readerOf(run).fullAccounts())).containsOnlyKeys(AccountId.of(10), AccountId.of(11));
+            assertThat(byId(readerOf(run).doubtfulAccounts())).isEqualTo(Map.of(AccountId.of(11), 2L));
+        }
+    }
+
     private static void runWindow(RetractingRun run, Random random) {
         IntStream.range(0, 20).forEach(_ -> run.link(100 + random.nextInt(100), 200 + random.nextInt(40)));
         if (run.window() >= BACKUP - 1 && run.window() < BACKUP + RETRACTING) {

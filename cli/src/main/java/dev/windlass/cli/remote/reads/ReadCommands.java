@@ -312,8 +312,7 @@ public final class ReadCommands {
     public static final class FullAccounts extends Export {
         @Option(
                 names = "--in-doubt",
-                description =
-                        "Print instead those that a replay has left free, but that may have been full before the restore.")
+                description = "Print instead those that may have been full in other windows before a restore.")
         private boolean inDoubt;
 
         FullAccounts() {

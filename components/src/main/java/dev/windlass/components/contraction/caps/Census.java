@@ -11,6 +11,7 @@ import dev.windlass.api.Outbox;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
 import dev.windlass.components.contraction.backlog.Deferred;
+import dev.windlass.components.contraction.removal.Retractions;
 import dev.windlass.components.contraction.stages.Variables;
 import dev.windlass.components.contraction.store.Binding;
 import dev.windlass.components.contraction.store.CountingSort;
@@ -300,7 +301,8 @@ public final class Census {
         // The bound keeps the lost neighbours, so that the account is read again when it would have passed its cap with
         // them.
         bounds.reset(own.slot, withLost <= own.cap ? withLost : own.distinct);
-        if (withLost > Math.max(own.cap, own.distinct) && window > context.window()) {
+        boolean isSpared = withLost > Math.max(own.cap, own.distinct) && window > context.window();
+        if (isSpared || (window != NOT_FULL && step.isReplayed() && Retractions.areOverdue(step, context))) {
             DoubtfulAccounts.add(step, own.slot, context.window());
         }
         if (window == NOT_FULL) {

@@ -17,7 +17,8 @@ import dev.windlass.components.contraction.store.LinkStore;
 
 /**
  * Lists the accounts that are not full in a replay only thanks to its retractions. A backup cannot tell how long the first cluster took
- * for those. If it took longer, such an account may have been full there, so that its new links did not bind.
+ * for those. If it took longer, such an account may have been full there, so that its new links did not bind. The first
+ * cluster may also have been faster, so an account that becomes full while a retraction is overdue is listed too.
  */
 public final class DoubtfulAccounts {
     /** Each such account's id, and the first window in which it is in doubt. It is keyed by id, so it outlasts the account's slot. */

@@ -2,6 +2,7 @@ package dev.windlass.components.contraction.removal;
 
 import dev.windlass.api.Dataflow;
 import dev.windlass.api.Finish;
+import dev.windlass.api.LoopContext;
 import dev.windlass.api.LoopPhase;
 import dev.windlass.api.PartitionView;
 import dev.windlass.components.contraction.store.LinkStore;
@@ -53,6 +54,11 @@ public final class Retractions {
 
     public static Cut applied(PartitionView state) {
         return Progress.APPLIED.cut(state.table(Progress.TABLE));
+    }
+
+    /** Tells whether any retraction whose window has ended has yet to take effect. */
+    public static boolean areOverdue(LoopPhase phase, LoopContext context) {
+        return Marking.isDue(phase, context) || !marked(phase).equals(applied(phase));
     }
 
     /** Makes retractions whose tombstones are written take effect in this window. Every partition must do so in the same pass. */

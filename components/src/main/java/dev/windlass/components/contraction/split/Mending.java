@@ -15,7 +15,6 @@ import dev.windlass.api.TableView;
 import dev.windlass.components.contraction.caps.BindingRules;
 import dev.windlass.components.contraction.caps.Recount;
 import dev.windlass.components.contraction.removal.Lane;
-import dev.windlass.components.contraction.removal.Marking;
 import dev.windlass.components.contraction.removal.Retractions;
 import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.ForestPhase;
@@ -217,7 +216,8 @@ public final class Mending implements Loop {
         return context.pass() == 0
                 && context.window() >= Fact.NEXT_TRY.get(step)
                 && !(givesWay(step)
-                        && (hasPendingRetractions(step) || context.window() < Fact.NEXT_TRY_IN_REPLAY.get(step)));
+                        && (Retractions.areOverdue(step, context)
+                                || context.window() < Fact.NEXT_TRY_IN_REPLAY.get(step)));
     }
 
     /** Calls the mending's rebuild off if it has to give way. It has no retraction to apply then, since it began without any. */
@@ -225,7 +225,7 @@ public final class Mending implements Loop {
         if (Rebuild.phase(step) == Rebuild.Phase.IDLE || Register.LIVE_IS_STUCK.get(step) != 0) {
             Fact.HAS_OWN_REBUILD.set(step, 0);
         }
-        if (Fact.HAS_OWN_REBUILD.get(step) == 0 || !givesWay(step) || !hasPendingRetractions(step)) {
+        if (Fact.HAS_OWN_REBUILD.get(step) == 0 || !givesWay(step) || !Retractions.areOverdue(step, context)) {
             return;
         }
         restartRebuild(step);
@@ -243,10 +243,6 @@ public final class Mending implements Loop {
 
     private boolean givesWay(Superstep step) {
         return step.isReplayed() && rules.hasCaps();
-    }
-
-    private boolean hasPendingRetractions(Superstep step) {
-        return Marking.isDue(step, context) || !Retractions.marked(step).equals(Retractions.applied(step));
     }
 
     private long retryWindows() {
