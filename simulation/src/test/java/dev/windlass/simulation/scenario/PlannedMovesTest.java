@@ -47,7 +47,9 @@ class PlannedMovesTest {
             links.forEach(link -> LinkRows.add(batch, link[0], link[1], loaded * s.windowMillis));
             s.clients.writer().submit(batch);
             s.clients.publish(loaded);
-            s.cluster.nodes().forEach(node -> s.cluster.process(node).machine().setSendDelayMicros(1_000L * delayMillis));
+            s.cluster
+                    .nodes()
+                    .forEach(node -> s.cluster.process(node).machine().setSendDelayMicros(1_000L * delayMillis));
 
             tenants.take(SLOW, 40);
             removeUntilSlowNodeHas(0, links);
