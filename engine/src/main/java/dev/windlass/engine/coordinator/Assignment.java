@@ -166,9 +166,11 @@ final class Assignment {
             for (int partition : share.kept()) {
                 after.values().stream()
                         .filter(to -> hasRoom(to, partition))
-                        .min(BY_SIZE.thenComparing(
-                                to -> new Handover(partition, to.node()),
-                                byProgress().reversed()))
+                        .min(Comparator.<Share, Boolean>comparing(to -> aside.contains(to.node()))
+                                .thenComparing(BY_SIZE)
+                                .thenComparing(
+                                        to -> new Handover(partition, to.node()),
+                                        byProgress().reversed()))
                         .ifPresent(to -> {
                             to.received().add(partition);
                             handovers.add(new Handover(partition, to.node()));

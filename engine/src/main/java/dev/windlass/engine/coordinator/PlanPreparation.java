@@ -59,7 +59,12 @@ final class PlanPreparation {
         this.machines = machines;
         this.paces = new Paces(node.fibers()::now, roster, node.view().paces());
         this.sidelines = new Sidelines(
-                node.fibers()::now, roster, budget, paces, node.view().nodesSetAside());
+                node.fibers()::now,
+                node.id(),
+                roster,
+                budget,
+                paces,
+                node.view().nodesSetAside());
         this.warmUps = new WarmUps(node.fibers()::now, roster);
         this.damage = damage;
         this.quarantine = quarantine;

@@ -1,5 +1,6 @@
 package dev.windlass.engine.coordinator;
 
+import dev.windlass.engine.Tuning;
 import dev.windlass.engine.health.Effort;
 import dev.windlass.engine.health.LateWakers;
 import dev.windlass.engine.health.Outliers;
@@ -67,6 +68,10 @@ final class Sidelines {
     /** Once machines have had to come back for lack of room, no further one is set aside for this long. */
     private static final long AFTER_LACK_OF_ROOM_MILLIS = 60_000;
 
+    /** The coordinator of a large cluster has far more to do than other nodes, which may make each wake-up this much later. */
+    private static final long MICROS_FOR_THE_OFFICE = 3_000;
+
+    private final int self;
     private final Roster roster;
     private final Budget budget;
     private final Paces paces;
@@ -75,16 +80,19 @@ final class Sidelines {
     private final Timeout sinceLackOfRoom;
     private Map<Integer, Report.Answer> lastAnswers = Map.of();
     private Set<Integer> aside = new TreeSet<>();
+    private Set<Integer> sparedOfCopies;
     private double busyShare;
 
     /** Begins with the nodes that the previous coordinator had set aside. */
-    Sidelines(LongSupplier millis, Roster roster, Budget budget, Paces paces, int[] inherited) {
+    Sidelines(LongSupplier millis, int self, Roster roster, Budget budget, Paces paces, int[] inherited) {
+        this.self = self;
         this.roster = roster;
         this.budget = budget;
         this.paces = paces;
         this.sinceLook = Timeout.started(millis);
         this.sinceLackOfRoom = new Timeout(millis);
         IntStream.of(inherited).forEach(aside::add);
+        this.sparedOfCopies = chooseSparedOfCopies();
         machines().values().stream()
                 .filter(nodes -> aside.containsAll(nodes) && !paces.isFarSlower(nodes.getFirst()))
                 .forEach(nodes -> wakers.inherit(nodes.getFirst()));
@@ -94,14 +102,19 @@ final class Sidelines {
         return aside;
     }
 
-    /**
-     * Returns those of the {@link #nodes} that are to get no new copies of ledgers. That is none if the other disks
-     * lack room, and at most half of a zone's if fewer than three zones would otherwise be left to hold them.
-     */
+    /** Returns those of the {@link #nodes} that are to get no new copies of ledgers. */
     IntStream sparedOfCopies() {
+        return sparedOfCopies.stream().mapToInt(Integer::intValue);
+    }
+
+    /**
+     * Spares no node if the other disks lack room, and at most half of a zone if fewer than three zones would otherwise be left for
+     * the copies.
+     */
+    private Set<Integer> chooseSparedOfCopies() {
         Lineup lineup = roster.lineup();
         if (aside.isEmpty() || !budget.haveDisksRoomWithout(aside.size())) {
-            return IntStream.empty();
+            return Set.of();
         }
         var domains =
                 lineup.failureDomains().group(lineup.nodes().boxed().toList()).values();
@@ -115,7 +128,7 @@ final class Sidelines {
                     .skip(nodes.size() / 2)
                     .forEach(spared::remove));
         }
-        return spared.stream().mapToInt(Integer::intValue);
+        return spared;
     }
 
     /**
@@ -131,6 +144,7 @@ final class Sidelines {
         look(plan, machines, loading);
         Set<Integer> before = aside;
         aside = choose(plan, machines);
+        sparedOfCopies = chooseSparedOfCopies();
         machines.values().forEach(nodes -> logChange(nodes, before));
         return !aside.equals(before);
     }
@@ -148,6 +162,9 @@ final class Sidelines {
                 efforts.put(node, answer.effort().since(last.effort()));
             }
         });
+        if (roster.lineup().count() >= Tuning.SPARE_VOTERS_FROM_NODES) {
+            wakeUps.computeIfPresent(self, (_, own) -> own.allowing(MICROS_FOR_THE_OFFICE));
+        }
         efforts.keySet().retainAll(plan.partitionsByOwner().keySet());
         Effort usual = efforts.isEmpty()
                 ? Effort.NONE

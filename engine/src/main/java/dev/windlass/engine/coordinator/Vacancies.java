@@ -7,6 +7,7 @@ import dev.windlass.engine.health.Backoff;
 import dev.windlass.engine.health.Timeout;
 import dev.windlass.engine.log.Cell;
 import dev.windlass.engine.platform.Metadata;
+import dev.windlass.engine.protocol.ClusterView;
 import dev.windlass.engine.protocol.Directive;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Publication;
@@ -68,6 +69,9 @@ final class Vacancies {
 
     private static final int PINGS = 3;
 
+    private static final long FIRST_STAY_MILLIS = 30_000;
+    private static final long MAX_STAY_MILLIS = 3_600_000;
+
     private final NodeContext node;
     private final Fibers fibers;
     private final Shape shape;
@@ -81,6 +85,12 @@ final class Vacancies {
      * too soon to learn that the cluster is overloaded.
      */
     private final Backoff turnover;
+
+    /**
+     * Lets a coordinator that is set aside stay for a while if its predecessor was set aside too, and each time for
+     * longer. The office itself may be what makes them late.
+     */
+    private final Backoff stays;
 
     private final Timeout sincePulse;
     private int holder = -1;
@@ -102,6 +112,7 @@ final class Vacancies {
         this.crashed = new Signal(fibers);
         this.answered = new Signal(fibers);
         this.sincePulse = new Timeout(fibers::now);
+        this.stays = new Backoff(fibers::now, FIRST_STAY_MILLIS, MAX_STAY_MILLIS, MAX_STAY_MILLIS);
         this.turnover = new Backoff(
                 fibers::now,
                 TimeLimits.TAKEOVER_MILLIS / 4,
@@ -246,6 +257,9 @@ final class Vacancies {
         StoredShape.requireFit(shape, node.catalog().job(), cell.value());
         if (term > 0 && cell.value().term() > term) {
             turnover.fail();
+            if (node.view().isSetAside(holder)) {
+                stays.fail();
+            }
         }
         term = cell.value().term();
         holder = cell.value().coordinator();
@@ -253,15 +267,15 @@ final class Vacancies {
         return cell;
     }
 
-    /** Returns how unfit for the office a voter is: 0 if it is well, 1 if it is set aside, and 2 if it is slow. */
-    private int standingOf(int voter) {
-        return node.view().isSlow(voter) ? 2 : node.view().isSetAside(voter) ? 1 : 0;
+    private boolean shouldMakeWayFor(int voter) {
+        ClusterView view = node.view();
+        return !view.isSlow(voter)
+                && (view.isSlow(holder) || (view.isSetAside(holder) && !view.isSetAside(voter) && !stays.isWaiting()));
     }
 
     private long millisUntilVacant(Cell<Control> cell, Timeout unchanged, Timeout storeUp, long lookMillis) {
         long staggerMillis = STAGGER_MILLIS * (node.id() - (holder >= 0 && holder < node.id() ? 1 : 0));
-        if (standingOf(holder) > standingOf(node.id())
-                && node.view().term() == cell.value().term()) {
+        if (shouldMakeWayFor(node.id()) && node.view().term() == cell.value().term()) {
             return 0;
         }
         if (node.view().isSlow(node.id())) {

@@ -15,6 +15,11 @@ public record WakeUps(long count, long lateMicros) {
         return new WakeUps(count - earlier.count, lateMicros - earlier.lateMicros);
     }
 
+    /** Returns these wake-ups as if each had been so much sooner. */
+    public WakeUps allowing(long micros) {
+        return new WakeUps(count, Math.max(0, lateMicros - count * micros));
+    }
+
     public double meanMillis() {
         return lateMicros / 1_000.0 / Math.max(1, count);
     }

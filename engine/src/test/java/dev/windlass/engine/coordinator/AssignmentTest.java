@@ -132,6 +132,15 @@ class AssignmentTest {
     }
 
     @Test
+    void neitherItsOwnPartitionsNorARetiringNodesGoToANodeThatIsSetAside() {
+        Plan five = next(NONE, members(0, 1, 2, 3, 4));
+        Assignment assignment = new Assignment(five, five.members(), Set.of(4), Copies.NONE, Loads.UNKNOWN);
+        assignment.noteSetAside(Set.of(3));
+
+        assertThat(assignment.handovers()).hasSize(16).allMatch(handover -> handover.to() < 3);
+    }
+
+    @Test
     void aRetiringNodeKeepsItsPartitionsUntilOthersHaveThemInMemory() {
         Plan five = next(NONE, members(0, 1, 2, 3, 4));
 

@@ -71,6 +71,21 @@ class SetAsideTest {
     }
 
     @Test
+    void theOfficeDoesNotKeepGoingRoundIfItMakesEachHolderLate() {
+        s.run(() -> {
+            startWindows();
+            for (int second = 0; second < 60; second++) {
+                int holder = s.clients.status().coordinator();
+                s.cluster.nodes().forEach(node -> tenants.take(node, node == holder ? 30 : 0));
+                s.world.sleep(1_000);
+            }
+
+            assertThat(s.world.runLog().linesWith("is the coordinator for term"))
+                    .hasSizeBetween(2, 3);
+        });
+    }
+
+    @Test
     void noneIsSetAsideIfMostAreAsSlow() {
         s.run(() -> {
             startWindows();

@@ -1,7 +1,9 @@
 package dev.windlass.simulation.scenario;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 
 /** Other tenants of the nodes' hosts, who stop a node for some milliseconds again and again. */
 final class Tenants {
@@ -10,13 +12,15 @@ final class Tenants {
 
     private final Scenario s;
     private final Map<Integer, Integer> percentTaken = new HashMap<>();
+    private final Set<Integer> stuttering = new HashSet<>();
 
     Tenants(Scenario s) {
         this.s = s;
     }
 
     void take(int node, int percent) {
-        if (percentTaken.put(node, percent) == null) {
+        percentTaken.put(node, percent);
+        if (percent > 0 && stuttering.add(node)) {
             s.world.start(() -> stutter(node));
         }
     }
@@ -33,6 +37,7 @@ final class Tenants {
             s.world.sleep(Math.min(millis(MEAN_STOP_MICROS), LONGEST_STOP_MICROS / 1_000));
             process.resume();
         }
+        stuttering.remove(node);
     }
 
     private long millis(double meanMicros) {
