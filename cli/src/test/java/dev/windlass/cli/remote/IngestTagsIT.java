@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.cli.CommandRun;
 import dev.windlass.client.PastLookup;
+import dev.windlass.client.Tag;
 import dev.windlass.client.WindlassClient;
 import dev.windlass.fixtures.RunningCluster;
+import dev.windlass.knownbugs.KnownBug;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -293,6 +295,24 @@ class IngestTagsIT {
                             .orElseThrow()
                             .tags())
                     .containsExactly(Map.of(), Map.of("fraud", 1L), Map.of("fraud", 1L));
+        }
+    }
+
+    @Test
+    @KnownBug(fails = "the tag that was removed")
+    void norDoThoseThatRelease7Sent() throws IOException {
+        try (RunningCluster cluster = start("--clock", "manual");
+                WindlassClient client = new WindlassClient(URI.create(url))) {
+            run("ingest", pairsFrom(START));
+            client.tag("fraud").addDated("without-stamps", List.of(new Tag.Dated("a1", START)), START, 0);
+            cluster.publish(client.tag("fraud").remove(List.of("a1")));
+
+            run("ingest", "--tags=fraud=" + file("account,time\n", Stream.of("a1,2024-01-01", "a2,2024-01-01")));
+            cluster.publish(client.tag("fraud").add(List.of()));
+
+            assertThat(client.latest().account("a1").orElseThrow().tags())
+                    .as("the tag that was removed")
+                    .isEmpty();
         }
     }
 
