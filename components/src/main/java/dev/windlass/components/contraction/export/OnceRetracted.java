@@ -30,14 +30,17 @@ final class OnceRetracted {
         EARLIER_RELEASES
     }
 
+    /** A request's address has its source's index here. */
+    private static final List<Source> SOURCES = List.of(Source.values());
+
     private OnceRetracted() {}
 
     static void read(PublishedWindow window, int partition, Consumer<List<IdDigest>> pages) {
-        for (Source source : Source.values()) {
+        for (Source source : SOURCES) {
             Pages.forEach(
                     window,
                     PAGE,
-                    Keys.address(partition, source.ordinal()),
+                    Keys.address(partition, SOURCES.indexOf(source)),
                     page -> pages.accept(Pages.digestsIn(page)));
         }
     }
@@ -46,7 +49,7 @@ final class OnceRetracted {
         Rows page = new Rows(Pages.WIDTH);
         Consumer<IdDigest> found = id -> page.add(id.key(), id.secondHash());
         Position from = Pages.startOf(request);
-        Optional<Position> next = switch (Source.values()[Keys.addressIndex(request.get(0, 0))]) {
+        Optional<Position> next = switch (SOURCES.get(Keys.addressIndex(request.get(0, 0)))) {
             case QUICK_LANE -> RetractedIds.list(state, Lane.QUICK, from, Pages.ROWS, found);
             case SLOW_LANE -> RetractedIds.list(state, Lane.SLOW, from, Pages.ROWS, found);
             case WITH_A_SLOT -> {
