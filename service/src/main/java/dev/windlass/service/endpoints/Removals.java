@@ -161,7 +161,14 @@ record Removals(Backend backend, Components components) {
                             writeName(current, RetractedNames.in(input, row));
                         }
                     }
-                    case LINK, TAG_ADDED, TAG_REMOVED, ACCOUNT, FULL_ACCOUNT, EXPIRY_HELD -> {}
+                    case LINK,
+                            TAG_ADDED,
+                            TAG_REMOVED,
+                            ACCOUNT,
+                            FULL_ACCOUNT,
+                            EXPIRY_HELD,
+                            ONCE_RETRACTED,
+                            TAG_STAMP -> {}
                 }
             }
         }

@@ -86,7 +86,7 @@ public final class RetractionRows {
         for (int row = 0; batch.hasBytes() && row < batch.size(); row++) {
             switch (RowType.of(batch, row)) {
                 case RETRACTION, RETRACTED_ACCOUNT, RETRACTED_PAIR, RETRACTED_LINK -> found.addCopy(batch, row);
-                case LINK, TAG_ADDED, TAG_REMOVED, ACCOUNT, FULL_ACCOUNT, EXPIRY_HELD -> {}
+                case LINK, TAG_ADDED, TAG_REMOVED, ACCOUNT, FULL_ACCOUNT, EXPIRY_HELD, ONCE_RETRACTED, TAG_STAMP -> {}
             }
         }
         return found;
