@@ -591,17 +591,20 @@ class WriterTest {
     void aFailureCostsOnlyItsFailover(Failure failure, boolean ofCoordinator, long limitMillis) {
         s.nodes = 7;
         s.run(() -> {
-            s.clients
-                    .newNamedWriter("a", Duration.ofSeconds(10), s.clients.newWriter())
-                    .start();
+            Writer client = s.clients.newWriter();
+            s.clients.newNamedWriter("a", Duration.ofSeconds(10), client).start();
             long first = windowOf(now());
             int victim = ofCoordinator ? s.clients.status().coordinator() : 5;
             s.world.sleep(s.cluster.settings().startOf(first + 2) - 50 - now());
             failure.strike.accept(s, victim);
-            s.world.sleep(30_000);
+            s.world.sleep(15_000);
+            // Each call that meets the dead node makes the simulated client pause for up to 400 ms, which is no lag of
+            // the cluster.
+            client.leaveOut(Set.of(victim));
+            s.world.sleep(15_000);
 
             assertThat(worstLagMillis(first, first + 10)).isLessThan(limitMillis);
-            assertThat(worstLagMillis(first + 20, first + 28)).isLessThan(failure == Failure.CRASH ? 500 : 100);
+            assertThat(worstLagMillis(first + 20, first + 28)).isLessThan(100);
         });
     }
 
