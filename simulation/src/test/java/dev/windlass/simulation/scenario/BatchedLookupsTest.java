@@ -64,7 +64,7 @@ class BatchedLookupsTest {
 
             lookUpFor(200, 1, -1);
 
-            assertThat(frames[0] / s.nodes / 0.2)
+            assertThat(frames[0] / s.nodes * 5)
                     .as("messages a second from each node")
                     .isLessThan(13_000);
             assertThat(check()).isZero();
