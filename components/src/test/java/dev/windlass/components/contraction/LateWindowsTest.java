@@ -118,17 +118,16 @@ class LateWindowsTest {
 
     @Test
     void aSearchThatHasBegunRestsWhileWindowsAreLate() {
-        runner.setSpare(spare(1, /* isBehind= */ false));
-        runWithRemoval();
-        run(List.of());
+        runner.setSpare(spare(8, /* isBehind= */ false));
+        beginRepair();
         fallBehind(0);
 
         assertThat(IntStream.range(0, 10).mapToLong(_ -> run(List.of()).messages()))
                 .containsOnly(0L);
 
         runner.setSpare(PassHeadroom.UNLIMITED);
-        run(List.of());
-        assertThat(applied()).isEqualTo(1);
+        IntStream.range(0, 2).forEach(_ -> run(List.of()));
+        assertThat(applied()).isEqualTo(retractions);
     }
 
     @Test
@@ -140,6 +139,26 @@ class LateWindowsTest {
         assertThat(IntStream.of(supersteps).filter(count -> count > USUAL_SUPERSTEPS))
                 .hasSizeLessThanOrEqualTo(10);
         assertThat(applied()).isGreaterThan(retractions - 8);
+    }
+
+    @Test
+    void aRepairWaitsThreeSecondsForAWindowThatIsStillOpen() {
+        // The first removal gives the ring its heights, so that the second one's search is short.
+        beginRepair();
+        runner.setSpare(spare(30, /* isBehind= */ false));
+        beginRepair();
+        runner.setSpare(onceClosed(0));
+
+        IntStream.range(0, 2).forEach(_ -> run(List.of()));
+        assertThat(applied()).isEqualTo(1);
+        run(List.of());
+        assertThat(applied()).isEqualTo(2);
+    }
+
+    /** Retracts a link, and runs a window that marks it and one in which its repair begins. */
+    private void beginRepair() {
+        runWithRemoval();
+        IntStream.range(0, 2).forEach(_ -> run(List.of()));
     }
 
     private static PassHeadroom onceClosed(int supersteps) {
