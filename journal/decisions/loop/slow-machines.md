@@ -10,3 +10,5 @@ So only machines can tell: **where does a window's time go on twenty-four of the
 On twenty-four quiet machines, a superstep with fifty messages took 25 to 50 ms under load, and 6 ms without, although the cores were 63% idle. One machine shows nothing of the kind. **Which part of the load does that, and through what?** That takes the same 24 machines, with a smaller graph.
 
 It was the lookups' packets. So a third question follows for the same machines: **how far apart should a node's questions be where the network is slow, and what does that cost the lookups?** A trial build changes the gap every 15 s, so that all gaps meet the same hosts.
+
+That gap was chosen on quiet hosts. On busy ones a light superstep still took 16 to 23 ms, at both sizes. **Would a gap that follows the answers' own time do better there?** The trial is repeated on twelve and on 24 machines.
