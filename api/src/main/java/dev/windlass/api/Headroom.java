@@ -15,6 +15,7 @@ package dev.windlass.api;
  * @param partitionsPerThread how many partitions of its node take turns on one thread, so that their times add up
  * @param retry whether an earlier attempt at this window has failed. All partitions have the same.
  * @param awaitsHandover whether partitions will move once no {@linkplain Finish#WORK_UNDER_WAY work is under way}, so that the job should end what it has and begin none. All partitions have the same.
+ * @param barrierMillis what a superstep without work has lately taken, and so what one fewer would save. All partitions have the same.
  */
 public record Headroom(
         long memoryBytes,
@@ -28,7 +29,8 @@ public record Headroom(
         boolean isBehind,
         int partitionsPerThread,
         Retry retry,
-        boolean awaitsHandover) {
+        boolean awaitsHandover,
+        int barrierMillis) {
     /** Returns the memory for all work but that which the job has made its reserve for. */
     public long unreservedBytes() {
         return memoryBytes - reservedBytes;

@@ -22,7 +22,7 @@ import java.util.List;
  *                too many, and none                HOOKING, unless a count after the weeding may do
  * </pre>
  *
- * <p>Only a whole pass can be shared. So the bounds are higher for closed windows, and in a backlog mostly the solver's heap sets them.
+ * <p>Only a whole pass can be shared. So the bounds are higher for closed windows where barriers are slow, and in a backlog mostly the solver's heap sets them.
  */
 final class Course {
     enum Way {
@@ -51,13 +51,17 @@ final class Course {
      * rounds. Dropping repeats would hardly leave few enough.
      */
     private static final int BULK_LINKS_PER_EDGE = 6;
-    /** Likewise, once the wall clock has closed the window. A wrong guess then costs a few supersteps, and a right one saves half or more. */
-    private static final int BULK_LINKS_PER_EDGE_ONCE_CLOSED = 16;
+    /** Likewise, to {@linkplain #savesSupersteps save supersteps}. A wrong guess then costs a few, and a right one saves half or more. */
+    private static final int BULK_LINKS_PER_EDGE_TO_SAVE_SUPERSTEPS = 16;
+
+    /** To save supersteps, the solver takes this many times as many edges of each window. */
+    private static final int MORE_EDGES_TO_SAVE_SUPERSTEPS = 4;
+
     /**
-     * The solver takes this many times as many edges of a window that the wall clock has closed. That needs more processor time than
-     * rounds of hooking, but readers now wait for each superstep, and between machines one takes as long as solving 50,000 edges.
+     * From about this cost of a barrier on, saving 8 to 13 of them outweighs the solver's 70 to 90 ms more for a window of 800,000
+     * links. A quiet machine has 2 ms, and separate machines mostly 6 to 40.
      */
-    private static final int MORE_EDGES_ONCE_CLOSED = 4;
+    private static final int SLOW_BARRIER_MILLIS = 5;
 
     /**
      * While large passes are expected, a partition looks up both accounts of its links at once only if it has at most
@@ -112,6 +116,14 @@ final class Course {
         return Keys.address(context.partitions() - 1, 0);
     }
 
+    /**
+     * Tells whether this pass should spend processor time to save supersteps: readers wait for each, and they are slow. All partitions
+     * agree on that.
+     */
+    static boolean savesSupersteps(Superstep step) {
+        return step.headroom().isClosed() && step.headroom().barrierMillis() >= SLOW_BARRIER_MILLIS;
+    }
+
     /** Returns the heap that some input needs, counted in links with integer ids and no kind. */
     static long weightOf(List<Rows> input) {
         long weight = 0;
@@ -131,7 +143,7 @@ final class Course {
         if (SolverLoad.of(step).bulkAhead() > 0) {
             return Math.min(least * windows, fitting);
         }
-        return step.headroom().isClosed()
+        return savesSupersteps(step)
                 ? fitting
                 : Math.min(strategy.solverEdges(context.partitions()) / 4 * windows, fitting);
     }
@@ -217,16 +229,16 @@ final class Course {
     }
 
     private void weighLinks(Superstep step, long links) {
-        boolean isClosed = step.headroom().isClosed();
+        boolean savesSupersteps = savesSupersteps(step);
         state.set(0, ROOM, step.aggregated(SOLVER_ROOM));
         state.set(
                 0,
                 EDGES_PER_WINDOW,
-                strategy.solverEdges(context.partitions()) * (isClosed ? MORE_EDGES_ONCE_CLOSED : 1));
+                strategy.solverEdges(context.partitions()) * (savesSupersteps ? MORE_EDGES_TO_SAVE_SUPERSTEPS : 1));
 
         state.set(0, EXPECTED_BULK, step.aggregated(BULK_AHEAD));
         SolverLoad.of(step).noteStart(state.get(0, ROOM), (int) state.get(0, EXPECTED_BULK));
-        if (links > (isClosed ? BULK_LINKS_PER_EDGE_ONCE_CLOSED : BULK_LINKS_PER_EDGE) * solverEdges()) {
+        if (links > (savesSupersteps ? BULK_LINKS_PER_EDGE_TO_SAVE_SUPERSTEPS : BULK_LINKS_PER_EDGE) * solverEdges()) {
             take(Way.HOOKING);
             return;
         }

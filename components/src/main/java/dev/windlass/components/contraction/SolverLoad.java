@@ -28,10 +28,10 @@ final class SolverLoad {
     private int bulkAhead;
     private boolean wasBulk;
 
-    /** Passes over windows that the wall clock has closed have other bounds and sizes than the rest, and so a record of their own. */
+    /** Passes that {@linkplain Course#savesSupersteps save supersteps} have other bounds and sizes than the rest, and so a record of their own. */
     static SolverLoad of(Superstep step) {
         Both both = step.memo(Both.class, Both::new);
-        return step.headroom().isClosed() ? both.onceClosed : both.otherwise;
+        return Course.savesSupersteps(step) ? both.savingSupersteps : both.otherwise;
     }
 
     /** Returns for how many more passes too many edges are expected. */
@@ -118,7 +118,7 @@ final class SolverLoad {
     }
 
     private static final class Both {
-        final SolverLoad onceClosed = new SolverLoad();
+        final SolverLoad savingSupersteps = new SolverLoad();
         final SolverLoad otherwise = new SolverLoad();
     }
 }

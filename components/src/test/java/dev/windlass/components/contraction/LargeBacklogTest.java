@@ -30,6 +30,7 @@ class LargeBacklogTest {
     private final LocalRunner runner = new LocalRunner(
             JobPlan.of(Contraction.withRemainder(1_000), Map.of()), Harness.REPEATABLE.withPartitions(PARTITIONS));
     private final Random random = new Random(1);
+    private int barrierMillis = 30;
     private long window;
     private long rings;
 
@@ -54,6 +55,16 @@ class LargeBacklogTest {
         setSpare(Long.MAX_VALUE, /* isBehind= */ true);
 
         assertThat(run(1, 150, 10_000).getFirst().supersteps()).isLessThanOrEqualTo(MOST_SUPERSTEPS_OF_WHOLE_PASS);
+    }
+
+    /** The solver's one thread would then take longer than all the supersteps that it saves. */
+    @Test
+    void butNotWhereBarriersAreQuick() {
+        barrierMillis = 2;
+        var _ = run(1, 1_500, 0);
+        setSpare(Long.MAX_VALUE, /* isBehind= */ true);
+
+        assertThat(run(3, 150, 10_000)).allMatch(each -> each.supersteps() > MOST_SUPERSTEPS_OF_WHOLE_PASS);
     }
 
     @Test
@@ -83,7 +94,8 @@ class LargeBacklogTest {
     }
 
     private void setSpare(long heapBytes, boolean isBehind) {
-        runner.setSpare(new PassHeadroom(Long.MAX_VALUE, Long.MAX_VALUE, heapBytes / PARTITIONS, _ -> 0, isBehind));
+        runner.setSpare(new PassHeadroom(Long.MAX_VALUE, Long.MAX_VALUE, heapBytes / PARTITIONS, _ -> 0, isBehind)
+                .withBarrierMillis(barrierMillis));
     }
 
     /** Runs a backlog whose windows each bring some new rings, and repeat links of the earlier ones. */

@@ -172,7 +172,8 @@ class LateWindowsTest {
                 /* isBehind= */ false,
                 1,
                 Retry.NONE,
-                /* awaitsHandover= */ false);
+                /* awaitsHandover= */ false,
+                /* barrierMillis= */ 0);
     }
 
     private void fallBehind(int spareSupersteps) {

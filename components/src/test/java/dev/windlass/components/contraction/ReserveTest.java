@@ -150,7 +150,8 @@ class ReserveTest {
                 /* isBehind= */ false,
                 1,
                 Retry.NONE,
-                /* awaitsHandover= */ false));
+                /* awaitsHandover= */ false,
+                /* barrierMillis= */ 0));
     }
 
     private long heightBytes() {

@@ -42,6 +42,10 @@ final class Committer {
     private long batches;
 
     private @Nullable Batch batch;
+
+    /** What a superstep without work has lately taken: the least wait of all owners, since the others may have waited for its work. */
+    private int barrierMillis;
+
     private boolean awaitsHandover;
 
     /** Whether the job had asked for a pass over a window of the last batch that was started. */
@@ -75,6 +79,7 @@ final class Committer {
             scale.noteFailure(failure, hasOwnWork);
         }
         Committer next = new Committer(node, roster, budget, scale);
+        next.barrierMillis = barrierMillis;
         if (catalog.job().sharesLoops() && failure == null && (batch == null || batches > 1)) {
             next.size.goOnFrom(size);
         }
@@ -278,7 +283,8 @@ final class Committer {
                 scale.retry(),
                 control.results().wantsPassBeforeInput(windows[0]),
                 early.taking(),
-                awaitsHandover);
+                awaitsHandover,
+                barrierMillis);
     }
 
     private Control endBatch(Control control, Batch done, List<Report> reports, long clusterTime) {
@@ -303,6 +309,9 @@ final class Committer {
                     .plus(result, totals, owners.getFirst().program().build()));
         }
         batch = null;
+        int leastWait =
+                finished.stream().mapToInt(Report.Finished::barrierMillis).min().orElseThrow();
+        barrierMillis = leastWait < 0 ? barrierMillis : leastWait;
         size.noteEnd(done.windows().length, finished.getFirst().loops());
         early.noteEnd(finished.getFirst().barriers(), reports, owners.size());
         // A batch is announced before this record is stored. So start one only if it neither builds on unstored

@@ -17,7 +17,8 @@ public record PassHeadroom(
         boolean isBehind,
         int partitionsPerThread,
         Retry retry,
-        boolean awaitsHandover) {
+        boolean awaitsHandover,
+        int barrierMillis) {
     public static final PassHeadroom UNLIMITED = new PassHeadroom(
             Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE, _ -> Integer.MAX_VALUE, /* isBehind= */ false);
 
@@ -34,7 +35,8 @@ public record PassHeadroom(
                 isBehind,
                 1,
                 Retry.NONE,
-                /* awaitsHandover= */ false);
+                /* awaitsHandover= */ false,
+                /* barrierMillis= */ 0);
     }
 
     public PassHeadroom with(Retry next) {
@@ -48,6 +50,22 @@ public record PassHeadroom(
                 isBehind,
                 partitionsPerThread,
                 next,
-                awaitsHandover);
+                awaitsHandover,
+                barrierMillis);
+    }
+
+    public PassHeadroom withBarrierMillis(int millis) {
+        return new PassHeadroom(
+                memoryBytes,
+                reservedBytes,
+                diskBytes,
+                heapBytes,
+                superstepsAfter,
+                isClosed,
+                isBehind,
+                partitionsPerThread,
+                retry,
+                awaitsHandover,
+                millis);
     }
 }

@@ -233,7 +233,8 @@ public final class WindowLoop {
                 limits.spare().isBehind(),
                 limits.spare().partitionsPerThread(),
                 limits.spare().retry(),
-                limits.spare().awaitsHandover());
+                limits.spare().awaitsHandover(),
+                limits.spare().barrierMillis());
     }
 
     private StateUse stateUse(int stage) {

@@ -22,6 +22,7 @@ import dev.windlass.api.Retry;
  * @param beforeInput whether this is a pass over one window that takes no input, as the job has asked
  * @param taking when the pass takes its input, if it is not one before input
  * @param awaitsHandover whether partitions will move once the job has no work under way
+ * @param barrierMillis what a superstep without work has lately taken
  */
 public record Batch(
         long number,
@@ -38,7 +39,8 @@ public record Batch(
         Retry retry,
         boolean beforeInput,
         Taking taking,
-        boolean awaitsHandover) {
+        boolean awaitsHandover,
+        int barrierMillis) {
     /** When a pass takes its input. */
     public enum Taking {
         AT_ONCE,

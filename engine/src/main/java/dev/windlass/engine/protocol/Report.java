@@ -289,8 +289,12 @@ public record Report(Answer answer, Holdings holdings, Usage usage, Program prog
         }
     }
 
-    /** A node's results for the {@link Batch} with that number, which took so many loops and barriers in all. */
-    public record Finished(long batch, List<Result> results, int loops, int barriers) {}
+    /**
+     * A node's results for the {@link Batch} with that number, which took so many loops and barriers in all.
+     *
+     * @param barrierMillis how long it has lately waited after a superstep with next to no work, or -1 if it has had none in this epoch
+     */
+    public record Finished(long batch, List<Result> results, int loops, int barriers, int barrierMillis) {}
 
     /**
      * The result of one pass over a window, in which the loop took that many records.

@@ -39,6 +39,7 @@ final class Attempt {
     private final Runnable onChange;
     private final Scope scope;
     private final Exchange exchange;
+    private final BarrierWaits waits = new BarrierWaits();
     private final Threads threads;
     private @Nullable Batch directed;
     private Report.@Nullable Finished finished;
@@ -182,7 +183,7 @@ final class Attempt {
             changed.await(() -> isSealed(batch.lastWindow()), CLOSE_MILLIS);
         }
         partitions.forEach(partition -> partition.state().orElseThrow().notePassBegun());
-        BatchRun run = new BatchRun(node, plan, exchange, threads, partitions, batch);
+        BatchRun run = new BatchRun(node, plan, exchange, waits, threads, partitions, batch);
         activity = run::activity;
         return run.run();
     }

@@ -50,6 +50,7 @@ final class BatchRun {
     private final NodeContext node;
     private final Plan plan;
     private final Exchange exchange;
+    private final BarrierWaits waits;
     private final List<Partition> partitions;
     private final Batch batch;
     private final Lockstep loops;
@@ -78,10 +79,18 @@ final class BatchRun {
     private int barriers;
 
     /** All partitions must be restored. */
-    BatchRun(NodeContext node, Plan plan, Exchange exchange, Threads threads, List<Partition> partitions, Batch batch) {
+    BatchRun(
+            NodeContext node,
+            Plan plan,
+            Exchange exchange,
+            BarrierWaits waits,
+            Threads threads,
+            List<Partition> partitions,
+            Batch batch) {
         this.node = node;
         this.plan = plan;
         this.exchange = exchange;
+        this.waits = waits;
         this.partitions = partitions;
         this.batch = batch;
         this.trace = new BatchTrace(batch, node.fibers()::now);
@@ -127,7 +136,7 @@ final class BatchRun {
         news.tellAndWait();
         trace.noteDone(BatchTrace.Chore.TELLING_STANDBYS);
         trace.end();
-        return new Report.Finished(batch.number(), results, finishedLoops, barriers);
+        return new Report.Finished(batch.number(), results, finishedLoops, barriers, waits.millis());
     }
 
     /** Says what the run is doing, in words. */
@@ -282,7 +291,8 @@ final class BatchRun {
                         batch.windows()[index] < batch.lastDue(),
                         partitionsPerThread,
                         batch.retry(),
-                        batch.awaitsHandover()),
+                        batch.awaitsHandover(),
+                        batch.barrierMillis()),
                 node.fibers()::now);
         WindowLoop loop = new WindowLoop(
                 node.catalog(), limits, batch.windows()[index], List.copyOf(shares.keySet()), firstInbox, index);
@@ -304,11 +314,17 @@ final class BatchRun {
     private void superstep() {
         Barrier barrier = barrier(barriers++);
         Mail mail = exchange.mail(barrier);
+        long beganAt = node.fibers().nowNanos();
         Tally own =
                 loops.superstep(mail).withCut(cutter != null && cutter.isDue(), cutter != null && cutter.hasFailed());
         trace.noteComputed();
+        long computedAt = node.fibers().nowNanos();
         Tally total = exchange.pass(barrier, own, loops::sum);
         trace.notePassed(total);
+        // The first barrier also waits for all members to hear of the batch.
+        if (barriers > 1) {
+            waits.note(computedAt - beganAt, node.fibers().nowNanos() - computedAt);
+        }
         loops.advance(total, mail);
         if (cutter != null) {
             cutter.afterBarrier(total);

@@ -86,7 +86,8 @@ class RestoredInputTest {
                                 /* isBehind= */ false,
                                 1,
                                 Retry.NONE,
-                                /* awaitsHandover= */ false)));
+                                /* awaitsHandover= */ false,
+                                /* barrierMillis= */ 0)));
     }
 
     private static Position position(int superstep) {

@@ -135,6 +135,40 @@ class SharedLoopTest {
         });
     }
 
+    /** The job goes by that in choosing between fewer supersteps and less work. */
+    @Test
+    void theJobIsToldWhatABarrierHasLatelyCost() {
+        Scenario s = new Scenario(1);
+        s.futureWindows = WINDOWS;
+        s.workload = new JoiningLinks(600, 400);
+        AtomicInteger barrierMillis = new AtomicInteger();
+        s.probe.superstep = (_, step) -> barrierMillis.set(step.headroom().barrierMillis());
+        s.run(() -> {
+            publishOneByOne(s, 0, 10);
+            assertThat(barrierMillis).hasValueLessThan(6);
+
+            delayMessages(s, 20);
+            publishOneByOne(s, 10, 20);
+            assertThat(barrierMillis).hasValueBetween(10, 60);
+
+            delayMessages(s, 0);
+            publishOneByOne(s, 20, WINDOWS);
+            assertThat(barrierMillis).hasValueLessThan(6);
+        });
+    }
+
+    private static void delayMessages(Scenario s, int millis) {
+        s.cluster.nodes().forEach(node -> s.cluster.process(node).machine().setSendDelayMicros(1_000L * millis));
+    }
+
+    private static void publishOneByOne(Scenario s, int from, int to) {
+        for (int window = from; window < to; window++) {
+            s.submit(window, 10);
+            s.close(window);
+            awaitPublished(s, window);
+        }
+    }
+
     private static int loopsForBacklog(UnaryOperator<Tuning> tuning) {
         Scenario s = new Scenario(1);
         s.futureWindows = WINDOWS;
