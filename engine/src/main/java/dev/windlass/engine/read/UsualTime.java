@@ -27,10 +27,6 @@ final class UsualTime {
         millis = usual + weight * Math.min(now - begunAt - usual, Math.max(2, usual / 2));
     }
 
-    long nanos() {
-        return (long) (millis * 1e6);
-    }
-
     boolean isAbove(double someMillis) {
         return millis > someMillis;
     }

@@ -221,12 +221,7 @@ final class Walks {
 
     private long spacingAfter(int askedNodes) {
         return askedNodes > ROWS_WITHOUT_GAP && usual.isAbove(SLOW_ANSWER_MILLIS)
-                ? switch ((int) (System.currentTimeMillis() / 10_000 % 4)) {
-                    case 0 -> Math.min(askedNodes * SPACING_NANOS_PER_NODE, LONGEST_SPACING_NANOS);
-                    case 1 -> Math.min(Math.max(askedNodes * SPACING_NANOS_PER_NODE, usual.nanos()), 12_000_000);
-                    case 2 -> Math.min(askedNodes * SPACING_NANOS_PER_NODE + usual.nanos(), 20_000_000);
-                    default -> Math.min(askedNodes * 2 * SPACING_NANOS_PER_NODE, 20_000_000);
-                }
+                ? Math.min(askedNodes * SPACING_NANOS_PER_NODE, LONGEST_SPACING_NANOS)
                 : 0;
     }
 
