@@ -40,6 +40,20 @@ The phases with 0.15 ms and 250,000 lookups followed the warm-up or a phase with
 
 **We chose 0.3 ms,** the best for lookups and nearly the best for windows. Waiting made lookups faster, since they had mostly queued behind each other's packets.
 
+## What did not pay: a gap that follows the answers
+
+On hosts that took 10%, a light superstep still lasted 16 to 23 ms. We guessed that the network was full again, and that a gap of an answer's usual time would regulate itself. A second trial (`26a691d8`) changed the rule every 10 s, four times round, with 250,000 lookups a second.
+All 376 million answers were exact. The hosts took only 1 to 7% of the median machine's time, so **the guess was not tested where it came from.** Each cell has the middle of the four turns, and the worst.
+
+| The gap | Twelve machines: readable, p99, s | Lookups: median; p99, ms | Twenty-four: readable | Lookups |
+|---|---|---|---|---|
+| **0.3 ms for each node** | 1.25; 2.13 | 30; 82 | 1.29; 1.51 | 33; 62 |
+| That, or the usual answer's time if longer | 1.22; 1.37 | 29; 64 | 1.26; 1.29 | 33; 59 |
+| Their sum | 1.31; 1.43 | 33; 61 | 1.23; 1.26 | 38; 66 |
+| 0.6 ms for each node | 1.29; 2.22 | 32; 63 | 1.25; 1.27 | 46; 68 |
+
+The second rule is a little better here. But where machines stutter and the network has room, it took the median of `StutteringLookupsTest` to 14 ms, past that test's limit. So it was not kept.
+
 ## What it costs, and what is left
 
 - Where the network is slow but not full, the median lookup waits longer: 2 to 4 ms at 32,000 a second above, and 12 ms in place of 10 in `StutteringLookupsTest`. The p99 still fell.
