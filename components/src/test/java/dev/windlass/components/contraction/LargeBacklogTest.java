@@ -33,6 +33,7 @@ class LargeBacklogTest {
     private int barrierMillis = 30;
     private long window;
     private long rings;
+    private long joinedRings;
 
     @AfterEach
     void close() {
@@ -67,13 +68,16 @@ class LargeBacklogTest {
         assertThat(run(3, 150, 10_000)).allMatch(each -> each.supersteps() > MOST_SUPERSTEPS_OF_WHOLE_PASS);
     }
 
+    /** After a large pass, links are not weeded at their grandparents. Two fifths of these repeats would then count as edges. */
     @Test
     void oneLargeWindowDoesNotMakeAllLaterOnesSeemLarge() {
-        setSpare(Long.MAX_VALUE, /* isBehind= */ false);
         var _ = run(1, 2_000, 0);
-        var _ = run(5, 10, 2_400);
+        joinAllRings();
 
-        assertThat(loopsOf(run(10, 10, 2_400))).isEqualTo(1);
+        List<Integer> loops =
+                Stream.generate(() -> loopsOf(run(2, 0, 3_600))).limit(6).toList();
+
+        assertThat(loops).startsWith(2).endsWith(1, 1);
     }
 
     @Test
@@ -101,7 +105,7 @@ class LargeBacklogTest {
     /** Runs a backlog whose windows each bring some new rings, and repeat links of the earlier ones. */
     private List<WindowRun> run(int windows, int newRings, int repeats) {
         SortedMap<Long, List<Rows>> backlog = new TreeMap<>();
-        long ringsBefore = rings;
+        long ringsBefore = rings - joinedRings;
         for (int count = 0; count < windows; count++) {
             List<Rows> batches = Stream.generate(() -> new Rows(LinkRows.WIDTH))
                     .limit(PARTITIONS)
@@ -122,6 +126,15 @@ class LargeBacklogTest {
                                 .components()
                         == ringsBefore + (index + 1) * newRings);
         return runs;
+    }
+
+    private void joinAllRings() {
+        Rows links = new Rows(LinkRows.WIDTH);
+        for (long ring = 1; ring < rings; ring++) {
+            LinkRows.add(links, 0, ring * ACCOUNTS_PER_RING, window * WINDOW_MILLIS);
+        }
+        var _ = runner.run(window++, List.of(links));
+        joinedRings = rings - 1;
     }
 
     /** All pairs of a ring's accounts are linked. */
