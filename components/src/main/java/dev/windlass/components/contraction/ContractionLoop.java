@@ -122,6 +122,7 @@ final class ContractionLoop implements Loop {
         flow.declare(
                 LaterWindow.SHARING,
                 Course.LATER_ROWS,
+                Course.MOST_READ,
                 Course.SOLVER_ROOM,
                 Course.SOLVER_EDGES,
                 Course.BULK_AHEAD,

@@ -35,6 +35,8 @@ final class Course {
 
     /** How many rows of input all partitions together have read of the later windows that may share this pass. */
     static final Aggregate LATER_ROWS = Aggregate.sum("later-rows");
+    /** The most later windows that any partition has read. */
+    static final Aggregate MOST_READ = Aggregate.max("most-windows-read");
     /** How many edges fit into the solver's heap. */
     static final Aggregate SOLVER_ROOM = Aggregate.sum("solver-room");
 
@@ -139,13 +141,15 @@ final class Course {
      */
     long linksToAsk(Superstep step, int windows) {
         long least = strategy.fewLinks() / FEWER_AFTER_BULK;
-        long fitting = Math.max(least, step.headroom().heapBytes() / HEAP_BYTES_PER_LINK);
+        long own = Math.max(least, step.headroom().heapBytes() / HEAP_BYTES_PER_LINK);
         if (SolverLoad.of(step).bulkAhead() > 0) {
-            return Math.min(least * windows, fitting);
+            return Math.min(least * windows, own);
         }
+        // Input falls on partitions unevenly, and one that is full stops all from sharing. The engine bounds the sum
+        // for each node.
         return savesSupersteps(step)
-                ? fitting
-                : Math.min(strategy.solverEdges(context.partitions()) / 4 * windows, fitting);
+                ? Math.max(least, step.headroom().nodeHeapBytes() / HEAP_BYTES_PER_LINK)
+                : Math.min(strategy.solverEdges(context.partitions()) / 4 * windows, own);
     }
 
     /**
@@ -157,7 +161,10 @@ final class Course {
         step.laterWindows().forEach(later -> offered.add(later.window()));
         step.shareWith(read.size());
         step.contribute(BULK_AHEAD, SolverLoad.of(step).bulkAhead());
-        read.forEach(later -> step.contribute(LATER_ROWS, PassInput.size(later.input())));
+        step.contribute(
+                LATER_ROWS,
+                read.stream().mapToLong(later -> PassInput.size(later.input())).sum());
+        step.contribute(MOST_READ, read.size());
         if (Keys.addressPartition(solverOf(context)) == context.partition()) {
             step.contribute(
                     SOLVER_ROOM,
@@ -243,6 +250,8 @@ final class Course {
             return;
         }
         state.set(0, SHARING, step.aggregated(LaterWindow.SHARING));
+        boolean hasWasted = step.aggregated(MOST_READ) > sharing() && step.aggregated(LATER_ROWS) > solverEdges();
+        SolverLoad.of(step).noteSharing(sharing(), hasWasted);
         if (links + (sharing() == 0 ? 0 : step.aggregated(LATER_ROWS)) <= strategy.fewLinks()) {
             take(Way.WHOLE);
         }

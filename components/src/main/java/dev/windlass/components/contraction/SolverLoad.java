@@ -22,11 +22,14 @@ final class SolverLoad {
     /** Plan to fill only this share of the solver's heap, since the next windows may have more edges than the last ones had. */
     private static final double PLANNED_SHARE_OF_ROOM = 0.9;
 
+    private static final int GROWTH = 4;
+
     private final Recent heapBytesPerEdge = new Recent();
     private final Recent edgesPerWindow = new Recent();
     private long room;
     private int bulkAhead;
     private boolean wasBulk;
+    private int mostToTry = Integer.MAX_VALUE;
 
     /** Passes that {@linkplain Course#savesSupersteps save supersteps} have other bounds and sizes than the rest, and so a record of their own. */
     static SolverLoad of(Superstep step) {
@@ -56,6 +59,18 @@ final class SolverLoad {
         wasBulk = true;
         if (isSure) {
             bulkAhead = PASSES_AFTER_BULK;
+        }
+    }
+
+    /**
+     * Notes how many later windows all partitions allow to share a pass. It {@code hasWasted} work if some have looked up many links
+     * of further windows. The next pass then tries only one more, until that succeeds.
+     */
+    void noteSharing(int agreed, boolean hasWasted) {
+        if (hasWasted) {
+            mostToTry = agreed + 1;
+        } else if (agreed >= mostToTry) {
+            mostToTry = GROWTH * agreed;
         }
     }
 
@@ -90,8 +105,8 @@ final class SolverLoad {
             return 0;
         }
         return edgesPerWindow.isKnown()
-                ? (int) Math.max(0, PLANNED_SHARE_OF_ROOM * room / Math.max(1, edgesPerWindow.ratio()) - 1)
-                : Integer.MAX_VALUE;
+                ? (int) Math.clamp(PLANNED_SHARE_OF_ROOM * room / Math.max(1, edgesPerWindow.ratio()) - 1, 0, mostToTry)
+                : mostToTry;
     }
 
     /** A ratio of two sums, in which each pass counts twice as much as the one before. So a small pass hardly changes it. */

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -30,6 +31,7 @@ class LargeBacklogTest {
     private final LocalRunner runner = new LocalRunner(
             JobPlan.of(Contraction.withRemainder(1_000), Map.of()), Harness.REPEATABLE.withPartitions(PARTITIONS));
     private final Random random = new Random(1);
+    private IntUnaryOperator partitionOfRepeat = repeat -> repeat % PARTITIONS;
     private int barrierMillis = 30;
     private long window;
     private long rings;
@@ -97,6 +99,30 @@ class LargeBacklogTest {
         assertThat(loopsOf(run(20, 150, 0))).isBetween(3, 5);
     }
 
+    /** An equal share of the heap has room for 6,250 links, and one partition gets over 5,000 of each window. */
+    @Test
+    void aPartitionWithMoreInputThanTheOthersDoesNotStopTheSharing() {
+        var _ = run(1, 1_500, 0);
+        setSpare(40_000_000, /* isBehind= */ true);
+        partitionOfRepeat = repeat -> repeat % 2 == 0 ? 0 : repeat % PARTITIONS;
+
+        assertThat(loopsOf(run(10, 150, 10_000))).isEqualTo(1);
+    }
+
+    /** One partition has room for only one window's links, and the others cannot know that. */
+    @Test
+    void windowsThatOnePartitionRefusesAreNotLookedUpAgainAndAgain() {
+        var _ = run(1, 1_500, 0);
+        setSpare(4_000_000, /* isBehind= */ true);
+        partitionOfRepeat = repeat -> repeat % 2 == 0 ? 0 : repeat % PARTITIONS;
+        long alone = run(1, 1, 12_000).getFirst().messages();
+
+        List<WindowRun> runs = run(20, 1, 12_000);
+
+        assertThat(loopsOf(runs)).isEqualTo(20);
+        assertThat(runs.stream().mapToLong(WindowRun::messages).sum()).isLessThan(runs.size() * alone * 3 / 2);
+    }
+
     private void setSpare(long heapBytes, boolean isBehind) {
         runner.setSpare(new PassHeadroom(Long.MAX_VALUE, Long.MAX_VALUE, heapBytes / PARTITIONS, _ -> 0, isBehind)
                 .withBarrierMillis(barrierMillis));
@@ -116,7 +142,10 @@ class LargeBacklogTest {
                 }
             }
             for (int repeat = 0; repeat < repeats; repeat++) {
-                addLink(batches.get(repeat % PARTITIONS), random.nextLong(rings), random.nextInt(LINKS_PER_RING));
+                addLink(
+                        batches.get(partitionOfRepeat.applyAsInt(repeat)),
+                        random.nextLong(rings),
+                        random.nextInt(LINKS_PER_RING));
             }
             backlog.put(window++, batches);
         }
