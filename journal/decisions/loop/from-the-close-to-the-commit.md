@@ -1,0 +1,102 @@
+# From the close to the commit
+
+## Problem
+
+Wherever all nodes wait for the slowest, a busy host or a congested network costs 20 to 50 ms, whatever there is to do. So we counted those points between a window's end and its publication, and timed each from the nodes' traces.
+
+| Step | Points at which all wait | Calm | Four nodes stopped | Busy hosts | Jitter | 24 machines |
+|---|---|--:|--:|--:|--:|--:|
+| The last batches are acknowledged, the marks arrive, and the window is closed | 2: copies, receipts | 21 | 61 | 50 | 38 | 134 |
+| The last pass waits for an earlier one, or for reports that the window is sealed | 0 to 30 | 0 | 169 | 76 | 46 | 214 |
+| Its supersteps | 7 for the links, and up to 16 for removals | 167 | 596 | 457 | 359 | 811 |
+| Finishing and syncing | 2: copies, receipts | 42 | 81 | 69 | 62 | 78 |
+| Telling the standbys | 1 | 6 | 30 | 14 | 12 | 29 |
+| Reports, the commit and its news | 1 | 12 | 8 | 14 | 21 | 46 |
+| **All** | | **248** | **945** | **680** | **539** | **1,311** |
+
+These are means in ms, over 24 to 60 one-second windows of one run of `0ce566b0`, with 1,000 removals a second. The last column had eight-core machines and a million links a second, and its hosts took 1 to 2% of the median machine's time.
+The others are twelve nodes on sixteen cores of one machine, with 200,000 links a second and every answer checked. Its host took 0.4 to 2.2% of the time, and the compilers were still at work. Nodes were stopped by signals:
+
+- *Four nodes stopped:* for 40% of the time, 30 ms at once.
+- *Busy hosts:* every node for 2 to 50% of the time, 15 ms at once.
+- *Jitter:* every node for 15% of the time, 4 ms at once. It stands in for a slow network.
+
+The removals' supersteps are the subject of [time for background work](time-for-background-work.md). This page is about the rest.
+
+## What changed
+
+Two runs on one machine differ by more than most of these gains. So trial builds switched each change on and off every few windows, within one run. The host took 1 to 9% of the time in those runs.
+
+| Change | Without it | With it |
+|---|---|---|
+| **Standbys are told during the sync** (`092b97ac`). The wait for them after it, on busy hosts and with jitter, 72 windows each: median; mean | 16; 22 ms | 1; 3 ms |
+| The sync itself in those windows, mean | 91 ms | 91 ms |
+| **The last pass is ordered with the close, also after a straggler** (`2274a956`). From the close until the first owner begins, 48 windows each, median | 10 ms | 1 ms |
+| Until those windows were published, median. The gain is lost in the noise. | 231 ms | 258 ms |
+| From the decision until it begins, in the simulation with 15 ms for each hop | 126 to 144 ms | 77 to 107 ms |
+| **Early passes keep further from the close** (`304f6db5`). Until published on busy hosts, 36 windows each: median; mean; worst | 663; 696; 1,216 ms | 536; 674; 1,540 ms |
+| With jitter, about 20 each | 336; 350; 513 ms | 372; 366; 549 ms |
+| Calm, about 17 each | 119; 142; 328 ms | 115; 116; 150 ms |
+| **No stars below 40 nodes** (`ad3b3633`). A light superstep on 24 machines, in two phases, median | 33 to 35; 23 ms | 30; 19 ms |
+| A heavy one after a light one | 82; 50 ms | 41; 33 ms |
+
+The figures for stars compare supersteps of one run that happened to go either way, and not two builds. Two more changes were not timed. A window no longer waits for a member without partitions to report that it has heard of the close.
+And the Java client sends its marks only to nodes that own partitions, since the others may have lost them for being slow.
+
+### Telling the standbys
+
+A standby must be able to answer for a window whose owner dies at the commit. So the owner told it where the journal ends, and waited for the answer before it reported the pass.
+
+| Option | |
+|---|---|
+| Do not wait | A power cut just after the report could lose the news, and reads would wait for the failover. That weakens a promise. |
+| Send the journals' ends through the coordinator, with the commit | Up to 2 MB for each pass at 1,000 nodes, and a new coordinator would lack them. |
+| Report at once, and hold back only the news of the commit | The commit exists whether or not the standby has heard. |
+| **Say where the journal will end, as soon as the record is sent** | Chosen. A commit in the same epoch proves to the standby that the record was synced. |
+
+The forecast is wrong if the ledger fails, as each one does whose node has restarted. A standby that believed it would read entries that nobody has confirmed. The simulation forbids that, and we kept its check.
+So the owner then reports only once the standby has confirmed the true end. After 5 s of silence it fails the attempt, and the new epoch voids the forecast.
+
+### The pass at the close
+
+That pass starts while the close is being stored, and must be repeated if a record slips in. After one such straggler, the next 200 windows waited for a round of reports in its place. We had taken stragglers for rare.
+But the traces showed that wait in most windows of some runs. Retractions and tags wait for no mark, so we infer that they were the stragglers.
+The order now always leaves with the decision. After a straggler, each owner waits by itself until it has heard of the close and logged its input.
+
+Owners could instead hold new records back from the moment of the order. That would save the four hops of storing the close, but it changes ingest, and was not built.
+
+### Early passes
+
+Whether a pass fits before the close went by the last pass alone. It now goes by the second slowest of sixteen. A window's first pass may start later if the job has work, since a removal can take effect only before the window's links. It then takes no input.
+
+We expected most from this change, and **it gained least.** Background work had meanwhile learned to stop at the close, which ends most of the same collisions. Before that, the simulation gave the figures below for a job with the same supersteps, with one seed and 100 windows each.
+
+| Each hop takes 2 to 5 ms, and a node is late… | Without removals: p90; p97, ms | With the change | With removals | With the change |
+|---|---|---|---|---|
+| 5% of the time, by 15 ms | 96; 130 | 113; 147 | 137; 165 | 119; 150 |
+| 20%, by 15 ms | 238; 278 | 212; 260 | 257; 321 | 230; 279 |
+| 25%, by 20 ms | 393; 477 | 377; 433 | 398; 489 | 366; 458 |
+| 20%, by 30 ms | 363; 633 | 453; 554 | 434; 546 | 366; 483 |
+
+Background work got 3 to 8% fewer supersteps there. The removals' median cannot be told apart within one run.
+
+## What failed
+
+**Tracing a superstep sooner** (TRIAL). The sixth of the links' seven supersteps carries about thirty messages, for the few accounts that lie three levels below their root. So a parent's owner also began to trace the grandparent, while it answered the asker.
+That left three to ten such messages in many windows, and one is enough: a last pass had 7.1 supersteps against 7.2, over 72 windows each. In an old forest it would also send the solver many accounts that join nothing.
+
+## Not built
+
+- **Starting the last pass while an early one is synced.** After the changes above, the wait for an early pass is 1 ms in the median and 20 at the p90. It needs two unconfirmed passes in each partition and at the coordinator.
+- **Syncing on two of three copies, or without receipts.** Both would weaken what a commit promises.
+- **Starting the last pass on input that is not synced yet,** which would hide most of the wait for the marks. A pass names its input by its place in the journal, which is not known until then.
+
+## What is left
+
+With all of this round's changes up to `2274a956`, on busy hosts and with jitter, the median window is published after about 240 ms: 27 for the close, 150 for seven supersteps, 43 for the sync and 11 for the commit.
+That is twelve points at which all wait, each of about 20 ms. Going lower takes cheaper points, or a forest in which no account is more than two levels deep.
+
+## The 6% of processor time
+
+The [fixes of 0.8.0](../testing/first-testers-of-0.8.0.md#what-the-fixes-cost) cost that much, and we looked for it in 3,966 samples of Java code from three calm nodes. Probes had 0.1%, the watch on disk calls 0.6%, the job's checks 0.5% and the mending 0.7%.
+So the two guesses explain little, at least outside the kernel. Nothing else stood out, and nothing was changed for it. The compilers, which those samples miss, took 15% of two nodes' time in another run, a minute after their start. More code to compile is our next guess.
