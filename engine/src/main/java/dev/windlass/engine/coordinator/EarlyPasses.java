@@ -11,6 +11,7 @@ import dev.windlass.engine.protocol.Report;
 import dev.windlass.engine.protocol.WindowCount;
 import java.util.Collection;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Says when to run an incremental job's loop over the next window's input while that window is still open. That frees the
@@ -81,6 +82,9 @@ final class EarlyPasses {
     private final Timeout sinceLastStart;
     private final FixedCosts fixed = new FixedCosts();
 
+    /** How long after they were due windows have been closed, mostly for their writers' marks. */
+    private final RecentTimes closeLags = new RecentTimes();
+
     /** How long the last pass took that did not leave its input. */
     private long lastPassMillis;
 
@@ -121,6 +125,11 @@ final class EarlyPasses {
     }
 
     void noteEnd(long supersteps, List<Report> reports, int owners) {
+        long quietMillis = reports.stream()
+                .flatMap(report -> Stream.ofNullable(report.loop().finished()))
+                .mapToLong(Report.Finished::quietestMillis)
+                .sum();
+        fixed.noteQuietSuperstep(Math.min(quietMillis / owners, MAX_SUPERSTEP_MILLIS));
         boolean hasLeftInput = taking == Taking.NEVER;
         taking = Taking.AT_ONCE;
         if (hasLeftInput) {
@@ -128,7 +137,7 @@ final class EarlyPasses {
         }
         lastPassMillis = sinceLastStart.elapsed();
         long waitedMillis = lastPassMillis - (computedMillis(reports) - computedBeforeMillis) / owners;
-        fixed.add(Math.clamp(
+        fixed.notePass(Math.clamp(
                 waitedMillis * SUPERSTEPS_OF_SHORT_PASS / Math.max(SUPERSTEPS_OF_SHORT_PASS, supersteps),
                 0,
                 SUPERSTEPS_OF_SHORT_PASS * MAX_SUPERSTEP_MILLIS));
@@ -184,6 +193,7 @@ final class EarlyPasses {
         }
         if (isClosingNow(control, window)) {
             passedAtClose = window;
+            closeLags.add(Math.max(0, clusterTime - dueAt(window)));
             taking = window < firstToRunUnsealed ? Taking.ONCE_SEALED : Taking.AT_ONCE;
             return true;
         }
@@ -248,12 +258,14 @@ final class EarlyPasses {
 
     /**
      * Tells whether a pass with input that starts now is likely to have passed its barriers by the close. A window's first pass has
-     * about half as many again if the job has work of its own, some of which may come before the input.
+     * about half as many again if the job has work of its own, some of which may come before the input. Those may use the time by
+     * which closes are usually late.
      */
     private boolean hasTimeForInput(Control control, long clusterTime) {
         boolean mayWorkFirst =
                 control.passes().count() == 0 && control.results().wake() <= control.published() + 1;
-        return !wouldDelayClose(control, clusterTime, fixed.highMillis() * (mayWorkFirst ? 3 : 2) / 2);
+        long workMillis = mayWorkFirst ? Math.max(0, fixed.highMillis() / 2 - closeLags.typicalMillis()) : 0;
+        return !wouldDelayClose(control, clusterTime, fixed.highMillis() + workMillis);
     }
 
     /**

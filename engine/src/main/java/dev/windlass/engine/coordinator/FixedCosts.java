@@ -1,33 +1,38 @@
 package dev.windlass.engine.coordinator;
 
-import java.util.Arrays;
-
 /**
- * How long the latest passes have waited for their barriers and syncs. A pass with input takes that long however little it has. On
- * busy hosts the time differs by a factor of two or more from one pass to the next, so the last pass alone is no guide.
+ * How long a short pass waits for its barriers and syncs, however little input it has.
+ *
+ * <p>The latest passes show how much that varies. But much of a large pass's waiting is for its messages, and for the node with the
+ * most work. So their times are scaled down until their mean is that of a pass of quiet supersteps.
  */
 final class FixedCosts {
-    private static final int REMEMBERED = 16;
+    /** With the order to run it, its sync and its reports, a short pass takes about as long as this many quiet supersteps. */
+    private static final int QUIET_SUPERSTEPS = 10;
 
-    private final long[] millis = new long[REMEMBERED];
-    private long count;
+    private final RecentTimes waits = new RecentTimes();
+    private final RecentTimes quietSupersteps = new RecentTimes();
 
-    void add(long waitedMillis) {
-        millis[(int) (count++ % REMEMBERED)] = waitedMillis;
+    void notePass(long waitedMillis) {
+        waits.add(waitedMillis);
+    }
+
+    /** Notes the time of a pass's superstep with the fewest messages. */
+    void noteQuietSuperstep(long millis) {
+        quietSupersteps.add(millis);
     }
 
     long typicalMillis() {
-        long[] sorted = sorted();
-        return sorted.length == 0 ? 0 : sorted[(sorted.length - 1) / 2];
+        return fixedPartOf(waits.typicalMillis());
     }
 
-    /** Returns a time that few passes exceed. It leaves out the longest, which may have met a failure. */
+    /** Returns a time that few passes exceed. */
     long highMillis() {
-        long[] sorted = sorted();
-        return sorted.length == 0 ? 0 : sorted[Math.max(0, sorted.length - 2)];
+        return fixedPartOf(waits.highMillis());
     }
 
-    private long[] sorted() {
-        return Arrays.stream(millis).limit(count).sorted().toArray();
+    private long fixedPartOf(long waitedMillis) {
+        double share = QUIET_SUPERSTEPS * quietSupersteps.meanMillis() / Math.max(1, waits.meanMillis());
+        return Math.round(waitedMillis * Math.min(1, share));
     }
 }

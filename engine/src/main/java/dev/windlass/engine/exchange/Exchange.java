@@ -4,7 +4,6 @@ import dev.windlass.engine.EngineException;
 import dev.windlass.engine.Limit;
 import dev.windlass.engine.fiber.Scope;
 import dev.windlass.engine.fiber.Signal;
-import dev.windlass.engine.loop.LoopTally;
 import dev.windlass.engine.loop.Mail;
 import dev.windlass.engine.loop.Tally;
 import dev.windlass.engine.protocol.NodeContext;
@@ -142,7 +141,7 @@ public final class Exchange implements AutoCloseable {
         if (!triesStars || round.isMailHeldBack()) {
             total = make(new Passage(barrier, round, /* byStars= */ false, own, sum));
         }
-        lastMessages = total.loops().stream().mapToLong(LoopTally::messages).sum();
+        lastMessages = total.messages();
         lastEntryMessages = barrier.number() == 0 ? lastMessages : lastEntryMessages;
         passed = barrier;
         courier.notePassed(barrier);

@@ -14,4 +14,8 @@ public record Tally(List<LoopTally> loops, boolean cutWanted, boolean usedCache,
     public Tally withCut(boolean wanted, boolean failed) {
         return new Tally(loops, wanted, usedCache, failed);
     }
+
+    public long messages() {
+        return loops.stream().mapToLong(LoopTally::messages).sum();
+    }
 }

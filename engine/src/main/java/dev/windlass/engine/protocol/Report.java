@@ -293,8 +293,10 @@ public record Report(Answer answer, Holdings holdings, Usage usage, Program prog
      * A node's results for the {@link Batch} with that number, which took so many loops and barriers in all.
      *
      * @param barrierMillis how long it has lately waited after a superstep with next to no work, or -1 if it has had none in this epoch
+     * @param quietestMillis the whole time of the superstep in which all nodes sent the fewest messages
      */
-    public record Finished(long batch, List<Result> results, int loops, int barriers, int barrierMillis) {}
+    public record Finished(
+            long batch, List<Result> results, int loops, int barriers, int barrierMillis, long quietestMillis) {}
 
     /**
      * The result of one pass over a window, in which the loop took that many records.

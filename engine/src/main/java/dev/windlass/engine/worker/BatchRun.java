@@ -35,6 +35,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -77,6 +78,10 @@ final class BatchRun {
     private int started;
     private int finishedLoops;
     private int barriers;
+
+    // The fewest messages that all nodes have sent in a superstep, and how long that took.
+    private long fewestMessages = Long.MAX_VALUE;
+    private long quietestMillis;
 
     /** All partitions must be restored. */
     BatchRun(
@@ -136,7 +141,7 @@ final class BatchRun {
         news.tellAndWait();
         trace.noteDone(BatchTrace.Chore.TELLING_STANDBYS);
         trace.end();
-        return new Report.Finished(batch.number(), results, finishedLoops, barriers, waits.millis());
+        return new Report.Finished(batch.number(), results, finishedLoops, barriers, waits.millis(), quietestMillis);
     }
 
     /** Says what the run is doing, in words. */
@@ -321,6 +326,10 @@ final class BatchRun {
         long computedAt = node.fibers().nowNanos();
         Tally total = exchange.pass(barrier, own, loops::sum);
         trace.notePassed(total);
+        if (total.messages() <= fewestMessages) {
+            fewestMessages = total.messages();
+            quietestMillis = TimeUnit.NANOSECONDS.toMillis(node.fibers().nowNanos() - beganAt);
+        }
         // The first barrier also waits for all members to hear of the batch.
         if (barriers > 1) {
             waits.note(computedAt - beganAt, node.fibers().nowNanos() - computedAt);

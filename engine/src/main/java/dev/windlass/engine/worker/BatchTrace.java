@@ -1,6 +1,5 @@
 package dev.windlass.engine.worker;
 
-import dev.windlass.engine.loop.LoopTally;
 import dev.windlass.engine.loop.Tally;
 import dev.windlass.engine.protocol.Batch;
 import java.util.function.LongSupplier;
@@ -50,13 +49,7 @@ final class BatchTrace {
 
     void notePassed(Tally total) {
         if (LOG.isDebugEnabled()) {
-            supersteps
-                    .append('+')
-                    .append(lap())
-                    .append(':')
-                    .append(total.loops().stream()
-                            .mapToLong(LoopTally::messages)
-                            .sum());
+            supersteps.append('+').append(lap()).append(':').append(total.messages());
         }
     }
 

@@ -120,29 +120,48 @@ class BusyHostsTest {
         underTraffic(new LinksAndRemovals(/* removes= */ true), () -> {
             delayAll(20);
             s.world.sleep(15_000);
-            Set<Long> begunWhileOpen = new HashSet<>();
+            int[] delay = {20};
+            Map<Long, Long> hopsLeftAtStart = new TreeMap<>();
             Set<Long> withInput = new HashSet<>();
-            Set<Long> endedLate = new HashSet<>();
             s.probe.superstep = (place, step) -> {
                 if (place.pass() == 0 && step.number() == 0 && millisLeftOf(place.window()) > 0) {
-                    begunWhileOpen.add(place.window());
+                    hopsLeftAtStart.putIfAbsent(place.window(), millisLeftOf(place.window()) / delay[0]);
                     if (!step.input().isEmpty()) {
                         withInput.add(place.window());
                     }
                 }
             };
-            s.probe.finish = (place, _) -> {
-                if (place.pass() == 0 && millisLeftOf(place.window()) < -50) {
-                    endedLate.add(place.window());
-                }
-            };
-            for (int millis = 20; millis <= 36; millis++) {
-                delayAll(millis);
+            for (; delay[0] <= 40; delay[0]++) {
+                delayAll(delay[0]);
                 s.world.sleep(2_000);
             }
 
-            assertThat(withInput).isNotEmpty().noneMatch(endedLate::contains);
-            assertThat(begunWhileOpen).hasSizeGreaterThan(withInput.size() + 5);
+            assertThat(withInput).isNotEmpty().allMatch(window -> hopsLeftAtStart.get(window) >= 8);
+            assertThat(hopsLeftAtStart.values()).filteredOn(hops -> hops < 8).hasSizeGreaterThan(2);
+        });
+    }
+
+    /** A last pass that has a whole window's input sends so much that its first three supersteps take half a second. */
+    @Test
+    void waitingThatGrowsWithTheInputIsNoReasonToLeaveItAllToTheLastPass() {
+        underTraffic(new LinksAndRemovals(/* removes= */ true), () -> {
+            boolean[] isAlwaysLarge = {true};
+            Set<Long> withEarlyInput = new HashSet<>();
+            s.probe.superstep = (place, step) -> {
+                boolean isOpen = millisLeftOf(place.window()) > 0;
+                if (isOpen && step.number() == 0 && !step.input().isEmpty()) {
+                    withEarlyInput.add(place.window());
+                }
+                boolean isLarge = !isOpen && (isAlwaysLarge[0] || !withEarlyInput.contains(place.window()));
+                s.cluster.process(0).machine().setSendDelayMicros(isLarge && step.number() < 3 ? 160_000 : 10_000);
+            };
+            delayAll(10);
+            s.world.sleep(20_000);
+            isAlwaysLarge[0] = false;
+            withEarlyInput.clear();
+            s.world.sleep(20_000);
+
+            assertThat(withEarlyInput).hasSizeGreaterThan(15);
         });
     }
 
@@ -199,11 +218,7 @@ class BusyHostsTest {
             assertThat(startsByWindow.values()).hasSizeGreaterThan(8).allMatch(starts -> starts.size() == 1);
             // Storing the close takes four hops, and the news of it one. Reports and an order would add two at least.
             double meanMillis = startsByWindow.entrySet().stream()
-                    .mapToLong(each -> each.getValue().getFirst()
-                            - s.cluster
-                                    .engine(0)
-                                    .summary(each.getKey(), Duration.ofSeconds(2))
-                                    .closedAt())
+                    .mapToLong(each -> each.getValue().getFirst() - closedAt(each.getKey()))
                     .average()
                     .orElseThrow();
             assertThat(meanMillis).isLessThan(7 * 15);
@@ -227,6 +242,10 @@ class BusyHostsTest {
 
             assertThat(coordinator.summary(0, Duration.ZERO).records()).isEqualTo(10);
         });
+    }
+
+    private long closedAt(long window) {
+        return s.cluster.engine(0).summary(window, Duration.ofSeconds(5)).closedAt();
     }
 
     private long millisLeftOf(long window) {
