@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
  * lookups, and so gets its replies in order.
  */
 class StutteringLookupsTest {
+    private static final long SEED = Long.getLong("windlass.seed", 1);
     private static final int ACCOUNTS = 20_000;
     private static final int IDS_PER_BATCH = 24;
     private static final int MILLIS = 1_000;
@@ -30,7 +31,7 @@ class StutteringLookupsTest {
     /** The percentage of each machine's time in which it is stopped. These figures are from a real cluster. */
     private static final int[] PERCENT_STOPPED = {10, 10, 1, 32, 5, 20, 10, 45, 5, 10, 3, 10};
 
-    private final Scenario s = new Scenario(Long.getLong("windlass.seed", 1));
+    private final Scenario s = new Scenario(SEED);
     private final List<Long> millis = new ArrayList<>();
     private boolean isStuttering = true;
 
@@ -47,7 +48,7 @@ class StutteringLookupsTest {
             s.clients.publish(3);
             s.world.sleep(5_000);
             s.cluster.nodes().forEach(node -> s.cluster.process(node).machine().setSendDelayMicros(WAY_MICROS));
-            s.cluster.nodes().forEach(node -> stutter(node, new SplittableRandom(node)));
+            s.cluster.nodes().forEach(node -> stutter(node, new SplittableRandom((SEED - 1) * s.nodes + node)));
 
             List<CompletableFuture<?>> replies = new ArrayList<>();
             s.cluster.nodes().forEach(_ -> replies.add(CompletableFuture.completedFuture(null)));

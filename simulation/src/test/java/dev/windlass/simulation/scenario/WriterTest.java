@@ -598,9 +598,10 @@ class WriterTest {
             s.world.sleep(s.cluster.settings().startOf(first + 2) - 50 - now());
             failure.strike.accept(s, victim);
             s.world.sleep(15_000);
-            // Each call that meets the dead node makes the simulated client pause for up to 400 ms, which is no lag of
-            // the cluster.
-            client.leaveOut(Set.of(victim));
+            if (failure == Failure.CRASH) {
+                // Each refused call makes the simulated client pause for up to 400 ms, which is no lag of the cluster.
+                client.leaveOut(Set.of(victim));
+            }
             s.world.sleep(15_000);
 
             assertThat(worstLagMillis(first, first + 10)).isLessThan(limitMillis);
