@@ -61,9 +61,9 @@ final class Course {
 
     /**
      * From about this cost of a barrier on, saving 8 to 13 of them outweighs the solver's 70 to 90 ms more for a window of 800,000
-     * links. A quiet machine has 2 ms, and separate machines mostly 6 to 40.
+     * links. A quiet machine has 2 ms, and busy separate machines mostly 10 to 40.
      */
-    private static final int SLOW_BARRIER_MILLIS = 5;
+    private static final int SLOW_BARRIER_MILLIS = 8;
 
     /**
      * While large passes are expected, a partition looks up both accounts of its links at once only if it has at most
