@@ -56,7 +56,8 @@ The second rule is a little better here. But where machines stutter and the netw
 
 ## What it costs, and what is left
 
-- Where the network is slow but not full, the median lookup waits longer: 2 to 4 ms at 32,000 a second above, and 12 ms in place of 10 in `StutteringLookupsTest`. The p99 still fell.
+- Where the network is slow but not full, the median lookup waits longer: 2 to 4 ms at 32,000 a second above, and 12 ms in place of 10 in `StutteringLookupsTest`. On the machines the p99 still fell.
+  That test passes with its seed. With five others the median was 12 to 15 ms, and three were past its limit, where 2 of 16 had been before.
 - A tick that asks at most four nodes has no gap, so a lone lookup never waits. Nor does any where answers take under 1.5 ms, as on one idle machine.
 - The gap is at most 8 ms, which 27 nodes reach. Among hundreds, few rows share a packet at any bearable gap, so that size needs lookups with fewer steps. It was not run.
 
