@@ -2,7 +2,6 @@ package dev.windlass.cli;
 
 import dev.windlass.cli.local.LoopbackPorts;
 import dev.windlass.client.Batch;
-import dev.windlass.client.Removal;
 import dev.windlass.client.WindlassClient;
 import dev.windlass.cluster.NodeAddress;
 import dev.windlass.cluster.NodeConfig;
@@ -16,9 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 
 /**
  * Starts a cluster again in this process, on loopback, and gives it some work. The launcher has the JVM record which classes that takes and which
@@ -31,12 +28,7 @@ public final class NodeRehearsal {
     private static final int BATCHES_PER_WINDOW = 20;
     private static final int LINKS_PER_BATCH = 1_000;
     private static final int ACCOUNTS = 400_000;
-    private static final long WINDOW_MILLIS = 1_000;
-
-    /** Enough links for their removal to be prepared in slices, and too few for a rebuild. */
-    private static final int HUB_LINKS = 45_000;
-
-    private static final long HUB = -1;
+    private static final long WINDOW_MILLIS = 60_000;
 
     private NodeRehearsal() {}
 
@@ -46,10 +38,7 @@ public final class NodeRehearsal {
      */
     public static void main(String[] arguments) throws IOException, InterruptedException {
         if (arguments.length > 0) {
-            runAndExit(
-                    Path.of(arguments[0]),
-                    Integer.parseInt(arguments[1]),
-                    client -> IntStream.range(0, FIRST_WINDOWS).forEach(window -> publish(client, window)));
+            runAndExit(Path.of(arguments[0]), Integer.parseInt(arguments[1]), IntStream.range(0, FIRST_WINDOWS));
         }
         Path data = Files.createTempDirectory("windlass-rehearsal-");
         int port = LoopbackPorts.anyFree(NODES);
@@ -68,13 +57,10 @@ public final class NodeRehearsal {
         if (new ProcessBuilder(command).inheritIO().start().waitFor() != 0) {
             System.exit(1);
         }
-        runAndExit(data, port, client -> {
-            IntStream.range(FIRST_WINDOWS, WINDOWS).forEach(window -> publish(client, window));
-            removeHub(client);
-        });
+        runAndExit(data, port, IntStream.range(FIRST_WINDOWS, WINDOWS));
     }
 
-    private static void runAndExit(Path data, int port, Consumer<WindlassClient> work) {
+    private static void runAndExit(Path data, int port, IntStream windows) {
         List<NodeAddress> addresses =
                 NodeConfig.onLoopback(0, NODES, port, data).nodes();
         String nodes = NodeAddress.join(addresses, Port.HTTP);
@@ -90,31 +76,15 @@ public final class NodeRehearsal {
                                 "--zone=z" + id,
                                 "--partitions=9",
                                 "--clock=manual",
-                                "--window=" + WINDOW_MILLIS + "ms",
                                 "--memory=640m"))));
         try (WindlassClient client =
                 new WindlassClient(URI.create("http://" + addresses.getFirst().hostAndPort(Port.HTTP)))) {
-            work.accept(client);
+            windows.forEach(window -> publish(client, window));
         } catch (RuntimeException e) {
             System.err.println("The rehearsal has failed: " + e);
             System.exit(1);
         }
         System.exit(0);
-    }
-
-    /** A window waits while a large removal moves its accounts, and that code runs too seldom for a node to learn about it by itself. */
-    private static void removeHub(WindlassClient client) {
-        long[] triples = LongStream.range(0, HUB_LINKS)
-                .flatMap(account -> LongStream.of(HUB, account, WINDOWS * WINDOW_MILLIS))
-                .toArray();
-        var _ = client.send(Batch.ofIntegers("hub", triples));
-        String id = client.retractions()
-                .submit(Removal.ofAccounts(List.of(Long.toString(HUB))))
-                .id();
-        for (int window = WINDOWS; client.retractions().get(id).isPending(); window++) {
-            client.advanceWatermark((window + 1) * WINDOW_MILLIS);
-            var _ = client.window(window, Duration.ofMinutes(1));
-        }
     }
 
     private static void publish(WindlassClient client, int window) {
