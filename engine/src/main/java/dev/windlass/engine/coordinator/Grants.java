@@ -10,8 +10,8 @@ import java.util.function.LongSupplier;
 /**
  * Says how much time each pass has for the job's own background work.
  *
- * <p>That work belongs in passes over an open window, where it delays nobody. A closed window gives it time only if it has lately had
- * none, and never once that window is late. The exception is {@linkplain Finish#URGENT_WORK urgent work}, which gets <em>overtime</em>.
+ * <p>That work belongs in passes over an open window, where it delays nobody. A closed window gives it time only if there has lately
+ * been no such pass, and never once that window is late. The exception is {@linkplain Finish#URGENT_WORK urgent work}, which gets <em>overtime</em>.
  */
 final class Grants {
     /** The job's own work may delay a closed window by a quarter of the window's length, up to {@link #MOST_ONCE_CLOSED_MILLIS}. */
@@ -48,7 +48,7 @@ final class Grants {
 
     private final EngineSettings settings;
     private final LongSupplier superstepMillis;
-    private long lastWithTime = Long.MIN_VALUE;
+    private long lastWithOpenPass = Long.MIN_VALUE;
     private long lastClosed = Long.MIN_VALUE;
 
     /** {@code superstepMillis} tells what a superstep has lately cost. */
@@ -65,8 +65,8 @@ final class Grants {
         if (!isOnWallClock(control)) {
             return withoutHurry();
         }
-        lastWithTime = control.published() + 1;
-        long untilDue = Math.abs(dueAt(lastWithTime) - clusterTime);
+        lastWithOpenPass = control.published() + 1;
+        long untilDue = Math.abs(dueAt(lastWithOpenPass) - clusterTime);
         return yielding(Math.min(untilDue * 3 / 4, mostWhileOpen()));
     }
 
@@ -95,11 +95,10 @@ final class Grants {
         }
         boolean isLate = clusterTime - dueAt(window) > LATE_MILLIS
                 || window + MOST_WAITING < control.watermark().firstOpen();
-        // If every window gave time, each would end too late for the next to have a pass while it is open.
-        if (isLate || lastWithTime >= window - 1) {
+        // After one miss, ending soon probably lets the next window have a pass while it is open again.
+        if (isLate || lastWithOpenPass >= window - 1) {
             return yielding(0);
         }
-        lastWithTime = window;
         return yielding(shareOfWindow(MOST_ONCE_CLOSED_MILLIS));
     }
 
