@@ -7,7 +7,7 @@
 **Cause.** The report guessed that the grant went by a number of supersteps. It did go by time, but by too much of it. The 75 spare supersteps were a quarter of the window, 15 s, a rule made for windows of a second.
 And a window that was overdue gave a pass three quarters of the time that it had waited so far, which nothing cut short when it closed.
 
-**Fix.** Spare time ends when a node hears of a close. A closed window gives none if the work has had some in that window or the one before, and never over 1 s. [The decision](../../decisions/loop/time-for-background-work.md) has the options and the measurements.
+**Fix.** Spare time ends when a node hears of a close. A closed window gives none if it or the one before had a pass while it was open, and never over 1 s. [The decision](../../decisions/loop/time-for-background-work.md) has the options and the measurements.
 
 **Test.** `GrantsTest`. Before the fix its windows took 15.5 s from their close, and overdue ones 7 to 22 s. Now the limit is 2.5 s, with supersteps of about 60 ms.
 
