@@ -12,3 +12,5 @@ On twenty-four quiet machines, a superstep with fifty messages took 25 to 50 ms 
 It was the lookups' packets. So a third question follows for the same machines: **how far apart should a node's questions be where the network is slow, and what does that cost the lookups?** A trial build changes the gap every 15 s, so that all gaps meet the same hosts.
 
 That gap was chosen on quiet hosts. On busy ones a light superstep still took 16 to 23 ms, at both sizes. **Would a gap that follows the answers' own time do better there?** The trial is repeated on twelve and on 24 machines.
+
+The last runs put the old and the new build on the same machines in turn, at both sizes. Beside them, thirteen machines hold 104 small nodes, which one machine cannot give a graph of any size: **has the brief's case become worse, and how long does a one-minute window now wait beside a hub's removal?**
