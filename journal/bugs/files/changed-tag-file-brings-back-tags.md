@@ -10,6 +10,6 @@
 
 **Tests.** `IngestTagsIT.theOldRowsOfAChangedFile…`, on both clocks, `MoveIT.theOldRowsOfAFileOfTags…` and `TagOrderTest`.
 
-**Cost.** An entry of two 64-bit numbers on disk for each row, for good, and a lookup for each row that does not share a pass with an earlier window.
+**Cost.** An entry of two 64-bit numbers on disk for each row, for good, and a lookup for each row.
 
 **What is left.** Rows that 0.7.0 sent have no stamps, and nothing else was kept of them. So the first run of such a file after the upgrade can still bring a tag back, if the file has changed.

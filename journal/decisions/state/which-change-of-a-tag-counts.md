@@ -24,4 +24,4 @@ A change without a time also gets its window's start, yet must win over what was
 
 The flag and the stamp are left out of a request's fingerprint, so keys from 0.7.0 still know their repeats.
 
-A backfill has a few tags in each of many windows, which share passes. A row that counts from its own time cannot have been in an earlier window, so shared windows look nothing up. A window with any other stamped row gets its own pass.
+A backfill has a few tags in each of many windows, which share passes. At first those looked nothing up, on the guess that a row which counts from its own time cannot have been in an earlier window. [That was wrong](../../bugs/state/stamp-ignored-in-a-shared-pass.md). Giving each such window its own pass would have been right, but would take sharing from every backfill with tags. So the stamps of all windows of a pass are looked up together.

@@ -152,6 +152,9 @@ final class ContractionLoop implements Loop {
                 enterLater(step, later);
             }
         }
+        if (isOrdered() && !sharing.isEmpty()) {
+            LaterTags.enter(step, tags, sharing);
+        }
         course.enter(step, sharing);
     }
 
@@ -259,9 +262,6 @@ final class ContractionLoop implements Loop {
 
     private void enterLater(Superstep step, LaterWindow later) {
         intake.enterLater(step, later);
-        if (isOrdered()) {
-            LaterTags.enter(step, tags, later);
-        }
         if (keepsLinks) {
             retractions.enterLater(step, later);
         }

@@ -25,6 +25,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks which change of each account and tag is the last, as an export lists them. */
 class TagOrderTest {
@@ -130,6 +131,32 @@ class TagOrderTest {
             List<TagMark> marks = marksIn(runner.open(2));
             assertThat(marks).hasSize(2 * accounts.size()).noneMatch(TagMark::added);
             assertThat(Set.copyOf(marks)).hasSameSizeAs(marks);
+        }
+    }
+
+    /** The row is first sent ahead of its time, in a backlog that starts with it, after it, or before it. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 0})
+    void aRowThatCountedAheadOfItsTimeIsARepeatAtThatTime(int firstOfBacklog) {
+        AccountIds ann = AccountIds.of(AccountId.parse("ann"));
+        long[] stamps = {4 * WINDOW_MILLIS};
+        Rows dated = TagRows.of("fraud", /* added= */ true, ann);
+        dated.set(0, TagRows.TIME, stamps[0]);
+        Rows removal = TagRows.of("fraud", /* added= */ false, ann);
+        SortedMap<Long, List<Rows>> input = new TreeMap<>(Map.of(
+                0L, List.of(TagRows.of("fraud", /* added= */ true, ann)),
+                1L,
+                        List.of(TagRows.withExtras(
+                                TagRows.of("fraud", /* added= */ true, ann), /* areDated= */ false, stamps)),
+                2L, List.of(removal),
+                3L, List.of(removal),
+                4L, List.of(TagRows.withExtras(dated, /* areDated= */ true, stamps))));
+        try (LocalRunner runner = runner(2, /* restores= */ false)) {
+            var _ = runner.runBacklog(input.headMap((long) firstOfBacklog), _ -> true);
+            var _ = runner.runBacklog(input.tailMap((long) firstOfBacklog), _ -> true);
+
+            assertThat(marksIn(runner.open(4)))
+                    .containsExactly(new TagMark(AccountId.parse("ann"), "fraud", /* added= */ false));
         }
     }
 

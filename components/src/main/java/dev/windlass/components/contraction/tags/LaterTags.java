@@ -71,8 +71,8 @@ public final class LaterTags {
     }
 
     /**
-     * Tells whether a later window may share this pass. Only a window's own pass can give a new tag its number, look up a stamp that an
-     * earlier window or an export may have had, or keep the times of changes for a further pass.
+     * Tells whether a later window may share this pass. Only a window's own pass can give a new tag its number, take in the stamps of
+     * an export, or keep the times of changes for a further pass.
      */
     public static boolean canShare(Superstep step, LaterWindow later) {
         TagBook book = new TagBook(step::table);
@@ -80,7 +80,6 @@ public final class LaterTags {
                 LoadRows.digests(later.input(), RowType.TAG_STAMP).findAny().isPresent());
         TagRows.forEach(later.input(), (batch, row) -> {
             if ((TagRows.adds(batch, row) && book.numberOf(TagRows.nameBytes(batch, row)) == TagBook.UNKNOWN)
-                    || (TagRows.isStamped(batch, row) && !Stamps.isInOwnWindow(batch, row))
                     || (TagRows.isDated(batch, row) && !later.hasLastInput())) {
                 needsOwnPass.set(true);
             }
@@ -88,16 +87,20 @@ public final class LaterTags {
         return !needsOwnPass.get();
     }
 
-    /** Sends a later window's changes of tags to the owners of their accounts. */
-    public static void enter(Superstep step, TagPass pass, LaterWindow later) {
-        KeyedRows changes = pass.changesIn(step, later.input(), new Stamps(), TimeOrder.ofWholeWindow());
+    /** Sends the changes of tags in the windows that share this pass to the owners of their accounts. */
+    public static void enter(Superstep step, TagPass pass, List<LaterWindow> sharing) {
+        Stamps stamps = Stamps.afterOwnInput(
+                step, sharing.stream().flatMap(later -> later.input().stream()).toList());
+        for (LaterWindow later : sharing) {
+            sendMarks(step, pass.changesIn(step, later.input(), stamps, TimeOrder.ofWholeWindow()), later.window());
+        }
+    }
+
+    private static void sendMarks(Superstep step, KeyedRows changes, long window) {
         for (int row = 0; row < changes.size(); row++) {
             Outbox owners = step.outbox(MARKS);
             owners.send(
-                    changes.get(row, 0),
-                    changes.get(row, TagBook.ADDED),
-                    changes.get(row, TagBook.REMOVED),
-                    later.window());
+                    changes.get(row, 0), changes.get(row, TagBook.ADDED), changes.get(row, TagBook.REMOVED), window);
             owners.appendBytes(changes.bytes(), changes.bytesOffset(row), changes.bytesLength(row));
         }
     }

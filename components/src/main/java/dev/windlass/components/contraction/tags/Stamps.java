@@ -30,10 +30,7 @@ public final class Stamps {
 
     private final KeyedRows seen = new KeyedRows(1);
 
-    /** Knows only the changes that it is shown. That is enough for a window whose changes are all {@link #isInOwnWindow}. */
-    Stamps() {}
-
-    /** Also knows which of the changes in {@code input} have come in earlier passes, or to the cluster of an export. */
+    /** Knows which of the changes in {@code input} have come in earlier passes, or to the cluster of an export. */
     Stamps(LoopPhase phase, List<Rows> input) {
         LoadRows.digests(input, RowType.TAG_STAMP).forEach(this::note);
         SortedSet<IdDigest> wanted = new TreeSet<>(IdDigest.ORDER);
@@ -45,18 +42,23 @@ public final class Stamps {
         lookUp(phase, wanted);
     }
 
-    /** Tells whether a change counts from the time that is its stamp. No earlier window can then have had it. */
-    static boolean isInOwnWindow(Rows batch, int row) {
-        return TagRows.isDated(batch, row) && TagRows.stamp(batch, row) == batch.get(row, TagRows.TIME);
+    /** For the input of the later windows that share a pass. It follows the pass's own, whose stamps are not stored yet. */
+    static Stamps afterOwnInput(LoopPhase phase, List<Rows> laterInput) {
+        Stamps stamps = new Stamps(phase, laterInput);
+        forEachInInput(phase, stamps::note);
+        return stamps;
     }
 
     /** Stores the stamps in a pass's input, those that an export brings too. Call it once their window is being finished. */
     static void store(LoopPhase phase, long window) {
-        Consumer<IdDigest> adder = entry -> phase.sets(STORED).add(entry.key(), entry.secondHash(), window);
-        LoadRows.digests(phase.input(), RowType.TAG_STAMP).forEach(adder);
+        forEachInInput(phase, entry -> phase.sets(STORED).add(entry.key(), entry.secondHash(), window));
+    }
+
+    private static void forEachInInput(LoopPhase phase, Consumer<IdDigest> consumer) {
+        LoadRows.digests(phase.input(), RowType.TAG_STAMP).forEach(consumer);
         TagRows.forEach(phase.input(), (batch, row) -> {
             if (TagRows.isStamped(batch, row)) {
-                adder.accept(entryOf(batch, row));
+                consumer.accept(entryOf(batch, row));
             }
         });
     }
