@@ -191,6 +191,30 @@ def test_a_mark_of_deletion_is_seen_in_any_type_and_place(name: str, values: lis
     assert [link[0] for link in links_of(frame)] == ["kept"]
 
 
+@pytest.mark.parametrize("arrow", [False, True])
+@pytest.mark.parametrize(
+    ("name", "value"),
+    [("is_deleted", {"boolean": True}), ("op", {"S": "d"}), ("op", ["d"]), ("is_match", {"BOOL": False})],
+)
+def test_a_nested_mark_stops(name: str, value: object, arrow: bool) -> None:
+    marks = pd.Series([None, value], dtype=pd.ArrowDtype(pa.array([value]).type) if arrow else object)
+    with pytest.raises(ValueError, match=f"'{name}' is nested"):
+        links_of(pd.DataFrame({"src": "ann", "dst": "bob", "time": NOON, name: marks}))
+
+
+def test_a_nested_column_of_a_common_name_is_no_mark() -> None:
+    frame = pd.DataFrame({"src": "ann", "dst": "bob", "time": NOON, "event": [{"id": 7}], "status": [["open"]]})
+    assert len(links_of(frame)) == 1
+
+
+@pytest.mark.parametrize(("no", "yes"), [("\0", "\1"), ("00", "01"), ("0x00", "0x01")])
+def test_a_flag_may_be_one_byte_in_text(no: str, yes: str) -> None:
+    frame = pd.DataFrame({"src": ["kept", "gone"], "dst": "bob", "time": NOON})
+    assert [link[0] for link in links_of(frame.assign(is_deleted=[no, yes]))] == ["kept"]
+    with pytest.raises(ValueError, match="at position 0"):
+        links_of(frame.assign(is_match=[no, yes]))
+
+
 def test_a_verdict_is_seen_in_the_index_and_as_bytes() -> None:
     frame = pd.DataFrame({"src": "ann", "dst": "bob", "time": NOON, "is_match": [b"yes", b"no"]})
     with pytest.raises(ValueError, match="'is_match' has 'no' at position 1"):

@@ -4,7 +4,7 @@ docs/files.md has them under "Deletions" and "Pairs that are no match".
 """
 
 import re
-from collections.abc import Callable, Collection, Hashable, Iterator
+from collections.abc import Callable, Collection, Hashable, Iterator, Mapping
 from decimal import Decimal
 from typing import Any
 
@@ -28,7 +28,7 @@ DELETIONS = [
     (r"[_$]*headerchangeoper", "d|b"),
     (r"[_$]*mzdiff|_[_$]*sign", r"-[1-9][0-9]*(\.0)?"),
     (r"[_$]*(type|action|event(name|type)?)", _WORDS),
-    (r"[_$]*((is)?deleted|deleted?flag)|_.*deleted", r"true|t|yes|y|1|1\.0"),
+    (r"[_$]*((is)?deleted|deleted?flag)|_.*deleted", r"true|t|yes|y|1|1\.0|\x01|(0x)?01"),
     (r"[_$]*deleted(at|on)|_.*deletedat", "(?!0001-|1970-01-01|1900-01-01|9999-).*[1-9].*"),
 ]
 
@@ -49,7 +49,7 @@ OF_A_RECORD = re.compile(
     r"(?i)(l|r|left|right)(table)?_?id|.*(_[lr]|_?(left|right))|(left|right)_.*|(\w*id|record|rec)_?[12ab]"
 )
 NEGATED = re.compile("(?i)(no|non|not|un|mis|false)[-_ ]?(a |the )?(match|same|dup|link|related).*|different|distinct")
-NO = re.compile("(?i)false|f|no|n|neg|negative|reject|rejected|false[-_ ]?positive")
+NO = re.compile(r"(?i)false|f|no|n|neg|negative|reject|rejected|false[-_ ]?positive|\x00|0x00")
 ADVICE = "If it means something else, drop that column"
 
 
@@ -59,6 +59,9 @@ def deletions(frame: pd.DataFrame) -> dict[int, str]:
     for name, column in _columns_of(frame):
         spelled = re.findall(r"^_[_$]*|", str(name))[0] + plain(name)
         values = next((values for names, values in DELETIONS if re.fullmatch(names, spelled)), None)
+        # A nested column of a common name, such as event, is most likely about something else.
+        if values and values != _WORDS:
+            _refuse_nested(name, column)
         for row, text in _rows_where(column, re.compile(values, re.IGNORECASE).fullmatch) if values else ():
             refusals.setdefault(row, f"{name} is {text!r}, a deletion, but input can only be added. {ADVICE}")
     return refusals
@@ -75,6 +78,7 @@ def refuse_non_matches(frame: pd.DataFrame, ends: Collection[str], time: str, co
         if (ABOUT_SAMENESS.fullmatch(word) and not is_about_a_link) or (
             compares_records and ABOUT_RECORDS.fullmatch(word)
         ):
+            _refuse_nested(name, column)
             says_no = _verdict_in(word, column)
         elif (is_about_a_link or ANY_RULING.fullmatch(word)) and not pd.api.types.is_numeric_dtype(column):
             says_no = NEGATED.fullmatch
@@ -94,6 +98,17 @@ def _columns_of(frame: pd.DataFrame) -> Iterator[tuple[Hashable, "pd.Series[Any]
     for level, name in enumerate(frame.index.names):
         if name is not None:
             yield name, pd.Series(frame.index.get_level_values(level))
+
+
+def _refuse_nested(name: Hashable, column: "pd.Series[Any]") -> None:
+    """Raises if a column of marks has lists or objects, which would pass for rows without a mark."""
+    if column.dtype.kind not in "OV" or isinstance(column.dtype, pd.StringDtype):
+        return
+    if any(issubclass(kind, (Mapping, list, tuple, set, np.ndarray)) for kind in set(map(type, column))):
+        raise ValueError(
+            f"The column {name!r} is nested, so it cannot be read which rows it rules out as links. "
+            f"Give it one plain value in each row. {ADVICE}"
+        )
 
 
 def _text_of(value: object) -> str:

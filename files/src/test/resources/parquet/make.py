@@ -72,3 +72,6 @@ write(
 write("raw-bytes", {"src": ["ann", "bob"], "dst": [bytes.fromhex("00ff10a1"), bytes.fromhex("c3280fa2")]})
 write("half-floats", {"src": SRC, "dst": DST, "time": MILLIS, "score": pa.array([0.9, 0.5, 0.95]).cast(pa.float16())})
 write("nested-mark", {"src": SRC, "dst": DST, "deleted_at": [None, {"seconds": 1709337600}, None]})
+for name, kind in ("bits", pa.binary()), ("fixed-bits", pa.binary(1)):
+    deleted, matched = pa.array([b"\0", b"\1", b"\0"], kind), pa.array([b"\1", b"\1", b"\0"], kind)
+    write(name, {"src": SRC, "dst": DST, "is_deleted": deleted, "is_match": matched})

@@ -48,8 +48,11 @@ final class NonMatches {
             Pattern.compile(JUDGE + "(" + RULING + "|kind|relation|relationship|review|resolution)");
     private static final Pattern NEGATED = Pattern.compile(
             "(?i)(no|non|not|un|mis|false)[-_ ]?(a |the )?(match|same|dup|link|related).*|different|distinct");
+
+    /** A column of the type BIT has a byte, which may be in hexadecimal. */
     private static final Pattern NO =
-            Pattern.compile("(?i)false|f|no|n|neg|negative|reject|rejected|false[-_ ]?positive");
+            Pattern.compile("(?i)false|f|no|n|neg|negative|reject|rejected|false[-_ ]?positive|\\x00|0x00");
+
     private static final Pattern OF_A_RECORD = Pattern.compile(
             "(l|r|left|right)(table)?_?id|.*(_[lr]|_?(left|right))|(left|right)_.*|(\\w*id|record|rec)_?[12ab]",
             Pattern.CASE_INSENSITIVE);

@@ -95,6 +95,26 @@ class UnreadValuesTest {
         assertThat(Reading.of(file, "--op=none").links()).hasSize(3);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"bits", "fixed-bits"})
+    void aFlagInParquetMayBeOneByte(String name) throws IOException {
+        byte[] file = Files.readAllBytes(Path.of("src/test/resources/parquet/" + name + ".parquet"));
+
+        assertThatThrownBy(() -> Reading.of(file)).hasMessageContainingAll("'is_match'", "no match");
+        String hex = name.equals("bits") ? "--hex=is_match" : "--src=src";
+        assertThat(Reading.of(file, hex, "--where=is_match >= 1").pairs()).isEqualTo("1-2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\0,\1", "00,01", "0x00,0x01"})
+    void soMayAFlagInText(String noAndYes) throws IOException {
+        String[] flags = noAndYes.split(",", -1);
+        String rows = "1,2," + flags[0] + "\n3,4," + flags[1] + "\n";
+
+        assertThat(Reading.of("src,dst,is_deleted\n" + rows).pairs()).isEqualTo("1-2");
+        assertStops("src,dst,is_match\n" + rows, "--src=src", "line 2", "no match");
+    }
+
     @Test
     void aNameThatTwoColumnsHaveChoosesNeither() throws IOException {
         String text = "id,id,card\ns1,u1,c1\n";

@@ -29,8 +29,8 @@ public final class Deletions {
         LETTER("d|b"),
         /** As Materialize's mz_diff and ClickHouse's _sign. */
         COUNT("-[1-9][0-9]*"),
-        /** As Debezium's __deleted and Fivetran's _fivetran_deleted. */
-        FLAG("true|t|yes|y|1|1\\.0"),
+        /** As Debezium's __deleted and Fivetran's _fivetran_deleted. A column of the type BIT has a byte, which may be in hexadecimal. */
+        FLAG("true|t|yes|y|1|1\\.0|\\x01|(0x)?01"),
         /** As Airbyte's _ab_cdc_deleted_at. A table that allows no null has a zero or an extreme date for "never". */
         TIME("(?!-|0001-|1970-01-01|1900-01-01|9999-).*[1-9].*");
 
