@@ -1,5 +1,6 @@
 package dev.windlass.files;
 
+import dev.windlass.files.IdKinds.End;
 import dev.windlass.files.Sample.Line;
 import dev.windlass.text.CommandFailure;
 import java.util.List;
@@ -17,13 +18,15 @@ final class CountingRows {
 
     private final Layout layout;
     private final List<Integer> ends;
+    private final List<End> kinds;
     private final List<Integer> numbered;
 
     /** The last row so far with a word where other ids have digits. */
     private @Nullable Line wordy;
 
-    CountingRows(Layout layout, Columns columns) {
+    CountingRows(Layout layout, Columns columns, List<End> kinds) {
         this.layout = layout;
+        this.kinds = kinds;
         ends = List.of(columns.of(Role.SRC), columns.of(Role.DST));
         numbered = ends.stream()
                 .filter(end -> layout.body().mostly(end, Sample::hasDigit))
@@ -56,8 +59,14 @@ final class CountingRows {
             boolean counts = ids.stream()
                     .map(id -> NumberUtils.toLong(id, -1) - others)
                     .anyMatch(extra -> extra >= 0 && extra <= MOST_EXTRA_LINES);
-            String word = Sample.hasDigit(ids.getFirst()) ? ids.getLast() : ids.getFirst();
-            if (counts && !layout.options().takesLiterally(word)) {
+            int column = Sample.hasDigit(ids.getFirst()) ? ends.getLast() : ends.getFirst();
+            String word = last.cell(column);
+            String prefix = kinds.stream()
+                    .filter(kind -> kind.column() == column)
+                    .map(End::prefix)
+                    .findFirst()
+                    .orElse("");
+            if (counts && !layout.options().takesLiterally(prefix, word)) {
                 throw new CommandFailure("%s could be a link, or a footer that counts the rows. Add --missing-id %2$s"
                                 .formatted(last.describe(), word)
                         + " to leave it out, or --allow-id %s if it is a link".formatted(word));

@@ -1,6 +1,7 @@
 package dev.windlass.files;
 
 import dev.windlass.components.link.AccountId;
+import dev.windlass.files.IdKinds.End;
 import dev.windlass.text.CommandFailure;
 import dev.windlass.text.Doubt;
 import dev.windlass.text.Excerpts;
@@ -26,7 +27,7 @@ final class DoubtfulIds {
     static void check(Row row, int column, String prefix, FileOptions options) {
         Doubt doubt = about(row, column).orElse(null);
         if (doubt == null) {
-            IdCells.refuseList(row, column, options);
+            IdCells.refuseList(row, column, prefix, options);
             return;
         }
         String id = row.text(column);
@@ -63,7 +64,7 @@ final class DoubtfulIds {
     }
 
     /** Stops a file in which a number that often means "none" joins many rows, and is unlike the other ids. */
-    static void checkSample(Sample body, List<Integer> ends, FileOptions options) {
+    static void checkSample(Sample body, List<End> ends, FileOptions options) {
         for (String id : options.missingIds) {
             if (id.matches("[^,\\s]+(,[^,\\s]+)+")) {
                 throw new CommandFailure("--missing-id takes one id, and %s looks like more. Repeat the option for each"
@@ -71,13 +72,15 @@ final class DoubtfulIds {
             }
         }
         List<String> ids =
-                ends.stream().flatMap(end -> body.values(end).stream()).toList();
+                ends.stream().flatMap(end -> body.values(end.column()).stream()).toList();
         for (String id :
                 ids.stream().filter(SENTINEL.asMatchPredicate()).distinct().toList()) {
             String neighbour = id.startsWith("-") ? "-[0-9]+" : "0*[0-9]{1,4}";
-            int rows = Collections.frequency(ids, id);
+            int rows = ends.stream()
+                    .filter(end -> !options.takesLiterally(end.prefix(), id))
+                    .mapToInt(end -> Collections.frequency(body.values(end.column()), id))
+                    .sum();
             if (rows >= Math.max(MANY_ROWS, body.rows().size() / 100)
-                    && !options.takesLiterally(id)
                     && !options.missingIds.contains(id)
                     && ids.stream().noneMatch(other -> !other.equals(id) && other.matches(neighbour))) {
                 throw new CommandFailure(("the id %1$s is in %2$d of the first rows, and could stand for a missing one."

@@ -266,6 +266,11 @@ public final class FileOptions {
         return this;
     }
 
+    /** Tells whether the user has allowed a cell's id, with its prefix or without. */
+    boolean takesLiterally(String prefix, String cell) {
+        return takesLiterally(prefix + cell) || takesLiterally(cell);
+    }
+
     boolean takesLiterally(String id) {
         return literalIds.include(id);
     }

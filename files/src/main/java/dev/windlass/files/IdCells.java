@@ -30,16 +30,16 @@ final class IdCells {
     private IdCells() {}
 
     /** Stops the command if a cell holds a list in brackets. It is cheap enough to call for every row. */
-    static void refuseList(Row row, int column, FileOptions options) {
+    static void refuseList(Row row, int column, String prefix, FileOptions options) {
         byte first = row.bytes()[row.offset(column)];
         if ((first == '[' || first == '{')
                 && IN_BRACKETS.matcher(row.text(column)).matches()
-                && !options.takesLiterally(row.text(column))) {
+                && !options.takesLiterally(prefix, row.text(column))) {
             throw listIn(row.line(), row.text(column));
         }
     }
 
-    static void checkSample(Layout layout, Sample body, Columns columns, int column) {
+    static void checkSample(Layout layout, Sample body, Columns columns, int column, String prefix) {
         if (layout.untyped().contains(column) && body.mostly(column, NO_TEXT.asPredicate())) {
             throw new CommandFailure(
                     "%1$s is a binary column, whose bytes are no text. Add --hex %1$s to read its ids as hexadecimal"
@@ -50,7 +50,7 @@ final class IdCells {
                 NAME_OF_A_LIST.matcher(Role.plain(columns.nameOf(column))).matches();
         for (Sample.Line line : body.rows()) {
             String value = line.cell(column);
-            if (!layout.options().takesLiterally(value)
+            if (!layout.options().takesLiterally(prefix, value)
                     && values.contains(value)
                     && (IN_BRACKETS.matcher(value).matches() || isBareList(value, isNamedAsList, values))) {
                 throw listIn(line.number(), value);

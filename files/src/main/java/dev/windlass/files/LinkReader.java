@@ -49,19 +49,18 @@ final class LinkReader {
         selection = all.of(layout, columns);
         Sample taken = selection.filter.sample();
         ends = kinds.endsOf(file, layout, taken, columns);
-        ids = ends.stream()
-                .map(End::column)
-                .filter(column -> column != Columns.NONE)
-                .collect(toSet());
-        counting = new CountingRows(layout, columns);
+        List<End> present =
+                ends.stream().filter(end -> end.column() != Columns.NONE).toList();
+        ids = present.stream().map(End::column).collect(toSet());
+        counting = new CountingRows(layout, columns, ends);
         if (rules == null) {
-            DoubtfulIds.checkSample(taken, columns.ends(), options);
+            DoubtfulIds.checkSample(taken, ends, options);
         } else {
             // Check each column by itself, since each has its own kind of id: a 0 among card numbers is odd even if
             // there is a customer 1.
-            ids.forEach(column -> DoubtfulIds.checkSample(taken, List.of(column), options));
+            present.forEach(end -> DoubtfulIds.checkSample(taken, List.of(end), options));
         }
-        ids.forEach(column -> IdCells.checkSample(layout, taken, columns, column));
+        present.forEach(end -> IdCells.checkSample(layout, taken, columns, end.column(), end.prefix()));
         width = new TableWidth(columns.width(), layout, columns, ids);
         deleted = new DeletedRows(layout, columns, List.of());
         nonMatches = new NonMatches(layout, columns, ids, selection.filter.columns());

@@ -99,7 +99,8 @@ public final class LookupFile implements AutoCloseable {
         TableWidth width = new TableWidth(columns.width(), layout, columns, ids);
         Selection.OfFile selected = selection.of(layout, columns);
         Sample taken = selected.filter.sample();
-        ids.forEach(column -> IdCells.checkSample(layout, taken, columns, column));
+        ids.forEach(
+                column -> IdCells.checkSample(layout, taken, columns, column, prefixes.get(accounts.indexOf(column))));
         Set<Integer> used = new HashSet<>(columns.used());
         used.addAll(selected.filter.columns());
         String description = accounts.stream()

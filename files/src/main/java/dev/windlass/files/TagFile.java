@@ -106,7 +106,7 @@ public final class TagFile {
         TimeColumn time = new TimeColumn(columns, layout, LinkFile.Timing.REQUIRED, Duration.ZERO);
         TableWidth width = new TableWidth(columns.width(), layout, columns, Set.of(account));
         DeletedRows deleted = new DeletedRows(layout, columns, List.of());
-        IdCells.checkSample(layout, layout.body(), columns, account);
+        IdCells.checkSample(layout, layout.body(), columns, account, "");
         Set<Integer> used = new HashSet<>(columns.used());
         used.addAll(deleted.columns());
         ClearedAccounts cleared = new ClearedAccounts(tag, layout, columns);
