@@ -75,8 +75,8 @@ class SetAsideTest {
         s.run(() -> {
             startWindows();
             for (int second = 0; second < 60; second++) {
-                int holder = s.clients.status().coordinator();
-                s.cluster.nodes().forEach(node -> tenants.take(node, node == holder ? 30 : 0));
+                Integer holder = s.clients.status().coordinator();
+                s.cluster.nodes().forEach(node -> tenants.take(node, node.equals(holder) ? 30 : 0));
                 s.world.sleep(1_000);
             }
 
