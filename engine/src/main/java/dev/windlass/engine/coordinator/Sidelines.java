@@ -65,6 +65,12 @@ final class Sidelines {
     /** A machine takes the place of one that is set aside only if it is this many times as late. */
     private static final double LEAD_TO_REPLACE = 2;
 
+    /** A new plan delays a window by up to a second, so changes are this far apart unless they are urgent. */
+    private static final long CHANGES_APART_MILLIS = 60_000;
+
+    /** It is urgent to set aside a machine that wakes this late. */
+    private static final double URGENT_MILLIS = 3;
+
     /** Once machines have had to come back for lack of room, no further one is set aside for this long. */
     private static final long AFTER_LACK_OF_ROOM_MILLIS = 60_000;
 
@@ -77,6 +83,7 @@ final class Sidelines {
     private final Paces paces;
     private final LateWakers wakers = new LateWakers();
     private final Timeout sinceLook;
+    private final Timeout sinceChange;
     private final Timeout sinceLackOfRoom;
     private Map<Integer, Report.Answer> lastAnswers = Map.of();
     private Set<Integer> aside = new TreeSet<>();
@@ -90,6 +97,7 @@ final class Sidelines {
         this.budget = budget;
         this.paces = paces;
         this.sinceLook = Timeout.started(millis);
+        this.sinceChange = new Timeout(millis);
         this.sinceLackOfRoom = new Timeout(millis);
         IntStream.of(inherited).forEach(aside::add);
         this.sparedOfCopies = chooseSparedOfCopies();
@@ -146,7 +154,11 @@ final class Sidelines {
         aside = choose(plan, machines);
         sparedOfCopies = chooseSparedOfCopies();
         machines.values().forEach(nodes -> logChange(nodes, before));
-        return !aside.equals(before);
+        if (aside.equals(before)) {
+            return false;
+        }
+        sinceChange.restart();
+        return true;
     }
 
     private void look(Plan plan, Map<Integer, List<Integer>> machines, Set<Integer> loading) {
@@ -208,7 +220,7 @@ final class Sidelines {
 
     /** Takes the slow machines in turn, the worst first, for as long as the rest can carry all partitions. */
     private Set<Integer> choose(Plan plan, Map<Integer, List<Integer>> machines) {
-        List<Integer> late = new ArrayList<>(wakers.worstFirst());
+        List<Integer> late = new ArrayList<>(lateMachines(machines));
         late.sort(Comparator.<Integer>comparingDouble(
                         first -> wakers.millisOf(first) * (aside.contains(first) ? LEAD_TO_REPLACE : 1))
                 .reversed());
@@ -237,6 +249,16 @@ final class Sidelines {
             }
         }
         return chosen;
+    }
+
+    /** Returns the machines that are slow to wake, or those that were at the last change, if it is too soon for another. */
+    private List<Integer> lateMachines(Map<Integer, List<Integer>> machines) {
+        List<Integer> late = wakers.worstFirst();
+        boolean isUrgent =
+                late.stream().anyMatch(first -> !aside.contains(first) && wakers.millisOf(first) >= URGENT_MILLIS);
+        return isUrgent || !sinceChange.isWithin(CHANGES_APART_MILLIS)
+                ? late
+                : machines.keySet().stream().filter(aside::contains).toList();
     }
 
     /** Returns the machines that compute far slower. They are found in busy loops, whose cores the cluster can spare less. */

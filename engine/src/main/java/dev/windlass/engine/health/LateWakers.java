@@ -4,7 +4,6 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 
@@ -24,13 +23,17 @@ public final class LateWakers {
     /** The limit is this many times a typical machine's lateness, plus the margin. */
     private static final double FACTOR = 2;
 
-    private static final double MARGIN_MILLIS = 1;
+    /** A host that takes a quarter of a machine's time makes it wake about 0.9 ms late, and a quiet one 0.2 ms. */
+    private static final double MARGIN_MILLIS = 0.3;
 
     /** A look adds at most 1 to a score, so this many bad looks are the least that it takes. */
     private static final double GUILTY_SCORE = 5;
 
     /** One look counts as at most this many times the limit, so that a pause does not outweigh many looks. */
     private static final double MOST_LIMITS_IN_A_LOOK = 8;
+
+    /** For the ranking, a look counts in full up to this much, however low the limit is. */
+    private static final double RANKED_MILLIS = 10;
 
     /** A machine looks well while its average lateness is under this share of the limit. */
     private static final double WELL_SHARE = 0.65;
@@ -78,7 +81,8 @@ public final class LateWakers {
             Case known = caseOf(machine);
             double millis = Math.min(wakeUps.meanMillis(), MOST_LIMITS_IN_A_LOOK * limitMillis);
             known.averageMillis += WEIGHT * (millis - known.averageMillis);
-            known.recentMillis += RECENT_WEIGHT * (millis - known.recentMillis);
+            double ranked = Math.max(millis, Math.min(wakeUps.meanMillis(), RANKED_MILLIS));
+            known.recentMillis += RECENT_WEIGHT * (ranked - known.recentMillis);
             if (known.isLate) {
                 known.serveProbation(
                         areAllNeeded || known.averageMillis < WELL_SHARE * (MARGIN_MILLIS + FACTOR * usualMillis));
@@ -103,7 +107,7 @@ public final class LateWakers {
 
     /** Returns how late a machine has woken on average, over about the last five looks. */
     public double millisOf(int machine) {
-        return Objects.requireNonNull(cases.get(machine)).recentMillis;
+        return caseOf(machine).recentMillis;
     }
 
     public double usualMillis() {

@@ -24,6 +24,13 @@ class LateWakersTest {
     }
 
     @Test
+    void aMachineWhoseHostTakesAThirdOfItsTimeIsFoundAmongQuietOnes() {
+        look(10, machine -> machine == 3 ? 1.3 : 0.2);
+
+        assertThat(wakers.worstFirst()).containsExactly(3);
+    }
+
+    @Test
     void neitherPausesNorALoadOnAllMakeAMachineLate() {
         for (int round = 0; round < 20; round++) {
             look(2, machine -> machine == 3 ? 2_000 : 0.5);

@@ -49,7 +49,7 @@ class SetAsideTest {
             assertThat(s.clients.status().fullyReplicated()).isTrue();
 
             tenants.leaveAll();
-            s.world.sleep(150_000);
+            s.world.sleep(210_000);
             assertThat(s.clients.status().nodes()).allMatch(node -> node.partitions() == 4);
         });
     }
