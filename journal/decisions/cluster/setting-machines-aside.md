@@ -26,7 +26,7 @@ Twelve nodes on 16 cores woke late by 0.2 to 0.5 ms on average, by about 1 ms wi
 
 ## The verdict
 
-The limit is 1 ms plus twice the median machine's lateness. Each second adds the share by which a machine is over it to a score, but at most 1, and 5 is a verdict.
+The limit is 0.3 ms plus twice the median machine's lateness. Each second adds the share by which a machine is over it to a score, but at most 1, and 5 is a verdict.
 So a bad machine is found in 5 s, a doubtful one in minutes, and one pause never. To be cleared, its average must stay under 65% of the limit for a minute, which doubles with each relapse.
 In a model of twelve steady machines between 0.3 and 7.5 ms, with noisy seconds, no verdict was taken back in an hour (`LateWakersTest`).
 
@@ -63,7 +63,20 @@ The middle one misses the goal of 1.3 s. It holds the 9 s until the partitions h
 In the last row the three worst ended up aside, and the others' stops remain. Lookups do not gain: their p99 stays at 75 to 100 ms, since clients still ask the slow nodes.
 
 At 800,000 links a second those 16 cores were full, and the cluster was 15 s behind before any node was slowed. The four were found as soon, but those runs say nothing about the goal.
-BENCH
+
+So that rate was timed on 32 quiet cores, with 8 million accounts and phases of 20 s. `8f805ec3` ran in turn with a build of it in which `Sidelines.FEWEST_NODES` was 6,000, so that nothing is set aside. The host took under 0.3% of the time, every answer was exact, and no repair started again.
+
+| 800,000 links a second, three runs each | No slow node | Four become slow | They stay slow |
+|---|---|---|---|
+| Nothing set aside: p99, s | 1.20, 1.21, 1.14 | 2.18, 1.97, 2.03 | 1.80, 1.69, 1.80 |
+| Set aside | 1.26, 1.26, 1.27 | 1.85, 1.96, 2.14 | **1.09, 1.08, 1.09** |
+| Nothing set aside: removals' median, s | 1.6 | 5.3 to 5.5 | 4.5 to 5.6 |
+| Set aside | 1.6 | 2.6 to 3.6 | **1.6** |
+
+The goal of 1.5 s is met while the nodes stay slow, and missed in the seconds in which they become so. The first column was 0.05 to 0.13 s worse in every run. Both builds take the naps there and set nobody aside, and we do not know the cause.
+
+These are the steps at 200,000 links a second:
+
 | ms after the window's end, in the median window: half of the nodes; 90%; the last | `0ce566b0`, four slow | `8f805ec3`, four set aside |
 |---|---|---|
 | Heard of the close | 62; 67; 90 | 16; 17; 17 |
@@ -72,6 +85,27 @@ BENCH
 | Heard that it is published | 618; 619; 619 | 64; 65; 65 |
 | Of the time in passes: computing; waiting for the last node; messages; disks | 14; 70; 3; 8% | 32; 39; 7; 15% |
 | Why the last were last | The four slow nodes, for 95% of the wait | The solver's node for 22%, and then all alike |
+
+## Real hosts are gentler than stopped processes
+
+All runs above had a margin of 1 ms. So had two on 12 and 24 real machines, whose hosts took 10% of the median one's time and up to 54%. There the cluster set aside only one or two of the worst, took them back after a minute, and found some of them again.
+
+| The host took, in that second | under 10% | 10 to 20% | 20 to 30% | 30 to 40% | more |
+|---|---|---|---|---|---|
+| The machine woke late by, on average | 0.32 ms | 0.56 ms | 0.93 ms | 1.32 ms | 2.3 ms |
+
+So lateness does follow the stolen time, but at a fifth of what stopping a process gives. We replayed those runs' seconds through a copy of the rule. The cells give the share of the time over 20% stolen that a machine spent aside, and the number of changes.
+
+| | 12 machines, 464 s | 24 machines, 360 s |
+|---|---|---|
+| A margin of 1 ms | 18%; 8 | 12%; 11 |
+| 0.5 ms | 53%; 13 | 37%; 19 |
+| 0.25 ms | 71%; 11 | 50%; 23 |
+| 0.25 ms, and a probation of four minutes | 71%; 11 | 53%; 20 |
+| **0.3 ms, and changes a minute apart unless a machine is over 3 ms late** | 54%; 9 | 35%; 7 |
+
+The busy hosts change within a minute or two, so no rule keeps up without many plans, and a plan made its window up to 0.9 s later there. The last row was chosen for that reason. It found nobody in the calm phases of three runs on one machine.
+**It has not run on real machines.** The replay also takes no account of a machine looking better once it is idle.
 
 ## What went wrong on the way
 
@@ -102,4 +136,4 @@ It would pay where every host stops its machine often, as in the third row. Fewe
 
 - The voters' leader keeps its role when it is set aside. It could be elected again at once, and so cause an outage each minute. Commits go through it twice for each window.
 - Clusters of under six nodes set nobody aside.
-- The limit was chosen on stopped processes. A host stops each core by itself, and may be kinder to an idle machine, which would then come back in vain, ever more rarely.
+- What setting aside gains on real machines was not measured apart from the other changes to passes.
