@@ -12,7 +12,7 @@
 
 **Fix.**
 
-1. A slowness under 2 has to last six periods. The same model then gives 2 verdicts. A host that stops its machine is now [judged by another measure](../../decisions/cluster/setting-machines-aside.md).
+1. A slowness under 1.7 has to last six periods. The same model then gives 10 verdicts. A bound of 2 gave only 2, but a simulated machine that was 2.25 times as slow then escaped for a while on 5 of 16 seeds. A host that stops its machine is now [judged by another measure](../../decisions/cluster/setting-machines-aside.md).
 2. The job publishes `Finish.WORK_UNDER_WAY` while any search lies in its memos, a rebuild's included. Once a handover is ready, passes are told so. The job then ends its repair even if windows are late, and begins no other.
 3. The coordinator starts no pass after the one that leaves no work, and makes the plan in that gap. `HandoverTiming` has all the waits.
 
@@ -29,4 +29,4 @@ Twelve real nodes with 1,000 removals a second lost a search with each of four p
 
 The run at full size was not repeated.
 
-**Cost.** A move comes a window or two later, or up to ten minutes beside a large removal, and `fully_replicated` is false until then. The next repair begins that much later. A machine that computes 1.5 to 2 times as slowly keeps its share for three minutes, and not one.
+**Cost.** A move comes a window or two later, or up to ten minutes beside a large removal, and `fully_replicated` is false until then. The next repair begins that much later. A machine that computes 1.5 to 1.7 times as slowly keeps its share for three minutes, and not one.

@@ -59,8 +59,9 @@ The middle one misses the goal of 1.3 s. It holds the 9 s until the partitions h
 | The slowness jumps to four voters, the coordinator among them (`8f805ec3`) | 1.93; 2.6 | 1.04; 1.6 |
 | One node is stopped for half of the time, 100 ms at once (`8f805ec3`) | 1.41; 1.6 | 1.03; 1.6 |
 | All nodes lose 2 to 50%, 15 ms at once, and the median one 9% (only this change) | 1.51; 2.9 | 1.37; 2.8 |
+| The same with the final margin, described below, and the other changes to passes | 1.64; 2.9 | 1.21; 2.6 |
 
-In the last row the three worst ended up aside, and the others' stops remain. Lookups do not gain: their p99 stays at 75 to 100 ms, since clients still ask the slow nodes.
+That last run had 1.35, 1.98 and 1.05 s in the columns of the first table. Where all nodes lose time, the three worst ended up aside, and the others' stops remain. Lookups do not gain: their p99 stays at 75 to 100 ms, since clients still ask the slow nodes.
 
 At 800,000 links a second those 16 cores were full, and the cluster was 15 s behind before any node was slowed. The four were found as soon, but those runs say nothing about the goal.
 

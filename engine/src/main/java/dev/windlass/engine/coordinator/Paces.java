@@ -46,7 +46,7 @@ final class Paces {
     private static final int PERIODS_TO_BE_SLOW = 2;
 
     /** Below this slowness it takes more periods, since the time for a row often swings that much for a minute. */
-    private static final double PLAINLY_SLOW = 2;
+    private static final double PLAINLY_SLOW = 1.7;
 
     private static final int PERIODS_TO_BE_A_LITTLE_SLOW = 6;
 

@@ -11,7 +11,7 @@ class PaceTest {
     private final Paces.Pace pace = new Paces.Pace();
 
     @Test
-    void equalMachinesWhoseTimesSwingGetHardlyAVerdictInAnHour() {
+    void equalMachinesWhoseTimesSwingGetFewVerdictsInAnHour() {
         SplittableRandom random = new SplittableRandom(1);
         int verdicts = 0;
         for (int machine = 0; machine < 55; machine++) {
@@ -23,12 +23,14 @@ class PaceTest {
             }
         }
 
-        assertThat(verdicts).isLessThanOrEqualTo(2);
+        assertThat(verdicts)
+                .as("verdicts, of which two periods at 1.5 would give 44")
+                .isLessThan(15);
     }
 
     @Test
     void aMachineThatIsALittleSlowIsFoundAfterThreeMinutes() {
-        assertThat(periodsUntilFound(1.7)).isEqualTo(6);
+        assertThat(periodsUntilFound(1.6)).isEqualTo(6);
         assertThat(pace.slowness).isEqualTo(1.5);
     }
 
