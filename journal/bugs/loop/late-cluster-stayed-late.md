@@ -1,7 +1,7 @@
 # A cluster that had fallen behind stayed behind
 
 **Found by** a tester, which was a model. One run of 0.7.0 on twelve nodes at 500,000 links a second was 13 s behind before any node was slowed, 53 s with four slow, and over 30 s half a minute after they had recovered. That run's traces were not kept.
-We got the same state at 800,000 links a second on sixteen busy cores: 13 s behind after 30 s, and still falling back 100 s later.
+We got the same state at 800,000 links a second on sixteen busy cores: 13 s behind after half a minute. After its windows had been held for a minute, it fell further back for as long as the load lasted.
 
 **How it gets there.** New processes run uncompiled code, and the first live window took 5 s. Any pause of a few seconds does the same.
 

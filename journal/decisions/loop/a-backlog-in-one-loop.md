@@ -61,5 +61,5 @@ This change was not timed on the machines by itself.
 ## Left
 
 - A window that has had an early pass still runs alone, since a state record has one pass number.
-- While the job has work of its own, a batch has at most eight windows.
+- While the job has work of its own, a batch had at most eight windows. [A later change](a-late-cluster-gets-cheaper.md) lifted that, and found that large windows never shared a loop.
 - A fifth of a backfill's processor time is the link store's tiny runs, which are one for each window and partition.

@@ -42,9 +42,12 @@ These runs had twelve nodes on sixteen cores of a machine that others kept busy.
 
 Those cores were too few: a slow node's supersteps took two to four times their processor time.
 
-@QUIET@
+**So these runs miss the goal of 20 s, and the final code was not timed on 32 quiet cores.**
 
-On 24 machines, passes over two windows took 7 supersteps and 0.5 to 1.4 s, where they had taken 30 and 1.2 to 1.9 s. On twelve, four windows took 7 supersteps. No long backlog was run there.
+One more run of `73e7efe1` with that day's other changes had 500,000 links a second and `--memory 8g`, and every node lost 2 to 50% of its time. About ten windows shared each loop, at about one superstep for each.
+It published three to four windows a second, and was on time 39 s after the hold. That includes a change of coordinator and a new plan, and the load ended after 32 s. Steal was 1 to 7%, and all answers were exact. The old build was not run that way.
+
+On 24 machines, passes over two windows took 7 supersteps and 0.5 to 1.4 s, where on quieter hosts they had taken 30 and 1.2 to 1.9 s. On twelve, four windows took 7 supersteps. No long backlog was run there.
 
 ## The first version was slower on a quiet machine
 
