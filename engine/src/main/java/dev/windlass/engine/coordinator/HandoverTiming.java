@@ -1,6 +1,7 @@
 package dev.windlass.engine.coordinator;
 
 import dev.windlass.api.Finish;
+import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.health.Timeout;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
@@ -92,7 +93,8 @@ final class HandoverTiming {
         if (!isAtStake && !isWorkUnderWay(control)) {
             return 0;
         }
-        return switch (purpose) {
+        // On the manual clock the work may be waiting for a window that nobody closes.
+        return switch (control.watermark().clock() == ClockMode.MANUAL ? Purpose.CAPACITY : purpose) {
             case CAPACITY -> isAtStake ? MAX_WAIT_FOR_STAKE_MILLIS : SHORT_WAIT_FOR_WORK_MILLIS;
             case RELIEF ->
                 waitingWindows(control) > Math.ceilDiv(FAR_BEHIND_MILLIS, windowMillis)

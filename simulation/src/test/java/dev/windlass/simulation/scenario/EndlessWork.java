@@ -15,7 +15,7 @@ import java.util.Map;
 import java.util.random.RandomGenerator;
 
 /** A job whose every pass needs some supersteps, and takes further ones for as long as it has any to spare. */
-final class EndlessWork implements Workload, Job {
+class EndlessWork implements Workload, Job {
     private final int neededSupersteps;
     private final boolean isUrgent;
 

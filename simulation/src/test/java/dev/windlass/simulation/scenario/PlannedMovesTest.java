@@ -2,7 +2,14 @@ package dev.windlass.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.windlass.api.Channel;
+import dev.windlass.api.Dataflow;
+import dev.windlass.api.Finish;
+import dev.windlass.api.Keys;
+import dev.windlass.api.Loop;
 import dev.windlass.api.Rows;
+import dev.windlass.api.Schema;
+import dev.windlass.api.Superstep;
 import dev.windlass.components.contraction.removal.Retraction;
 import dev.windlass.components.contraction.removal.RetractionReader;
 import dev.windlass.components.contraction.removal.RetractionRows;
@@ -15,6 +22,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -65,6 +73,48 @@ class PlannedMovesTest {
             assertThat(retractions)
                     .hasSizeGreaterThan(60)
                     .allMatch(each -> each.window().orElseThrow() - each.id().window() <= MOST_WINDOWS_TO_APPLY);
+        });
+    }
+
+    @Test
+    void aMoveDoesNotWaitForAWindowThatNobodyCloses() {
+        s.nodes = 6;
+        s.partitions = 12;
+        s.workload = new EndlessWork(0, /* isUrgent= */ false) {
+            @Override
+            public void define(Dataflow flow) {
+                Channel toSelf = Channel.byAddress("to-self", 1);
+                flow.declare(Finish.WORK_UNDER_WAY, toSelf);
+                flow.source(Schema.of(Long.class)).window().iterateIncrementally(context -> new Loop() {
+                    @Override
+                    public void entry(Superstep step) {
+                        // A process that has had no message would count as one that has just joined.
+                        step.outbox(toSelf).send(Keys.address(context.partition(), 0));
+                    }
+
+                    @Override
+                    public void step(Superstep step) {}
+
+                    @Override
+                    public void finish(Finish finish) {
+                        finish.publish(Finish.WORK_UNDER_WAY, 1);
+                    }
+                });
+            }
+        };
+        s.run(() -> {
+            s.submit(0, 20);
+            s.close(0);
+            s.clients.publish(0);
+            s.cluster.process(SLOW).pause();
+            s.world.sleep(15_000);
+            assertThat(s.cluster.engine(0).status().nodes().get(SLOW).partitions())
+                    .isZero();
+            s.cluster.process(SLOW).resume();
+
+            s.await(
+                    "give the partitions back",
+                    () -> s.clients.status().nodes().get(SLOW).partitions() == 2);
         });
     }
 
