@@ -14,10 +14,10 @@
 | **List the ids that would pass their caps with the removed links** | Chosen. |
 
 **What it does.** When the census reads an id's links in a replay, it also counts those that the replay has removed. They stay in the id's bound, so it is read again at the moment that matters. `windlass full-accounts --in-doubt` prints the list.
-A replay can be the slower one too, as when a rebuild of 0.7.0 starts again. So an id that fills while a retraction is overdue is also listed.
+A replay can be the slower one too, as when a rebuild of 0.7.0 starts again. So an id that fills while a retraction is overdue is also listed, and so is [one that stays full](id-that-stayed-full.md).
 
 **Tests.** `DoubtfulAccountsTest` runs random traffic in a slow cluster and in a replay, and requires each id that differs to be listed. `SpoiledBackupIT.anIdThatOnly…` runs the command.
 
 **Cost.** A row for each listed id. In a replay an id that has lost links is read somewhat sooner.
 
-**What is left.** The rings still differ. The list misses an id whose row was freed before it came back, a full id that a link keeps in existence while a slower replay retracts it, and links that were removed more than `--keep` earlier. For a backup of an older window the first cluster's windows could be known, and are not used.
+**What is left.** The rings still differ. The list misses an id whose row was freed before it came back and links that were removed more than `--keep` earlier. For a backup of an older window the first cluster's windows could be known, and are not used.

@@ -7,6 +7,7 @@ import dev.windlass.api.Superstep;
 import dev.windlass.api.Table;
 import dev.windlass.api.TableView;
 import dev.windlass.components.contraction.caps.BindingRules;
+import dev.windlass.components.contraction.caps.DoubtfulAccounts;
 import dev.windlass.components.contraction.caps.Standing;
 import dev.windlass.components.contraction.store.Binding;
 import dev.windlass.components.contraction.store.Forest;
@@ -66,9 +67,13 @@ final class OwnAccounts {
         return Keys.address(partition, slot);
     }
 
-    /** Returns an account's address, with its {@link Standing} bits added. The key of the given row is the account's id. */
+    /** Returns the address of a new link's account, with its {@link Standing} bits added. The key of the given row is the account's id. */
     long account(int slot, Rows ids, int row) {
-        return address(slot) | Standing.of(rules, binding, ids, row, slot);
+        long standing = Standing.of(rules, binding, ids, row, slot);
+        if (Standing.isFull(standing)) {
+            DoubtfulAccounts.noteLinkOfFull(step, slot);
+        }
+        return address(slot) | standing;
     }
 
     /**

@@ -99,6 +99,33 @@ class DoubtfulAccountsTest {
         }
     }
 
+    /** A faster cluster has deleted 10 and 11 before their new links, so that those bind there. */
+    @Test
+    void soIsAFullOneThatALinkKeepsWhileTheReplayIsSlowOverItsRetraction() {
+        try (RetractingRun run = newRun(2)) {
+            IntStream.range(10, 15).forEach(id -> IntStream.range(200, 204).forEach(other -> run.link(id, other)));
+            run.close(5);
+            run.runner.setReplaying(true);
+            IntStream.range(10, 13).forEach(id -> run.retractAccount(AccountId.of(id)));
+            run.close(5);
+            run.spare(0);
+            // No cluster can have deleted this one before the window's end.
+            run.link(12, 300);
+            run.close(5);
+            run.link(10, 301);
+            run.close(5);
+            run.spare(1_000);
+            run.link(302, 11);
+            run.close(5);
+            run.link(13, 303);
+            run.close(5);
+
+            assertThat(byId(readerOf(run).fullAccounts())).hasSize(5);
+            assertThat(byId(readerOf(run).doubtfulAccounts()))
+                    .isEqualTo(Map.of(AccountId.of(10), 3L, AccountId.of(11), 4L));
+        }
+    }
+
     private static void runWindow(RetractingRun run, Random random) {
         IntStream.range(0, 20).forEach(_ -> run.link(100 + random.nextInt(100), 200 + random.nextInt(40)));
         if (run.window() >= BACKUP - 1 && run.window() < BACKUP + RETRACTING) {
