@@ -114,6 +114,9 @@ public final class KafkaSource {
     private volatile long lastRoundNanos = System.nanoTime();
     private volatile boolean stopping;
 
+    /** Whether Kafka did not answer while this source was starting, so that producers may have buffered records. */
+    private boolean wasKafkaDown;
+
     /**
      * Creates a source, which waits out any outage. The client's retry time decides only how soon it notices
      * {@link #stop} during one.
@@ -159,6 +162,7 @@ public final class KafkaSource {
 
             } catch (Clients.Unresolved e) {
                 keeper.noteConnection(null);
+                wasKafkaDown = true;
                 tolerate(e);
                 Thread.sleep(RETRY_PAUSE);
             }
@@ -206,6 +210,7 @@ public final class KafkaSource {
                 return Optional.of(start);
             }
         } catch (KafkaException | WindlassException e) {
+            wasKafkaDown |= e instanceof RetriableException;
             tolerate(e);
         }
         Thread.sleep(RETRY_PAUSE);
@@ -222,6 +227,10 @@ public final class KafkaSource {
                 DeadLetters deadLetters = new DeadLetters(settings, commits.clusterId())) {
             RecordParser reading = new RetriedLetters(parser, start.stamps().first(), commits.clusterId(), settings);
             Closer closer = new Closer(settings, client, topics, probe, commits, start.cluster(), parser.tag() == null);
+            if (wasKafkaDown) {
+                closer.watermark().noteKafkaOutage();
+                wasKafkaDown = false;
+            }
             OwedLetterWriter letterWriter = new OwedLetterWriter(settings, reading, deadLetters, LOG);
             LastingKeys keys = new LastingKeys(client, commits, parser.tag());
             var means = new Takeover.Means(

@@ -2,11 +2,17 @@ package dev.windlass.kafka.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.windlass.client.ClientOptions;
+import dev.windlass.client.Turn;
+import dev.windlass.client.WindlassClient;
 import dev.windlass.kafka.Broker;
+import dev.windlass.kafka.SourceStats.Dependency;
 import dev.windlass.kafka.source.brokers.SourceTopic;
 import dev.windlass.kafka.source.delivery.Commits;
+import dev.windlass.kafka.source.delivery.LastingKeys;
 import dev.windlass.kafka.source.time.PartitionSighting;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -40,11 +46,71 @@ class BrokerOutagesTest extends SourceFixture {
         broker.stop();
         try {
             long before = cluster.marks.get();
-            start(Duration.ZERO, NEVER);
+            KafkaSource second = start(Duration.ZERO, NEVER).source();
+            await(() -> second.stats().waitingFor().contains(Dependency.KAFKA));
+            assertThat(cluster.marks.get()).as("the marks since the restart").isGreaterThan(before);
             await(() -> cluster.marks.get() >= before + 3);
         } finally {
             broker.start();
         }
+    }
+
+    @Test
+    void aSourceThatStartsInAnOutageWaitsForTheProducersAfterIt() throws Exception {
+        live = true;
+        broker.stop();
+        try {
+            KafkaSource source = start(Duration.ZERO, NEVER).source();
+            await(() -> source.stats().waitingFor().contains(Dependency.KAFKA));
+        } finally {
+            cluster.isUnsure = true;
+            broker.start();
+        }
+        assertThatProducersAreWaitedFor(() -> cluster.isUnsure = false);
+    }
+
+    @Test
+    void soDoesOneThatStartsAfterAStoredOutage() throws Exception {
+        live = true;
+        String key = outageKey();
+        try (WindlassClient client = new WindlassClient(List.of(cluster.url()), ClientOptions.defaults())) {
+            new LastingKeys(client, commits(), /* tag= */ null).offer(key, new Turn(1, "down"));
+
+            assertThatProducersAreWaitedFor(() -> start(Duration.ZERO, NEVER));
+
+            await(() -> client.turnOf(key).memo().equals("over"));
+        }
+    }
+
+    @Test
+    void aRunningSourceStoresAnOutageForTheNextOne() throws Exception {
+        produce(0, 0, 1, 0);
+        start(Duration.ZERO, NEVER);
+        await(() -> committedOffsets() == 1);
+        String key = outageKey();
+
+        broker.stop();
+        try (WindlassClient client = new WindlassClient(List.of(cluster.url()), ClientOptions.defaults())) {
+            await(() -> client.turnOf(key).memo().equals("down"));
+        } finally {
+            broker.start();
+        }
+    }
+
+    private String outageKey() throws Exception {
+        return LastingKeys.prefixOf(commits().topicId(), group) + "outage";
+    }
+
+    /** The topic is empty, so no leader epoch shows the outage. A slow machine can only make the wait longer. */
+    private void assertThatProducersAreWaitedFor(Runnable goOn) throws Exception {
+        try (SourceTopic topics = new SourceTopic(settings(NEVER, NEVER))) {
+            Commits commits = topics.prepare(cluster.id);
+            await(() -> topics.sightings(commits).stream().allMatch(sighting -> sighting.end() != null));
+        }
+        long back = System.currentTimeMillis();
+        goOn.run();
+        await(() -> cluster.firstOpenWindow() > back / ModelCluster.WINDOW_MILLIS);
+        assertThat(System.currentTimeMillis() - back).isGreaterThan(29_000);
     }
 
     @Test

@@ -68,6 +68,7 @@ public final class Closer {
 
     private final LastingKeys keys;
     private final StoredHold storedHold;
+    private final StoredOutage storedOutage;
     private final ChangeDates changeDates;
     private final TagMarks tagMarks;
     private final Duration grace;
@@ -131,6 +132,7 @@ public final class Closer {
         writer = new GroupWriter(settings, client, commits, cluster);
         keys = new LastingKeys(client, commits, /* tag= */ null);
         storedHold = new StoredHold(keys, watermark);
+        storedOutage = new StoredOutage(keys, watermark);
         changeDates = new ChangeDates(clock);
         tagMarks = new TagMarks(client, keys.prefix());
     }
@@ -254,8 +256,10 @@ public final class Closer {
             }
             learnOfReplay();
             storedHold.recall();
+            storedOutage.recall();
             tell(firstOpenWindow(clock.millis(), waitedNanos, isStarting));
             writer.succeed(topics, keys);
+            storedOutage.endIfRecovered();
             if (countsForGroup) {
                 storedHold.store();
             }
@@ -348,6 +352,10 @@ public final class Closer {
 
     GroupWriter writer() {
         return writer;
+    }
+
+    StoredOutage storedOutage() {
+        return storedOutage;
     }
 
     /** Returns the cluster's own grace, once a look has ended. */

@@ -64,6 +64,7 @@ public final class WriterKeeper implements AutoCloseable {
                 }
             } else if (running.writer().isOverdue() && isKafkaDown()) {
                 running.writer().renew(running.cluster());
+                running.storedOutage().begin();
             }
         } catch (WindlassException _) {
             // The source calls the cluster too, and reports its failures.

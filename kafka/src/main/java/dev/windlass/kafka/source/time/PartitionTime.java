@@ -224,7 +224,7 @@ public final class PartitionTime {
         }
     }
 
-    private boolean isRecovering() {
+    boolean isRecovering() {
         return recoveredAt != LinkTimes.UNKNOWN;
     }
 

@@ -49,6 +49,9 @@ public final class Watermark {
     private boolean isReplaying;
     private volatile boolean wasOriginalLive;
 
+    /** Whether no broker answered at some time since the last {@link #advance}. */
+    private boolean wasKafkaDown;
+
     /** The lagging partitions that earlier sources had stopped waiting for. The next {@link #advance} empties it. */
     private Set<Integer> leftByOthers = Set.of();
 
@@ -97,6 +100,9 @@ public final class Watermark {
         for (PartitionSighting sighting : sightings) {
             int partition = sighting.partition();
             PartitionTime partitionTime = partitionTimeOf(partition);
+            if (wasKafkaDown) {
+                partitionTime.noteOutage();
+            }
             partitionTime.see(sighting, nowMillis, cluster.startOf(clusterFirstOpen), activeWindow, live);
             if (outOfPatience && windowReached(partitionTime.time(), cluster) <= firstOpenWindow) {
                 // First stop waiting for its producers after a broker's failure, since that wait may be all that holds
@@ -136,6 +142,7 @@ public final class Watermark {
         isCaughtUp = sightings.stream()
                 .allMatch(sighting -> partitionTimeOf(sighting.partition()).keepsUp());
         leftByOthers = Set.of();
+        wasKafkaDown = false;
         return firstOpenWindow;
     }
 
@@ -188,7 +195,12 @@ public final class Watermark {
 
     /** Notes that no broker answered. */
     public synchronized void noteKafkaOutage() {
-        partitionTimes.values().forEach(PartitionTime::noteOutage);
+        wasKafkaDown = true;
+    }
+
+    /** Tells whether producers may still have records that they buffered during a failure, or those have yet to be read. */
+    public synchronized boolean isRecovering() {
+        return wasKafkaDown || partitionTimes.values().stream().anyMatch(PartitionTime::isRecovering);
     }
 
     /** Returns the time whose window stays open until more of a partition's batches have their verdicts. */

@@ -225,6 +225,16 @@ class WatermarkTest {
     }
 
     @Test
+    void anOutageBeforeTheFirstSightOfAPartitionCountsToo() {
+        cluster = WALL_CLOCK;
+        watermark.noteKafkaOutage();
+
+        assertThat(after(0, caughtUp(0, 985))).isEqualTo(98);
+        assertThat(after(29, caughtUp(0, 985))).isEqualTo(98);
+        assertThat(after(1, caughtUp(0, 985))).isEqualTo(102);
+    }
+
+    @Test
     void aSourceThatStartsUnderANewLeaderWaitsForItsProducers() {
         cluster = WALL_CLOCK;
         Position end = new Position(7, 1);
