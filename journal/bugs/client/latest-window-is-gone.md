@@ -9,5 +9,6 @@ The plain case did not fail in 27 runs on two crowded cores.
 `ingest` asks `/v1/removals` just after its last move of the watermark, which is when that happens. Two places in the retractions' code turned this into a 503, for their reads of input only.
 
 **Fix.** A call notes that it reads whichever window is the latest, and one place turns its 410 into a 503, which every client repeats. A window that the caller named is still a 410.
+A tester, which was a model, then found that `/latest/links` and `/latest/busiest` make their own 410: it got 31 in 182 reads with `--keep 2`. Those now give a 503 if a later window has been published. Without one the 410 stays, since a restored window never has raw links.
 
 **Test.** `OvertakenReadsTest` publishes a hundred windows just as a read opens its window. Its eleven calls all failed before. `RemoteCommandsIT` now prints the command's errors.

@@ -31,6 +31,10 @@ public abstract sealed class CallHead permits Call, QuickCall {
         readsLatest = true;
     }
 
+    public boolean readsLatest() {
+        return readsLatest;
+    }
+
     /** Returns the reply to this call for a failure of the engine. */
     public Problem problemOf(EngineException failure) {
         boolean isOvertaken = readsLatest && failure.reason() == EngineException.Reason.NO_LONGER_KEPT;

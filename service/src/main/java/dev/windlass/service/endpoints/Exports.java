@@ -198,12 +198,18 @@ record Exports(Backend backend, Components components) {
             reader.accept(window, csv::write);
             csv.flush();
         } catch (EngineException e) {
-            throw e.reason() == EngineException.Reason.NO_LONGER_KEPT ? linksExpired(window) : e;
+            throw e.reason() == EngineException.Reason.NO_LONGER_KEPT ? linksExpired(backend, call, window) : e;
         }
     }
 
-    /** Returns the 410 for a window whose links have expired. Its results may still be there. */
-    static Problem linksExpired(long window) {
+    /**
+     * Returns the 410 for a window whose links have expired. Its results may still be there. A read of the latest window is told to
+     * ask again instead, but only if there is a later one by now, since a restored window never has links.
+     */
+    static Problem linksExpired(Backend backend, Call call, long window) {
+        if (call.readsLatest() && backend.latestWindow() > window) {
+            return Problem.of(EngineException.overtakenRead());
+        }
         return new Problem(410, "The raw links of window " + window + " have expired, and are no longer kept");
     }
 

@@ -50,7 +50,7 @@ final class Hubs {
         long window = backend.windowInPath(call);
         long links = components.links(backend.engine().summary(window, Duration.ZERO));
         if (window < backend.engine().kept().firstInput()) {
-            throw Exports.linksExpired(window);
+            throw Exports.linksExpired(backend, call, window);
         }
         reply.json(new Busiest(
                 window,

@@ -49,6 +49,8 @@ final class MemoryEngine implements Engine {
     volatile ClusterStatus.Reserves reserves = ClusterStatus.Reserves.UNKNOWN;
     volatile Runnable afterInput = () -> {};
     volatile Runnable beforeOpen = () -> {};
+    volatile Runnable beforeInput = () -> {};
+    volatile Runnable beforeKept = () -> {};
 
     volatile boolean isInContact = true;
 
@@ -245,6 +247,7 @@ final class MemoryEngine implements Engine {
 
     @Override
     public synchronized Kept kept() {
+        beforeKept.run();
         return Kept.by(Keeping.of(settings), firstOpen - 1);
     }
 
@@ -264,6 +267,7 @@ final class MemoryEngine implements Engine {
 
     @Override
     public void readInput(long window, Consumer<Rows> consumer) {
+        beforeInput.run();
         inputOf(window).forEach(consumer);
         afterInput.run();
     }

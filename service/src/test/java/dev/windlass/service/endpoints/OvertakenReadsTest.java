@@ -39,8 +39,20 @@ class OvertakenReadsTest extends ServedInMemory {
         assertThat(node.get(target).status()).isEqualTo(200);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"links", "busiest"})
+    void soIsOneOfTheLatestWindowsRawLinks(String part) {
+        engine.beforeInput = engine.beforeOpen;
+        engine.beforeKept = engine.beforeOpen;
+
+        node.get("/v1/windows/latest/" + part).problem(503, "overtaken");
+
+        assertThat(node.get("/v1/windows/latest/" + part).status()).isEqualTo(200);
+    }
+
     @Test
     void aWindowThatWasNamedIsGone() {
         node.get("/v1/path?from=1&to=3&window=0").problem(410, "no longer kept");
+        node.get("/v1/windows/0/links").problem(410, "have expired");
     }
 }
