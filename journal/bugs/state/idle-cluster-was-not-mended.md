@@ -8,6 +8,6 @@
 
 **Fix.** The coordinator that stores a job's new shape also sets the latest commit's request for a pass, as a backup does. It is in the same write, so no failure loses it. A pass at every change of coordinator would have needed no stored request, but would cost each failover of an idle cluster a pass.
 
-**Test.** `GainedStoresTest`. It replaces `MendingTest.aClusterThatGetsNoInput…`, which had no coordinator and no upgrade for one to notice.
+**Test.** `GainedStoresTest`. It replaces `MendingTest.aClusterThatGetsNoInput…`, which had no coordinator and no upgrade for one to notice. `SpoiledBackupIT.soAreThoseOfAnUpgraded…` checks the rings, on a folder that 0.7.0 wrote.
 
 **Cost.** One pass, for any job that declares `Finish.WAKE` and gains a store.

@@ -7,6 +7,7 @@ import dev.windlass.fixtures.RunningCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -34,6 +35,29 @@ class SpoiledBackupIT {
 
             assertThat(sizeOf(cluster, "1")).isEqualTo(2);
             assertThat(cluster.get(0, "/v1/accounts/mail:1007").text()).contains("\"size\":1", "\"full\":true");
+        }
+    }
+
+    /** Release 0.7.0 restored the backup into this folder, and published up to window 20. The last five had no input. */
+    @Test
+    void soAreThoseOfAnUpgradedClusterThatGetsNoInput(@TempDir Path directory) throws Exception {
+        Path sample = Launch.LAUNCHER.resolveSibling("cli/src/test/resources/spoiled/0.7.0.tar.gz");
+        StoredFormatsIT.unpack(sample, directory);
+        try (RunningCluster cluster = RunningCluster.create(directory, 1)) {
+            assertThat(sizeOf(cluster, "bob")).isEqualTo(12);
+
+            LongStream.rangeClosed(21, 32).forEach(cluster::publish);
+
+            assertThat(sizeOf(cluster, "bob")).isEqualTo(1);
+        }
+    }
+
+    @Test
+    void theLatestWindowsRawLinksStayGoneAfterARestore(@TempDir Path directory) throws IOException {
+        try (RunningCluster cluster = createIn(directory)) {
+            run(cluster, "restore", BACKUP);
+
+            cluster.get(0, "/v1/windows/latest/links").problem(410, "have expired");
         }
     }
 

@@ -33,10 +33,7 @@ class StoredFormatsIT {
     @ParameterizedTest
     @MethodSource("samples")
     void opensWholeAndGoesOn(Path sample, @TempDir Path directory) throws IOException, InterruptedException {
-        assertThat(new ProcessBuilder("tar", "-xzf", sample.toString(), "-C", directory.toString())
-                        .start()
-                        .waitFor())
-                .isZero();
+        unpack(sample, directory);
 
         try (RunningCluster cluster = RunningCluster.create(directory, 1, "--secure")) {
             checkPublishedWindows(cluster);
@@ -76,6 +73,13 @@ class StoredFormatsIT {
                 checkCorrections(cluster);
             }
         }
+    }
+
+    static void unpack(Path sample, Path directory) throws IOException, InterruptedException {
+        assertThat(new ProcessBuilder("tar", "-xzf", sample.toString(), "-C", directory.toString())
+                        .start()
+                        .waitFor())
+                .isZero();
     }
 
     /** A node that is unsure of the cluster's progress names no open window, and tells of no restore. */

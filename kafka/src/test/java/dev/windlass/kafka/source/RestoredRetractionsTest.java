@@ -6,6 +6,9 @@ import dev.windlass.server.backup.SavedTurns;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.BeforeEach;
@@ -158,6 +161,20 @@ class RestoredRetractionsTest extends SourceFixture {
                 .singleElement()
                 .asString()
                 .contains("/0/5 ", "a cap");
+        // Where batches end is not fixed, but their letters name each punctual record once.
+        assertThat(inDoubt().stream()
+                        .flatMap(RestoredRetractionsTest::offsetsOfBatch)
+                        .toList())
+                .isIn(List.of(1, 2, 3, 4), List.of(1, 2, 3, 4, 5));
+    }
+
+    private static Stream<Integer> offsetsOfBatch(String letter) {
+        return Pattern.compile("the punctual records from offset (\\d+) to (\\d+)")
+                .matcher(letter)
+                .results()
+                .flatMap(range -> IntStream.rangeClosed(
+                                Integer.parseInt(range.group(1)), Integer.parseInt(range.group(2)))
+                        .boxed());
     }
 
     /** The first cluster's windows had gone on without the group, so it restamped a link that shows no sign of being late. */
