@@ -138,3 +138,5 @@ It would pay where every host stops its machine often, as in the third row. Fewe
 - The voters' leader keeps its role when it is set aside. It could be elected again at once, and so cause an outage each minute. Commits go through it twice for each window.
 - Clusters of under six nodes set nobody aside.
 - What setting aside gains on real machines was not measured apart from the other changes to passes.
+- Verdicts pass to the next coordinator only through the voters' memory. One that restarts and wins the office back has lost them, and has to find them again. That fails `SharedMachinesTest.aNewCoordinatorKnowsWhichMachineIsSomewhatSlow` on 2 of 9 other seeds, where the build before these changes passed 16 of 16.
+  In the one that we read, the restarted process claimed the office 5 ms before another voter, probably after an election of the voters' leader. The test's own seed has another leader.
