@@ -144,6 +144,14 @@ def test_no_call_takes_another_unit_for_milliseconds(
             call()
 
 
+@pytest.mark.parametrize("seen", [(900_000_000, NOON), (0, 900_000_000)])
+def test_a_retraction_refuses_old_seconds(seen: tuple[Any, Any], monkeypatch: pytest.MonkeyPatch) -> None:
+    client = Client()
+    monkeypatch.delattr(client._transport, "_pools")
+    with pytest.raises(ValueError, match="looks like seconds"):
+        client.retract(seen=seen)
+
+
 def test_a_unit_holds_for_numbers_and_not_for_datetimes() -> None:
     assert [row[2] for row in rows_of([(1, 2, NOON_MS // 1_000), (1, 2, NOON)], "s")] == [NOON_MS] * 2
 

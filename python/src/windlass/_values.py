@@ -38,10 +38,10 @@ def id_texts(accounts: Iterable[Id]) -> list[str]:
     return [id_text(account) for account in accounts]
 
 
-def millis(time: Time) -> int:
+def millis(time: Time, seconds_from: int = FIRST_SECONDS) -> int:
     """Reads one time. A number that looks like another unit is refused."""
     if not isinstance(time, datetime):
-        _units.require_millis([unchecked_millis(time)], "as a time", "Give a datetime", seconds_from=FIRST_SECONDS)
+        _units.require_millis([unchecked_millis(time)], "as a time", "Give a datetime", seconds_from=seconds_from)
     return unchecked_millis(time)
 
 

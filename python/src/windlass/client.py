@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, Any, TypeVar
 
 from ._exports import Download, Export
 from ._transport import ATTEMPT_SECONDS, Call, Role, Transport, json_bytes, log, new_key, segment
-from ._units import TimeUnit
+from ._units import FIRST_DOUBTFUL, TimeUnit
 from ._values import Id, Time, id_text, id_texts, millis, millis_of_all
 from .errors import NoAnswer, Refused
 from .results import Account, Link, Lookup, Near, Neighbour, Retraction, TagChange, Window
@@ -221,7 +221,7 @@ class Client:
             "links": [
                 dict(zip(("src", "dst", "kind"), (id_text(pair[0]), id_text(pair[1]), *pair[2:]))) for pair in pairs
             ],
-            "seen": seen and {"from": millis(seen[0]), "to": millis(seen[1])},
+            "seen": seen and {"from": millis(seen[0], FIRST_DOUBTFUL), "to": millis(seen[1], FIRST_DOUBTFUL)},
             "reason": reason,
         }
         body = {name: value for name, value in removal.items() if value} | ({} if kind is None else {"kind": kind})
