@@ -71,6 +71,17 @@ class ExportTest {
     @ParameterizedTest
     @MethodSource("seeds")
     void aLoadGivesTheSameRingsAndFullIdsHoweverItsPassesFall(long seed) {
+        checkLoad(seed, /* hasRetractedIds= */ true);
+    }
+
+    /** An export of format 1 has none. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void soDoesOneWithoutRetractedIds(long seed) {
+        checkLoad(seed, /* hasRetractedIds= */ false);
+    }
+
+    private static void checkLoad(long seed, boolean hasRetractedIds) {
         Random random = new Random(seed);
         BindingOracle binding = new BindingOracle(List.of(), Map.of("device:", 1 + random.nextInt(4)), WINDOW_MILLIS);
         try (RetractingRun old = new RetractingRun(new Contraction(), binding, Harness.REPEATABLE.withPartitions(3));
@@ -81,7 +92,7 @@ class ExportTest {
                         Harness.REPEATABLE.withPartitions(1 + random.nextInt(6)))) {
             play(old, random);
             int last = old.window() - 1;
-            SortedMap<Long, List<Rows>> input = inputOf(old.runner.open(last));
+            SortedMap<Long, List<Rows>> input = inputOf(old.runner.open(last), hasRetractedIds);
 
             if (random.nextBoolean()) {
                 var _ = moved.runBacklog(input, _ -> false);
@@ -103,7 +114,8 @@ class ExportTest {
                     .forEachRemaining(page -> page.forEach(each -> full.put(each.account(), each.window())));
             assertThat(full).isEqualTo(old.truth(last).full());
             assertThat(loneIn(moved.open(last))).isEqualTo(loneIn(old.runner.open(last)));
-            assertThat(retractedIn(moved.open(last))).isEqualTo(retractedIn(old.runner.open(last)));
+            assertThat(retractedIn(moved.open(last)))
+                    .isEqualTo(hasRetractedIds ? retractedIn(old.runner.open(last)) : Set.of());
         }
     }
 
@@ -160,7 +172,7 @@ class ExportTest {
     }
 
     /** Returns what a load sends, by window and with a batch for each row. */
-    private static SortedMap<Long, List<Rows>> inputOf(PublishedWindow window) {
+    private static SortedMap<Long, List<Rows>> inputOf(PublishedWindow window, boolean hasRetractedIds) {
         GraphExport export = new GraphExport(window);
         List<Rows> rows = new ArrayList<>();
         for (int partition = 0; partition < window.partitions(); partition++) {
@@ -173,7 +185,10 @@ class ExportTest {
                     partition,
                     page -> page.forEach(full -> add(full.account(), full.window(), /* isFull= */ true, rows)));
         }
-        retractedIn(window).forEach(id -> LoadRows.addDigest(next(rows), RowType.ONCE_RETRACTED, WINDOW_MILLIS, id));
+        if (hasRetractedIds) {
+            retractedIn(window)
+                    .forEach(id -> LoadRows.addDigest(next(rows), RowType.ONCE_RETRACTED, WINDOW_MILLIS, id));
+        }
         loneIn(window).forEach(lone -> add(lone, window.window(), /* isFull= */ false, rows));
         SortedMap<Long, List<Rows>> input = new TreeMap<>(Map.of(window.window(), new ArrayList<>()));
         rows.forEach(row -> input.computeIfAbsent(row.get(0, 0) / WINDOW_MILLIS, _ -> new ArrayList<>())
