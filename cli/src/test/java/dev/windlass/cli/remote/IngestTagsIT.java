@@ -142,6 +142,30 @@ class IngestTagsIT {
     }
 
     @Test
+    @KnownBug(fails = "the tag that the backup lacks")
+    void aReplayTakesAnOldRowThatCameAfterTheBackup() throws IOException {
+        String backup = folder.resolve("backup").toString();
+        String option = "--tags=fraud=" + file("account,time\n", Stream.of("a1,2024-01-01 00:05"));
+        try (RunningCluster _ = start("--clock", "manual")) {
+            assertThat(run("ingest", pairsFrom(START)).exitCode()).isZero();
+            assertThat(run("backup", backup).exitCode()).isZero();
+            assertThat(run("ingest", option).exitCode()).isZero();
+        }
+
+        folder = Files.createDirectory(folder.resolve("restored"));
+        try (RunningCluster _ = start("--for-backup", backup);
+                WindlassClient client = new WindlassClient(URI.create(url))) {
+            assertThat(run("restore", backup).exitCode()).isZero();
+            assertThat(run("replay").exitCode()).isZero();
+            run("ingest", pairsFrom(START + 300 * MINUTE), option);
+
+            assertThat(client.latest().account("a1").orElseThrow().tags())
+                    .as("the tag that the backup lacks")
+                    .isEqualTo(Map.of("fraud", 1L));
+        }
+    }
+
+    @Test
     void onTheWallClockEveryRowCountsFromNow() throws IOException {
         String none = file("src,dst,time\n", Stream.empty());
         String tags = file("account,time\n", Stream.of("1,2024-01-01", "2,2099-01-01"));

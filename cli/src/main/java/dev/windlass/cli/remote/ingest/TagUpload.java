@@ -174,7 +174,7 @@ final class TagUpload {
         System.out.println("Tag " + name + ": " + tally.summary());
         if (moved.sum() > 0) {
             tally.say(
-                    "%d rows of the tag %s count from window %d at the latest, and not from their own times, because %s."
+                    "%d rows of the tag %s count from window %d at the latest, and not from their own times, because %s. Rows that the cluster knew already change nothing."
                             .formatted(
                                     moved.sum(),
                                     name,
