@@ -19,6 +19,7 @@ import dev.windlass.components.read.RingReader;
 import dev.windlass.components.testing.BindingOracle;
 import dev.windlass.components.testing.Harness;
 import dev.windlass.engine.loop.PassHeadroom;
+import dev.windlass.knownbugs.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -94,6 +95,35 @@ class MendingTest {
             IntStream.range(0, 12).forEach(_ -> run.close(10));
             assertThat(ringsIn(run, run.window() - 1)).isEqualTo(2);
             SplitChecks.assertExact(run, run.window() - 1, new Random(1));
+        }
+    }
+
+    @Test
+    void soAreTheyInAReplayWithCaps() {
+        assertThat(ringsAfterAReplay(/* retracts= */ false)).isEqualTo(2);
+    }
+
+    @Test
+    @KnownBug(fails = "the rings after the replay")
+    void andInOneThatHasARetractionInEachWindow() {
+        assertThat(ringsAfterAReplay(/* retracts= */ true))
+                .as("the rings after the replay")
+                .isEqualTo(2);
+    }
+
+    /** The retractions name an account that does not exist. */
+    private static long ringsAfterAReplay(boolean retracts) {
+        try (RetractingRun run = withRingsLeftJoined(new BindingOracle(List.of(), Map.of("card:", 3), WINDOW_MILLIS))) {
+            run.runner.setReplaying(true);
+            run.spare(1_000);
+            while (run.window() < 3 * UPGRADE) {
+                run.link(5, 7);
+                if (retracts) {
+                    run.retractAccount(AccountId.of(500));
+                }
+                run.close(10);
+            }
+            return ringsIn(run, run.window() - 1);
         }
     }
 
@@ -222,6 +252,10 @@ class MendingTest {
 
     /** Returns a run at the upgrade, in which a range of time has taken effect without splitting its ring. No pass is due. */
     private static RetractingRun withRingsLeftJoined() {
+        return withRingsLeftJoined(NO_CAPS);
+    }
+
+    private static RetractingRun withRingsLeftJoined(BindingOracle rules) {
         LoopWatcher spoiler = (context, finish) -> {
             forgetMending(context, finish);
             if (context.window() == UPGRADE - 2) {
@@ -230,7 +264,7 @@ class MendingTest {
                 Retractions.apply(finish, Retractions.marked(finish));
             }
         };
-        RetractingRun run = runWith(spoiler, NO_CAPS);
+        RetractingRun run = runWith(spoiler, rules);
         IntStream.range(0, 100).forEach(account -> run.link(account, account % 2));
         IntStream.range(0, UPGRADE - 3).forEach(_ -> run.close(1));
         run.link(0, 1);
