@@ -80,6 +80,21 @@ We expected most from this change, and **it gained least.** Background work had 
 
 Background work got 3 to 8% fewer supersteps there. The removals' median cannot be told apart within one run.
 
+**That rule then did harm on real machines.** We had tuned it at 200,000 links a second, where a pass costs much the same whatever it carries. With a million, on twelve and on twenty-four machines, a superstep of two million messages took 62 to 92 ms, and a quiet one 17 to 24.
+Only 10 to 17 ms of the former were the nodes' mean computing, so the rest counted as the fixed cost of any pass. That came to 460 to 680 ms, and first passes took input in 4 of 120 windows. Each last pass then had a whole window's links, which kept the estimate high.
+
+The passes' times are now scaled down until their mean is that of ten quiet supersteps (`7be3396c`). A first pass may also use the time by which closes are usually late. We replayed each candidate's decisions on those traces:
+
+| The fixed cost is… | First passes with input, of 120 | |
+|---|--:|---|
+| the second longest wait of sixteen passes | 4 | |
+| ten times each pass's quietest superstep, second longest of sixteen | 26 | One superstep varies far more than ten do. |
+| the same with a moving mean of eight | 69 | It forgets that whole passes are slow, and failed the test for that. |
+| **the first, scaled** | 61 | Chosen |
+
+By the supersteps' times that should gain about 130 ms a window there. **We did not measure that.** On one machine at 500,000 links a second it made no difference that we could tell from the noise: on busy hosts the median window took 446 ms without it and 448 with it, and the p90 816 and 1,187 ms.
+With jitter the cluster was behind either way, at 1,413 and 1,353 ms. Each figure is of 39 to 45 windows of one run.
+
 ## What failed
 
 **Tracing a superstep sooner** (TRIAL). The sixth of the links' seven supersteps carries about thirty messages, for the few accounts that lie three levels below their root. So a parent's owner also began to trace the grandparent, while it answered the asker.
@@ -94,7 +109,12 @@ That left three to ten such messages in many windows, and one is enough: a last 
 ## What is left
 
 With all of this round's changes up to `2274a956`, on busy hosts and with jitter, the median window is published after about 240 ms: 27 for the close, 150 for seven supersteps, 43 for the sync and 11 for the commit.
-That is twelve points at which all wait, each of about 20 ms. Going lower takes cheaper points, or a forest in which no account is more than two levels deep.
+That is twelve points at which all wait, each of about 20 ms.
+
+On real machines at a million links a second, whose hosts took about 10% of their time, it was published after 580 to 1,060 ms in eight phases, before the last change above. The close took 60 to 160 of those, the supersteps 330 to 680, the sync 50 to 110, the standbys 1 and the commit 20 to 50.
+**So twelve machines miss the goal of 1.5 s,** with a p99 of 2.0 to 3.0 s in calm phases, and 6.7 in the one after a hub. What stands in the way there is the size of the last pass's messages, and the slowest acknowledgement before each mark, which took up to 600 ms in most phases.
+
+Going lower takes cheaper points, or a forest in which no account is more than two levels deep.
 
 ## The 6% of processor time
 
