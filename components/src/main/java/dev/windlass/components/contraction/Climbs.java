@@ -90,9 +90,7 @@ final class Climbs {
      * Answers the questions for grandparents. It answers only for a parent that was attached in an earlier window,
      * since only then is the parent sure to have been joined to the grandparent before the time of the asker's links.
      */
-    static final Channel AHEAD = Channel.byAddress("traces-ahead", 1);
-    static void answer(Superstep step, boolean ahead) {
-        KeyedRows sent = new KeyedRows(1);
+    static void answer(Superstep step) {
         for (Rows asked : step.inbox(QUESTIONS)) {
             Table forest = step.table(Forest.ACCOUNTS);
             int firstOpenHook = Joins.firstOfWindow(step);
@@ -100,11 +98,6 @@ final class Climbs {
             Outbox askers = step.outbox(ANSWERS);
             for (int row = 0; row < aboves.length; row++) {
                 long parent = asked.get(row, 0);
-                if (ahead && !Handle.isSameAccount(aboves[row], parent)) {
-                    long next = Forest.hook(forest, Keys.addressIndex(parent)) < firstOpenHook ? Handle.address(aboves[row]) : parent;
-                    int known = sent.size();
-                    if (sent.insert(next) == known) step.outbox(AHEAD).send(next);
-                }
                 if (!Handle.isSameAccount(aboves[row], parent)
                         && Forest.hook(forest, Keys.addressIndex(parent)) < firstOpenHook) {
                     askers.send(asked.get(row, 1), aboves[row]);

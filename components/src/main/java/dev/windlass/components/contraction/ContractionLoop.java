@@ -128,7 +128,7 @@ final class ContractionLoop implements Loop {
                 Course.BULK_AHEAD,
                 Climbs.QUESTIONS,
                 Climbs.ANSWERS,
-                Climbs.AHEAD, Climbs.PAIRS);
+                Climbs.PAIRS);
         flow.declare(WholePass.RINGS, WholePass.TAGS_ON_THE_WAY, Settled.HOOKS, Settled.GROUPS);
         LaterTags.declareIn(flow);
     }
@@ -310,9 +310,7 @@ final class ContractionLoop implements Loop {
             return;
         }
         if (isDecidedNow) {
-            Rows ahead = new Rows(1);
-            step.inbox(Climbs.AHEAD).forEach(rows -> ahead.addRange(rows, 0, rows.size()));
-            whole.begin(step, ahead);
+            whole.begin(step, new Rows(1));
         }
         whole.advance(step, edges);
     }
@@ -322,7 +320,7 @@ final class ContractionLoop implements Loop {
      * decide how they are joined.
      */
     private void hold(Superstep step) {
-        Climbs.answer(step, context.window() / 3 % 2 == 1);
+        Climbs.answer(step);
         Rows held = climbs.edges();
         Sightings sightings = sightings(step);
         Screen screen = screen(step);
