@@ -95,9 +95,25 @@ The passes' times are now scaled down until their mean is that of ten quiet supe
 By the supersteps' times that should gain about 130 ms a window there. **We did not measure that.** On one machine at 500,000 links a second it made no difference that we could tell from the noise: on busy hosts the median window took 446 ms without it and 448 with it, and the p90 816 and 1,187 ms.
 With jitter the cluster was behind either way, at 1,413 and 1,353 ms. Each figure is of 39 to 45 windows of one run.
 
+## Together, on a quiet machine
+
+`7be3396c` ran in turn with a build of it that had the former rule for early passes, waited for reports after a straggler, and told standbys after the sync. Both had all other changes of this round.
+There were twelve nodes on 32 cores, 800,000 links and 1,000 removals a second, and two phases with jitter and then a calm one, of 25 windows each. Every answer was exact.
+
+| Three runs each, in their order | Without | With |
+|---|---|---|
+| From acknowledged to readable, p99, with jitter: first phase, s | 4.68; 1.41; 1.42 | 1.55; 1.39; 1.34 |
+| The second phase | 5.49; 1.37; 1.42 | 2.22; 1.67; 1.36 |
+| Calm | 1.16; 1.15; 1.16 | 1.11; 1.14; 1.12 |
+| The removals' median in the second phase, s | 13.0; 2.8; 2.8 | 3.9; 3.2; 2.8 |
+| Calm | 2.6; 1.6; 1.6 | 1.6; 2.6; 1.6 |
+| The time that the cores waited for their host, s | 314; 12; 1 | 35; 10; 2 |
+
+So a calm cluster gains 10 to 50 ms. **With jitter the runs show no gain:** they follow the host's load, and the second pair is worse with the changes. Processor time is the same. The removal of the standbys' round trip is the only gain that every trace shows.
+
 ## What failed
 
-**Tracing a superstep sooner** (TRIAL). The sixth of the links' seven supersteps carries about thirty messages, for the few accounts that lie three levels below their root. So a parent's owner also began to trace the grandparent, while it answered the asker.
+**Tracing a superstep sooner** (`89a6b9f3`, taken back). The sixth of the links' seven supersteps carries about thirty messages, for the few accounts that lie three levels below their root. So a parent's owner also began to trace the grandparent, while it answered the asker.
 That left three to ten such messages in many windows, and one is enough: a last pass had 7.1 supersteps against 7.2, over 72 windows each. In an old forest it would also send the solver many accounts that join nothing.
 
 ## Not built
@@ -112,7 +128,7 @@ With all of this round's changes up to `2274a956`, on busy hosts and with jitter
 That is twelve points at which all wait, each of about 20 ms.
 
 On real machines at a million links a second, whose hosts took about 10% of their time, it was published after 580 to 1,060 ms in eight phases, before the last change above. The close took 60 to 160 of those, the supersteps 330 to 680, the sync 50 to 110, the standbys 1 and the commit 20 to 50.
-**So twelve machines miss the goal of 1.5 s,** with a p99 of 2.0 to 3.0 s in calm phases, and 6.7 in the one after a hub. What stands in the way there is the size of the last pass's messages, and the slowest acknowledgement before each mark, which took up to 600 ms in most phases.
+**So twelve machines miss the goal of 1.5 s,** with a p99 of 2.0 to 3.0 s in calm phases, and 6.7 in the one after a hub. What stands in the way there is the size of the last pass's messages, and closes that came 300 to 600 ms late in over a tenth of the windows. We take those for the slowest acknowledgement before a mark. Acknowledgements had a p99 of 0.17 to 0.35 s on twelve machines, and of 0.3 to 0.5 s at one of the four clients of twenty-four.
 
 Going lower takes cheaper points, or a forest in which no account is more than two levels deep.
 
