@@ -133,6 +133,7 @@ class EveryOptionIT {
             --shortest
             --splits-known
             --owners
+            --in-doubt
             --help
             --version
             """.lines()
@@ -146,8 +147,10 @@ class EveryOptionIT {
 
     @BeforeAll
     static void start() throws IOException {
-        cluster = RunningCluster.create(folder, 1, "--clock", "manual", "--window", "1d");
-        assertThat(run("ingest FILE", TABLE).exitCode()).isZero();
+        cluster = RunningCluster.create(folder, 1, "--clock", "manual", "--window", "1d", "--cap", "ip:=1");
+        // A full id gives "full-accounts" something to list.
+        String toFullId = "8,ip:1,2024-01-02T00:00:00,8,1,1,1\n9,ip:1,2024-01-02T00:00:00,9,1,1,1\n";
+        assertThat(run("ingest FILE", TABLE + toFullId).exitCode()).isZero();
         run("retract --account 3", "");
         while (run("merges", "").exitCode() == 0) {
             cluster.publish(
