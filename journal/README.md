@@ -79,6 +79,12 @@ and names classes as they were then. One that is superseded says so at its top. 
 | [Room that comes back](decisions/state/room-that-comes-back.md) | How does a full cluster get back to empty, and what is left to build? |
 | [Watching calls to the disk](decisions/cluster/watching-calls-to-the-disk.md) | Who notices a call that never returns? |
 | [One writer in two languages](decisions/client/one-writer-in-two-languages.md) | What keeps Python's writer the same as Java's? |
+| [Slow machines](decisions/loop/slow-machines.md) | Where does the time go on twelve and 24 machines, which change gained what, and which goals are missed? |
+| [Fewer packets on a slow network](decisions/reads/fewer-packets-on-a-slow-network.md) | Why did lookups make every barrier four times as slow? |
+| [Setting machines aside](decisions/cluster/setting-machines-aside.md) | How is a machine found that is only slow to wake? |
+| [A late cluster gets cheaper](decisions/loop/a-late-cluster-gets-cheaper.md) | Why did a cluster that was behind stay behind? |
+| [Time for background work](decisions/loop/time-for-background-work.md) | When may removals use the loop? |
+| [From the close to the commit](decisions/loop/from-the-close-to-the-commit.md) | Which of a window's last waits could go? |
 | [The first testers of 0.8.0](decisions/testing/first-testers-of-0.8.0.md) | What did they find in 0.7.0 and in its fixes, and which leads are left? |
 | [The simulation](decisions/testing/simulation.md) | What do seeded faults find? |
 

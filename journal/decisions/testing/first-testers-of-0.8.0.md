@@ -51,3 +51,19 @@ Second readers found the tests that the fixes changed as strict as before, apart
 - The Java client and `watch` learn the nodes only once. Python keeps retired nodes in its list, may deadlock in a forked child, and cannot shrink its batches after a proxy's 413.
 - A Debezium update that changes the field of `--account` should leave the old account tagged.
 - Seen once by hand: two columns `src_type` give `send_frame` an `AttributeError`. A folder `src=web` displaces the file's own `payer`. `watch --from` a future window prints earlier ones.
+
+## The second fixes
+
+Two more testers, both models, had half an hour for the later fixes of restores, Kafka, moves, tags and files. They found eight bugs, most of them fixes that were incomplete. Seven are mended, and those mends have had no tester.
+[One is open](../../bugs/restores/old-tag-rows-after-a-backup.md), and no fix has been tried for it. The changes for [slow machines](../loop/slow-machines.md) have had no tester either.
+
+They also read the existing tests that the fixes had changed.
+
+| Test | Their verdict | Then |
+|---|---|---|
+| `WriterTest.aFailureCostsOnlyItsFailover` | Weaker: its client left out a paused node too. | It leaves out only a crashed one, whose limit fell from 500 to 100 ms. With other seeds, 4 of 40 cases miss the unchanged first limits, all with the coordinator as the victim. |
+| `StutteringLookupsTest` | The seed no longer dealt other stops. | It does again. |
+| `MendingTest`, `RestoredRetractionsTest`, `BrokerOutagesTest`, `ExportTest` | Each had lost a check. | Each has it back, the first in `SpoiledBackupIT`. |
+| Four tests of Python | As strict, but they no longer cover the default unit. | That is the fix's stated cost. |
+
+Leads that nobody has run: over twenty dead nodes on real processes, `largest_ring` during a large load, Kafka with several brokers, and allowed ids in `run`, `lookup` and `ingest`.
