@@ -55,7 +55,7 @@ The first column ran on other machines than the rest. **On twelve quiet machines
 
 ## The probe on one machine
 
-Twelve nodes ran `bench whole` with 8 million accounts and 1,000 removals a second, and four of them were stopped for 40% of the time, 30 ms at once. The releases ran in turn on 32 cores, with this one at `b9b69885` or just after. Every answer was exact.
+Twelve nodes ran `bench whole` with 8 million accounts and 1,000 removals a second, and four of them were stopped for 40% of the time, 30 ms at once. The releases ran in turn on 32 cores, with this one at `f9911255`. Every answer was exact.
 Cells are the p99 until a lookup shows a link, in seconds, for phases of 30 s.
 
 | 800,000 links a second | The host took | None slow | Four become slow | They stay slow | None again | Removals' median while slow | Repairs started again |
@@ -69,14 +69,20 @@ Cells are the p99 until a lookup shows a link, in seconds, for phases of 30 s.
 
 The first pair met a busy host, and there both miss every goal.
 
-TABLE200
+At 200,000 links a second the phases had 20 s, and there was one fewer.
+
+| 200,000 links a second | The host took | None slow | Four become slow | They stay slow | None again | Removals' median while slow |
+|---|---|---|---|---|---|---|
+| 0.7.0, three runs | under 1% | 1.11; 1.11; 1.13 | 2.00; 1.90; 1.79 | 1.76; 1.67; 1.94 | 1.04 to 1.05 | 3.3 to 3.6 |
+| Now, two runs | under 1% | 1.18; 1.07 | 1.61; 1.54 | 1.04; 1.04 | 1.03 | 1.6 to 2.6 |
+| Now, the third | 12% | 1.39 | 2.60 | 1.34 | 1.38 | 2.7 to 5.8 |
 ## The goals, and what stands in the way
 
 | Goal | Result | What stands in the way |
 |---|---|---|
 | The probe at 800,000 links a second: 1.1 s, and 1.5 s with four slow nodes | 1.08 to 1.17 s, and 1.11 to 1.14 s once they are aside. **Missed in the phase in which they become slow,** with 1.7 to 2.0 s. | A verdict and the handover take 9 s. The first phase is 0.02 to 0.07 s over, while the nodes still compile. |
-ROW200
-ROWBACKLOG
+| The probe at 200,000: 1.1 s, and 1.3 s | 1.03 to 1.18 s, and 1.04 s once they are aside. **Missed as they become slow,** with 1.5 to 1.6 s. | The same. |
+| A backlog of 60 s worked off in 20 s | **Missed:** 65 s on sixteen crowded cores, where it was 113 s. | A heap of 560 MiB holds three windows in a loop, and the solver is one thread. [Its page](a-late-cluster-gets-cheaper.md#what-stands-in-the-way) has the profile. |
 | A one-minute window within 5 s of its close, beside a large removal | **Missed once:** 5.7 s on 104 nodes, where the four other windows took 0.3 to 0.7 s. Not run at 2 billion accounts, where 0.7.0 took 29 s. | A node had been killed a second before that close. A pass of 18.6 s ended 1.8 s after it, 0.8 s of that in syncs. The window's last links then took 2.6 s, and one more pass 0.6. So a long pass still keeps input waiting, and nothing bounds one superstep by time. |
 | No search starts again for a planned move | None in 13 plans on twelve and 24 machines, nor on the 104 nodes. 0.7.0 had one in each of its three runs. | One still does if windows are 10 s behind, or a process joins or leaves. |
 | Twelve machines: 1.5 s, and 5 s beside a hub | 1.3 to 1.4 s and 3.7 s on quiet hosts, where 0.7.0 had 1.4 and 5.6. **Missed on busy hosts,** with 2.0 to 3.0 s and 6.7 s. | There the hub's move alone took 3.7 s, and a light superstep 15 to 28 ms. That run lacked three later changes, and the old build did not run beside it. |

@@ -66,4 +66,6 @@ They also read the existing tests that the fixes had changed.
 | `MendingTest`, `RestoredRetractionsTest`, `BrokerOutagesTest`, `ExportTest` | Each had lost a check. | Each has it back, the first in `SpoiledBackupIT`. |
 | Four tests of Python | As strict, but they no longer cover the default unit. | That is the fix's stated cost. |
 
+An outside check of `f9911255` with caps, expiry and forgetting held all of its 87 rules, for a million links, 239 retractions and 14 faults in 270 s.
+
 Leads that nobody has run: over twenty dead nodes on real processes, `largest_ring` during a large load, Kafka with several brokers, and allowed ids in `run`, `lookup` and `ingest`.
